@@ -268,6 +268,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	r.outputMutex.Unlock()
 
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true}
+	welcome.SendsFragments = hello.GetAcceptsFragments() && r.enableFragments()
 	if options.Nodes != nil {
 		welcome.NodeUrls, welcome.OwnNodeUrl = options.Nodes.ListURLs(), options.Config.Nodes.DeviceURL
 	}

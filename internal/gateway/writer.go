@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -21,6 +22,8 @@ var outputBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 type writer struct {
 	// raw is the socket below TLS, or nil if that cannot write without blocking.
 	raw *tcp.Conn
+	// hasSmallRecords is set by enableFragments.
+	hasSmallRecords atomic.Bool
 
 	// outputMutex guards the fields below.
 	outputMutex sync.Mutex
@@ -102,7 +105,7 @@ func (c *connection) writeOutput(encode func(*bytes.Buffer) error) {
 // startWrite needs outputMutex.
 func (c *connection) startWrite(data []byte) error {
 	if c.raw != nil && !c.isDraining && !c.isSealed && len(data) <= maxChunkSize {
-		if _, err := c.socket.Write(data); err != nil {
+		if err := c.writeSocket(data); err != nil {
 			return err
 		}
 		isFlushed, err := c.raw.TryFlush()
@@ -125,7 +128,7 @@ func (c *connection) drainBacklog() {
 		chunk, isLast, handleWritable := c.takeChunk()
 		switch {
 		case len(chunk) > 0:
-			_, err = c.socket.Write(chunk)
+			err = c.writeSocket(chunk)
 			if err == nil {
 				err = c.flushSocket()
 			}

@@ -38,6 +38,8 @@ export type SocketConstructor = new (url: string, protocol: string) => Socket;
 export interface ConnectionListener {
   handleOpen(connection: Connection): void;
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void;
+  /** A part of a frame has arrived. */
+  handleFragment(connection: Connection): void;
   /** Not called after `close`. */
   handleLoss(connection: Connection, error: Error): void;
 }
@@ -47,10 +49,14 @@ export class Connection {
   isClosed = false;
   /** Set by the owner, as it processes this connection's frames. */
   hasSnapshot = false;
+  hasFragments = false;
   keyRecordCount = 0;
   readonly #socket: Socket;
   readonly #dating: Dating;
   readonly #replyHandlers = new Map<number, (reply: Reply) => void>();
+  /** The fragments of the next frame, and their total size. */
+  #fragments: Uint8Array[] = [];
+  #fragmentSize = 0;
   #lastRequestId = 0;
   #queue: { requestId: number; body: MessageBody }[] = [];
   #queuedSize = 0;
@@ -141,15 +147,36 @@ export class Connection {
   #readFrame(data: unknown): void {
     if (this.isClosed) return;
     let frame: ServerFrame;
+    let size: number;
     try {
       if (!(data instanceof ArrayBuffer) || data.byteLength > maxServerFrameSize) {
         throw new Error(`expected a binary message of at most ${maxServerFrameSize} bytes`);
       }
       frame = fromBinary(ServerFrameSchema, new Uint8Array(data));
+      size = data.byteLength;
+      if (frame.fragment.length > 0) {
+        this.#fragments.push(frame.fragment);
+        size = this.#fragmentSize += frame.fragment.length;
+        if (size > maxServerFrameSize) throw new Error(`its fragments have more than ${maxServerFrameSize} bytes`);
+      }
+      if (frame.isLastFragment) frame = fromBinary(ServerFrameSchema, this.#takeFragments());
     } catch (error) {
       this.fail(new Error(`the server sent an invalid frame: ${convertToError(error).message}`));
       return;
     }
-    this.listener.handleFrame(this, frame, this.#dating.readStamp(frame.stamp), data.byteLength);
+    if (frame.fragment.length > 0) this.listener.handleFragment(this);
+    else this.listener.handleFrame(this, frame, this.#dating.readStamp(frame.stamp), size);
+  }
+
+  #takeFragments(): Uint8Array {
+    const joined = new Uint8Array(this.#fragmentSize);
+    let offset = 0;
+    for (const fragment of this.#fragments) {
+      joined.set(fragment, offset);
+      offset += fragment.length;
+    }
+    this.#fragments = [];
+    this.#fragmentSize = 0;
+    return joined;
   }
 }

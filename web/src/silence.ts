@@ -19,7 +19,8 @@ const maxFailoverTimeout = 5 * second;
  * link a large frame looks like silence. The timeout therefore includes twice the transfer time of the last large
  * frame, and doubles for each connection in a row that was replaced before it had shown that it keeps up.
  * One slow frame may have been a stall, so the transfer time counts in full only after a replacement, and for as long
- * as large frames follow each other.
+ * as large frames follow each other. The replacement asks for fragments, which make the transfer time irrelevant
+ * unless its server is of an earlier release.
  */
 export class SilencePolicy {
   #pace = 0;
@@ -36,8 +37,17 @@ export class SilencePolicy {
       ? rosterTimeout * 2 ** Math.min(this.#replacementCount, maxDoublingCount)
       : Math.min(baseTimeout + 2 * this.#pace + backoff, maxTimeout) *
         2 ** Math.min(Math.max(this.#replacementCount - 1, 0), maxDoublingCount);
-    const limit = needsRoster || now < this.#slowUntil ? Infinity : Math.max(timeout, maxFailoverTimeout);
+    const limit = needsRoster || this.isLinkSlow(now) ? Infinity : Math.max(timeout, maxFailoverTimeout);
     return Math.min(timeout + 2 * this.#transferTime, limit);
+  }
+
+  isLinkSlow(now: number): boolean {
+    return now < this.#slowUntil;
+  }
+
+  /** Call it while large frames arrive as fragments. */
+  forgetTransferTime(): void {
+    this.#transferTime = 0;
   }
 
   /** A new connection has replaced a silent one. */

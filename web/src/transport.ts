@@ -180,7 +180,11 @@ export class Transport implements ConnectionListener {
     else this.#standby = this.active;
     this.active = connection;
     this.#mayHaveLease = true;
-    connection.enqueue({ case: "hello", value: { token: dial.token, deviceId: this.options.deviceId } });
+    const acceptsFragments = this.#silence.isLinkSlow(this.options.clock.getTime());
+    connection.enqueue({
+      case: "hello",
+      value: { token: dial.token, deviceId: this.options.deviceId, acceptsFragments },
+    });
     this.#silenceTimer.stop();
     this.#expectAnswer();
     void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());
@@ -188,6 +192,11 @@ export class Transport implements ConnectionListener {
 
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void {
     if (connection !== this.active) return;
+    for (const { body } of frame.messages) {
+      if (body.case !== "welcome") continue;
+      this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
+      connection.hasFragments = body.value.sendsFragments;
+    }
     const observed = {
       size,
       writtenAt: dates.writtenAt,
@@ -195,11 +204,9 @@ export class Transport implements ConnectionListener {
       followsRoster: !this.#isRosterAwaited(),
     };
     this.#silence.observeFrame(this.options.clock.getTime(), observed);
+    if (connection.hasFragments) this.#silence.forgetTransferTime();
     this.options.serverUrls.prefer(this.#activeUrl);
     this.#history = [];
-    for (const { body } of frame.messages) {
-      if (body.case === "welcome") this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
-    }
     this.#silenceTimer.stop();
     this.#cancelDials();
     this.#standby?.close();
@@ -213,6 +220,13 @@ export class Transport implements ConnectionListener {
     if (!this.failure) return;
     this.failure = undefined;
     this.listener.handleStatus();
+  }
+
+  handleFragment(connection: Connection): void {
+    if (connection !== this.active) return;
+    this.#silence.forgetTransferTime();
+    this.#cancelDials();
+    this.#startSilenceTimer();
   }
 
   handleLoss(connection: Connection, error: Error): void {
@@ -231,7 +245,10 @@ export class Transport implements ConnectionListener {
 
   #expectAnswer(): void {
     this.#keepAliveTimer.start(keepAliveInterval);
-    if (!this.active || this.#silenceTimer.isRunning) return;
+    if (this.active && !this.#silenceTimer.isRunning) this.#startSilenceTimer();
+  }
+
+  #startSilenceTimer(): void {
     this.#silenceTimer.start(this.#silence.getTimeout(this.options.clock.getTime(), this.#isRosterAwaited()));
   }
 

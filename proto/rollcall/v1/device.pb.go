@@ -278,11 +278,13 @@ func (*ClientMessage_IdentityRequest) isClientMessage_Body() {}
 
 // Hello is the first message. Others may follow in the same frame.
 type Hello struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	DeviceId      string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Token    string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	DeviceId string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	// Asks for large frames as fragments, for a client on a slow link that sees only whole WebSocket messages.
+	AcceptsFragments bool `protobuf:"varint,3,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -327,6 +329,13 @@ func (x *Hello) GetDeviceId() string {
 		return x.DeviceId
 	}
 	return ""
+}
+
+func (x *Hello) GetAcceptsFragments() bool {
+	if x != nil {
+		return x.AcceptsFragments
+	}
+	return false
 }
 
 // Join starts or resumes a membership, after joining the room if the user is not in it. It is
@@ -919,8 +928,11 @@ type ServerFrame struct {
 	// How long the server would need to take all its devices back after a restart, if that is over 1 s.
 	// A device whose dials are refused repeats them at this interval, from a random phase.
 	RedialIntervalMs uint32 `protobuf:"varint,6,opt,name=redial_interval_ms,json=redialIntervalMs,proto3" json:"redial_interval_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The next bytes of an encoded ServerFrame, which is complete with `is_last_fragment`. Such a frame has no other field.
+	Fragment       []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,8,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -993,6 +1005,20 @@ func (x *ServerFrame) GetRedialIntervalMs() uint32 {
 		return x.RedialIntervalMs
 	}
 	return 0
+}
+
+func (x *ServerFrame) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *ServerFrame) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
 }
 
 type ServerMessage struct {
@@ -1218,8 +1244,10 @@ type Welcome struct {
 	OwnNodeUrl string `protobuf:"bytes,4,opt,name=own_node_url,json=ownNodeUrl,proto3" json:"own_node_url,omitempty"`
 	// `/healthz` allows every origin, so a browser can tell the server's answer from a proxy's error page.
 	HasCrossOriginHealthCheck bool `protobuf:"varint,5,opt,name=has_cross_origin_health_check,json=hasCrossOriginHealthCheck,proto3" json:"has_cross_origin_health_check,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The server follows `Hello.accepts_fragments`, which it does only in the binary subprotocol.
+	SendsFragments bool `protobuf:"varint,6,opt,name=sends_fragments,json=sendsFragments,proto3" json:"sends_fragments,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -1283,6 +1311,13 @@ func (x *Welcome) GetOwnNodeUrl() string {
 func (x *Welcome) GetHasCrossOriginHealthCheck() bool {
 	if x != nil {
 		return x.HasCrossOriginHealthCheck
+	}
+	return false
+}
+
+func (x *Welcome) GetSendsFragments() bool {
+	if x != nil {
+		return x.SendsFragments
 	}
 	return false
 }
@@ -2143,10 +2178,11 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x13key_acknowledgement\x18\t \x01(\v2\x1f.rollcall.v1.KeyAcknowledgementH\x00R\x12keyAcknowledgement\x12I\n" +
 	"\x10identity_request\x18\n" +
 	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequestB\x06\n" +
-	"\x04body\":\n" +
+	"\x04body\"g\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\xff\x04\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
+	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\xff\x04\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2194,14 +2230,16 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\xf5\x01\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"\xbb\x02\n" +
 	"\vServerFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\x12)\n" +
 	"\x10acknowledge_keys\x18\x04 \x01(\bR\x0facknowledgeKeys\x12\x17\n" +
 	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\x12,\n" +
-	"\x12redial_interval_ms\x18\x06 \x01(\rR\x10redialIntervalMs\"\xd6\x04\n" +
+	"\x12redial_interval_ms\x18\x06 \x01(\rR\x10redialIntervalMs\x12\x1a\n" +
+	"\bfragment\x18\a \x01(\fR\bfragment\x12(\n" +
+	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\"\xd6\x04\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -2218,7 +2256,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vresume_mark\x18\n" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
 	"resumeMarkB\x06\n" +
-	"\x04body\"\xc4\x01\n" +
+	"\x04body\"\xed\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
@@ -2226,7 +2264,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\tnode_urls\x18\x03 \x03(\tR\bnodeUrls\x12 \n" +
 	"\fown_node_url\x18\x04 \x01(\tR\n" +
 	"ownNodeUrl\x12@\n" +
-	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\"C\n" +
+	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\x12'\n" +
+	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\"C\n" +
 	"\n" +
 	"ResumeMark\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +

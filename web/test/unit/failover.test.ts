@@ -2,11 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { create, toBinary } from "@bufbuild/protobuf";
 import { second } from "../../src/clock.js";
+import { ServerFrameSchema } from "../../src/generated/rollcall/v1/device_pb.js";
 import { ServerUrls } from "../../src/server-urls.js";
 import { SilencePolicy } from "../../src/silence.js";
 import { Transport, type TransportOptions } from "../../src/transport.js";
 import { createSocketClass, joinCall, options, VirtualClock } from "../support/scripted-server.js";
+import { waitUntil } from "../support/wait.js";
 
 async function startTransport(changes: Partial<TransportOptions>) {
   const clock = new VirtualClock();
@@ -102,3 +105,42 @@ test("one slow frame delays no failover, and a link that stays slow gets the tim
   }
   assert.equal(policy.getTimeout(111 * second, false), 5 * second);
 });
+
+/** Replaces a silent connection, and sends a snapshot of 20 kB at 2 kB/s, as fragments if its Hello asks for them. */
+async function receiveSlowSnapshot(deliveredShare: number) {
+  const { call, clock, sockets, socket: first, publicKey } = await joinCall({ fallbackUrls: ["https://b.example"] });
+  while (sockets.length === 1) await clock.advance(0.25 * second);
+  const socket = sockets[1];
+  assert.ok(socket);
+  await socket.open();
+  const [isFirstFragmented, sendsFragments] = [first, socket].map(({ messages }) =>
+    messages.some(({ body }) => body.case === "hello" && body.value.acceptsFragments),
+  );
+  assert.equal(isFirstFragmented, false);
+  socket.deliver({ case: "welcome", value: { userId: options.userId, sendsFragments } });
+  const member = { handle: 1, userId: options.userId, deviceId: options.deviceId, publicKey };
+  const snapshot = { case: "snapshot" as const, value: { members: [member] } };
+  if (deliveredShare < 1) socket.deliver(snapshot);
+  const members = [{ ...member, applicationData: new Uint8Array(20_000) }];
+  const frame = create(ServerFrameSchema, { messages: [{ body: { ...snapshot, value: { members } } }] });
+  const encoded = toBinary(ServerFrameSchema, frame);
+  for (let start = 0; start < deliveredShare * encoded.length; start += 2_048) {
+    await clock.advance(0.9 * second);
+    const [fragment, isLastFragment] = [encoded.slice(start, start + 2_048), start + 2_048 >= encoded.length];
+    if (sendsFragments) socket.deliverFrame({ fragment, isLastFragment });
+    else if (isLastFragment) socket.deliverBytes(encoded);
+  }
+  await clock.advance(0);
+  return { call, clock, sockets };
+}
+
+for (const [name, deliveredShare] of Object.entries({ after: 1, during: 0.9 })) {
+  test(`a device on a slow link leaves a node within 10 s that hangs ${name} a large frame, and not before`, async () => {
+    const { call, clock, sockets } = await receiveSlowSnapshot(deliveredShare);
+    assert.equal(sockets.length, 2, "the device has dialled while the frame was arriving");
+    const expectedSize = deliveredShare === 1 ? 20_000 : 0;
+    await waitUntil("the roster", 5_000, () => call.getRoster()[0]?.applicationData.length === expectedSize);
+    await clock.advance(8 * second);
+    assert.notEqual(sockets.length, 2, "the device has dialled no other node after 8 s of silence");
+  });
+}
