@@ -10,7 +10,6 @@ WebSocket, and Firefox delays the next one longer after each failure.
 **Fix.** `/healthz` allows every origin, and `Welcome` says so. The SDK probes a URL that has said so with `cors`. Using `cors` everywhere would have
 made every probe of the previous release fail.
 
-**Cost.** One field in `Welcome`. If a proxy hides `/healthz`, or the server returns to the previous release, a page on another origin
-reconnects only with its unprobed dials, which are the first and every 32nd. It may then have to rejoin.
+**Cost.** One field in `Welcome`. It also [broke the return to the previous release](web-probe-fails-after-rollback.md).
 
 **Tests.** `web/test/unit/failover.test.ts`, and `TestWelcomeDescribesTheNodeAndItsHealthCheck` in `internal/gateway`.

@@ -4,6 +4,7 @@ import { type Clock, SystemClock } from "./clock.js";
 import type { SocketConstructor } from "./connection.js";
 import { exportPublicKey, generateIdentityKey } from "./identity.js";
 import { Lobby } from "./lobby.js";
+import { probeServer } from "./probe.js";
 import { ServerUrls } from "./server-urls.js";
 import type { ServerOptions } from "./services.js";
 import type { Device } from "./session.js";
@@ -129,10 +130,4 @@ export class Client {
 
 function formatPinKey(userId: string, deviceId: string): string {
   return JSON.stringify([userId, deviceId]);
-}
-
-async function probeServer(url: string, signal: AbortSignal, mode: RequestMode): Promise<void> {
-  const response = await fetch(url, { method: "HEAD", mode, cache: "no-store", signal }).catch(() => undefined);
-  // In mode "no-cors", a response from another origin is opaque, and has status 0.
-  if (!response || response.status >= 500) throw new Error(`${new URL(url).origin} is unreachable`);
 }
