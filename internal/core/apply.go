@@ -29,14 +29,20 @@ const (
 
 // signEvent completes body as this server's next event in r, which is nil for a create event.
 func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
-	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
-	key := e.options.GetSigningKey()
-	body.KeyId, body.CreatedAtMs = event.ComputeKeyID(key.Public().(ed25519.PublicKey)), e.options.Clock.WallTime().UnixMilli()
+	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
 	e.erasures.ExemptEvent(body)
 	e.coverErasedLeave(r, body)
 	if reference := e.timeReference.Load(); reference != nil && event.GetClass(body) == event.ClassCall {
 		reference.ConfirmEvent(body, e.now)
 	}
+	return e.signAsNextEvent(r, body)
+}
+
+// signAsNextEvent is signEvent for a body that has its dates. A call event keeps any control parents that it has.
+func (e *Engine) signAsNextEvent(r *room, body *pb.Event) (*event.Event, error) {
+	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
+	key := e.options.GetSigningKey()
+	body.KeyId = event.ComputeKeyID(key.Public().(ed25519.PublicKey))
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
 		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]
@@ -77,6 +83,9 @@ func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 			return apierror.WrapInvalidArgument(err)
 		}
 		return r.convertGraphError(r.control.Prepare(body))
+	}
+	if len(body.ControlParents) > 0 {
+		return nil
 	}
 	for _, head := range r.getState().GetHeads() {
 		body.ControlParents = append(body.ControlParents, head[:])

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
@@ -84,6 +86,9 @@ func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept [
 				e.deleteStay(view, stay, ranges)
 			}
 		}
+		for _, key := range batch.DisplacedEvents {
+			e.getWrites().DeleteEvent(store.HashRoomID(batch.RoomID), key)
+		}
 		for position, added := range ranges {
 			position.AddDeletion(added, position.CreateAnchor())
 			e.storeDeletion(batch.RoomID, position, added)
@@ -94,6 +99,31 @@ func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept [
 		return nil
 	})
 	return kept, err
+}
+
+// CopyEvents implements retention.Engine.
+func (e *Engine) CopyEvents(ctx context.Context, roomID string, originals []*event.Event) error {
+	if originals[0].Stream.Origin != e.options.ServerName {
+		return nil
+	}
+	return e.await(ctx, func() error {
+		if err := e.requireReady(); err != nil {
+			return err
+		}
+		r, err := e.findRoom(roomID)
+		if r == nil || r.LacksOwnEvents() {
+			return err
+		}
+		for _, original := range originals {
+			signed, err := e.signAsNextEvent(r, proto.CloneOf(original.Body))
+			if err != nil {
+				return err
+			}
+			e.applyEvent(r, signed, fromLocal)
+			e.replication.PushEvent(r.Room, signed)
+		}
+		return nil
+	})
 }
 
 // deleteStay adds the stay's sequence numbers to ranges. An event beyond a gap gets none, and can be fetched again.

@@ -48,6 +48,8 @@ type Batch struct {
 	Stays          []*Stay
 	// IsAtomic is set if the stays share sequence numbers, so that all must be deleted or none.
 	IsAtomic bool
+	// DisplacedEvents belong to other stays, share those sequence numbers, and have copies under others.
+	DisplacedEvents []store.EventKey
 }
 
 // UserHash names a user in an erasure.
@@ -63,9 +65,9 @@ func IsCovered(candidate *event.Event, erasure *pb.Erasure) bool {
 
 // sweep is one pass over every room.
 type sweep struct {
-	store       *store.Store
-	deleteStays func(context.Context, Batch) (kept []*Stay, err error)
-	now         time.Time
+	store  *store.Store
+	engine Engine
+	now    time.Time
 	// expiredBeforeMs is zero unless this pass applies the retention period.
 	expiredBeforeMs int64
 	// maxConfirmedAtMs is the latest ConfirmedAtMs that counts, so that a mirror's wrong clock cannot end retention.
@@ -189,7 +191,7 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	if err != nil || len(staysByID) == 0 {
 		return false, err
 	}
-	areForksDeletable, err := s.collectEvents(ctx, room, streams, staysByID)
+	forks, err := s.collectEvents(ctx, room, streams, staysByID)
 	if err != nil {
 		return false, err
 	}
@@ -197,9 +199,10 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	var plain, forked []*Stay
 	for _, stay := range template.Stays {
 		switch {
+		case stay.isRecent:
 		case stay.isForked:
-			forked, areForksDeletable = append(forked, stay), areForksDeletable && !stay.isRecent
-		case !stay.isRecent:
+			forked = append(forked, stay)
+		default:
 			plain = append(plain, stay)
 		}
 	}
@@ -209,41 +212,39 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 		}
 	}
 	template.Stays, template.IsAtomic = forked, true
-	if areForksDeletable && len(forked) > 0 {
-		err = s.deleteBatch(ctx, template)
-	} else {
-		s.recordKept(origin, forked)
+	if len(forked) > 0 {
+		err = s.deleteForked(ctx, room, streams, template, forks)
 	}
 	return len(staysByID) >= maxPlanSize && s.deletedCount > previousCount, err
 }
 
 // collectEvents fills in the events of the stays. It reads every event of the origin, because a leave must never
-// be deleted while one of its entries remains. In a forked stream several events share a sequence number and can
-// only be deleted together, so it also reports whether all such events belong to staysByID.
-func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, staysByID map[event.MembershipID]*Stay) (areForksDeletable bool, err error) {
+// be deleted while one of its entries remains. It returns each group of events that share a sequence number,
+// if one of them belongs to staysByID.
+func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, staysByID map[event.MembershipID]*Stay) (forks [][]forkedEvent, err error) {
 	stored, err := s.store.ReadRoomWithoutGraph(room)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	for _, live := range stored.LiveEntries {
 		if stay := staysByID[live.MembershipID]; stay != nil {
 			stay.WasLive = true
 		}
 	}
-	areForksDeletable = true
-	var previousKey store.EventKey
-	var previousStay *Stay
+	var group []forkedEvent
+	endGroup := func() {
+		if slices.ContainsFunc(group, func(next forkedEvent) bool { return next.membershipID != group[0].membershipID }) &&
+			slices.ContainsFunc(group, func(next forkedEvent) bool { return staysByID[next.membershipID] != nil }) {
+			forks = append(forks, slices.Clone(group))
+		}
+		group = group[:0]
+	}
 	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
 		key, stay := store.GetEventKey(scanned), staysByID[scanned.MembershipID]
-		if key.Stream == previousKey.Stream && key.Sequence == previousKey.Sequence && stay != previousStay {
-			for _, sibling := range []*Stay{stay, previousStay} {
-				areForksDeletable = areForksDeletable && sibling != nil
-				if sibling != nil {
-					sibling.isForked = true
-				}
-			}
+		if len(group) > 0 && (key.Stream != group[0].key.Stream || key.Sequence != group[0].key.Sequence) {
+			endGroup()
 		}
-		previousKey, previousStay = key, stay
+		group = append(group, forkedEvent{key, scanned.MembershipID})
 		if stay == nil {
 			return true
 		}
@@ -255,11 +256,17 @@ func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams 
 		}
 		return true
 	})
-	return areForksDeletable, err
+	endGroup()
+	for _, next := range slices.Concat(forks...) {
+		if stay := staysByID[next.membershipID]; stay != nil {
+			stay.isForked = true
+		}
+	}
+	return forks, err
 }
 
 func (s *sweep) deleteBatch(ctx context.Context, batch Batch) error {
-	kept, err := s.deleteStays(ctx, batch)
+	kept, err := s.engine.DeleteStays(ctx, batch)
 	if err == nil {
 		s.deletedCount += len(batch.Stays) - len(kept)
 		s.recordKept(batch.Origin, kept)

@@ -34,6 +34,9 @@ const (
 type Engine interface {
 	// DeleteStays deletes the stays of batch durably, and returns those that it must keep for now.
 	DeleteStays(ctx context.Context, batch Batch) (kept []*Stay, err error)
+	// CopyEvents durably signs call events of a room again under new sequence numbers, in order. It does nothing if they
+	// are another server's, or the room is not ready.
+	CopyEvents(ctx context.Context, roomID string, originals []*event.Event) error
 	// ListPendingErasures returns the erasures that are not done, and fails unless the server is ready. An erasure
 	// that has changed since an earlier call is returned as a new pointer.
 	ListPendingErasures() ([]*pb.Erasure, error)
@@ -136,7 +139,7 @@ func (w *Worker) runCycle(ctx context.Context) error {
 
 func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error) {
 	s := &sweep{
-		store: w.Store, deleteStays: w.Engine.DeleteStays, now: now,
+		store: w.Store, engine: w.Engine, now: now,
 		erasures: map[string]map[UserHash]*pb.Erasure{}, unfinished: map[*pb.Erasure]bool{},
 	}
 	if w.Clock.Now() >= w.retryAt || slices.ContainsFunc(pending, func(erasure *pb.Erasure) bool { return !w.unfinished[erasure] }) {
