@@ -11,6 +11,7 @@ The first round trip thus overlaps the election. The first attempt wrapped `Dial
 Such a socket can also be dead, as when the peer fails over too. It therefore does not delay the ordinary dial.
 
 **Cost.** The peers count each unused socket as a failed handshake, at most one for each follower in 3 s. The margin at such a round trip is small, so a large server, whose takeover needs
-up to 2 s more, can still be late.
+up to 2 s more, can still be late. A model reviewer found that a follower could also finish TLS during the election, which saves one more round trip. That was not built: a slower takeover is
+late again, and only a link that outlives its leader would end that.
 
 **Test.** `TestJoinOnADistantPeerSurvivesAFailover` fails without the fix. `TestDeadPredialedSocketDelaysNoLink` covers the dead socket.

@@ -25,6 +25,7 @@ It shows on one machine with 150 senders, if the leader pauses 8 s after a leave
 the simulation missed no frame. Its computation takes no time, so it lacks the cost of the resend that `big-city` had.
 
 No fix was built. The sender cannot keep its old key (P4), and a longer lead only moves the limit. A fix needs a path for keys between the edges, and to the peers, that does not pass through the leader.
+A model reviewer agreed, and built nothing either. Rotating earlier moves the window without closing it, and costs a large call more rotations.
 
 **Test.** `test/known-issues/keys-late-after-a-slow-failover`.
 

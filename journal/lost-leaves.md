@@ -50,6 +50,22 @@ A device that lies about its confirmation gains nothing, since whoever may resum
 P4 can still break when no copy and no witness of a leave is reachable, and either the leave came within 16 s of the device's
 last confirmation and the server was back by then, or the disk was rolled back to a copy that has all that its reachable mirrors and peers have.
 
+## Review of the two open cases
+
+A model developer who had not written the arguments above tried to refute them, for a snapshot as new as the cut and for a disk loss with a short outage.
+
+They hold for the *device*. In the execution without a removal, P6 puts it back in the call, by a resume or by an automatic rejoin. So it gets keys in the other one too, whatever the server does. They do not
+always hold for the *membership*, in which P4 is stated:
+
+| Option | Outcome |
+| --- | --- |
+| After any known loss, end every membership | Built. The short outage's test passes, but the removed device has rejoined and decrypts at each of the test's 80 checks. `TestRandomSchedules` then breaks P6 in 5 of 40 seeds. Reverted. |
+| Delay an unmirrored receipt until the removed device can no longer prove its lease | Not built. The device rejoins in the same way, a kick on an isolated server takes up to 20 s to answer, and a removal that only a roster showed is still revived. |
+| While no mirror is reachable, hide a silent device instead of recording its leave | Not built. It covers no moderator's removal, and a device whose lease fired may rejoin anyway. |
+| Keep the log's position outside the data directory | Not built. It shows the rollback of one volume without a reboot, and a missing or moved marker would make a plain start wait for every mirror. |
+
+The review found one case in which a copy survives and the device got back in all the same. That is [fixed](reported-removal-undone-by-a-rejoin.md).
+
 ## Wrong guesses
 
 | Guess | Counterexample |

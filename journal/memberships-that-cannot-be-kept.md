@@ -11,6 +11,7 @@ No reachable copy has either event, and the device's state is the same. Keys for
 same risk, which P6 forces on every restart. Here the disk shows that events were lost, and the rejoin costs only a new membership.
 
 **Review.** It holds. The device could return its signed entry, but not the earlier events of that stream, which are lost too, nor the absence of a later leave.
+A second model reviewer checked whether a proven lease could stand in for that. It rules out a fired lease, but no removal, so it would extend an [open breach of P4](lost-leaves.md) to one more case. P4 wins.
 
 ## A device that does not read loses its node
 
@@ -19,6 +20,7 @@ its removal within 30 s. The reproduction blocks the device for 32 s. A longer c
 
 **Review.** The argument holds only for a device with one connection. One that kept a standby connection to a second node, opened while it could still receive, could send its
 keep-alives there. So a fix exists. It was not built: it doubles every server's connections, and needs sessions that extend a lease without owning its outbox.
+A second model reviewer found no cheaper way. Each new TCP connection needs the node's answer, and a browser has no other transport that works without one.
 
 ## Seed 52700159 of the multi-disk schedules
 

@@ -155,7 +155,7 @@ func (n *Node) advanceGuard() error {
 // wait of up to another electionTimeout, so no vote is split.
 func (n *Node) isFirstCandidate() bool {
 	state := n.raft.BasicStatus().RaftState
-	hasRecentLeader := n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) < electionTimeout
+	hasRecentLeader := n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) < electionTimeout+n.getTimeoutExtension(n.guard.lastLeaderContactAt)
 	if state != raft.StateFollower && state != raft.StatePreCandidate || hasRecentLeader || n.tickCount%heartbeatTickCount != 0 {
 		return false
 	}

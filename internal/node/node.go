@@ -113,6 +113,8 @@ type Node struct {
 	// waitReason says why raft is nil.
 	waitReason string
 	tickCount  int
+	// extensionEndsAt is pauseMemory after the last short pause of a leader.
+	extensionEndsAt clock.Time
 	// now advances only with the ticks, as Raft's time does, so a node that was stalled does not conclude that the
 	// others were silent.
 	now clock.Time
@@ -230,7 +232,7 @@ func (n *Node) tick() error {
 			return err
 		}
 		switch isLeading := n.getLeadership() != nil; {
-		case n.extendDiskWaits() || n.hasResigned():
+		case n.extendDiskWaits() || n.hasResigned() || n.isElectionDeferred():
 		case n.mayCampaign() || isLeading:
 			n.raft.Tick()
 			if n.isFirstCandidate() {

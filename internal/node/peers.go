@@ -66,7 +66,11 @@ func (n *Node) ensurePeer(address string) *peer {
 }
 
 func (n *Node) isReachable(p *peer) bool {
-	return p.report != nil && n.now.Sub(p.heardAt) < silenceTimeout
+	timeout := silenceTimeout
+	if p.report.GetIsLeader() {
+		timeout += n.getTimeoutExtension(p.heardAt)
+	}
+	return p.report != nil && n.now.Sub(p.heardAt) < timeout
 }
 
 // isFollowing reports whether p, which may be nil, answers this leader. A node that only sends reports may never catch up.
@@ -231,6 +235,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 		p.diskNoticeAt = n.now
 		return nil
 	}
+	n.recordLeaderPause(p)
 	p.heardAt = n.now
 	if report := message.GetReport(); report != nil {
 		p.report, p.groupID, p.isVerified, p.reportedAt = report, message.GroupId, message.IsVerified, n.now

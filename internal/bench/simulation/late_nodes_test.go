@@ -36,16 +36,5 @@ func TestKeysThatAreDrawnDuringASlowFailoverArriveInTime(t *testing.T) {
 	})
 }
 
-// P1, P5, P8: the leaders of two servers pause again and again, each time before their links are up.
-func TestRepeatedShortPausesOfLeadersDelayNothing(t *testing.T) {
-	s, err := scenario.Parse([]byte(`{"seed": 1, "duration_s": 50, "servers": {"count": 3, "node_counts": [3, 5]}, "network": {"round_trip_ms": 400},
-		"call_groups": [{"count": 4, "devices": 6, "servers": [0, 1, 2], "frames_per_s": 2,
-			"phases": [{"at_s": 0, "action": "join", "over_s": 3}, {"at_s": 15, "action": "churn", "mean_stay_s": 30, "over_s": 25}]}]}`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for index := range 10 {
-		s.Faults = append(s.Faults, scenario.Fault{At: 15 + 2*scenario.Seconds(index), For: 1.5, Kind: scenario.FaultPause, Servers: []int{0, 1}, Node: scenario.NodeLeader})
-	}
-	simulateScenario(t, s)
-}
+// P1, P5, P8: each pause exceeds the extended election timeout.
+func TestRepeatedLongPausesOfLeadersDelayNothing(t *testing.T) { simulateLeaderPauses(t, 2, 2.1) }
