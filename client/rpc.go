@@ -31,7 +31,7 @@ type Services struct {
 	Rooms rollcallv1connect.RoomServiceClient
 	Admin rollcallv1connect.AdminServiceClient
 
-	transport *http.Transport
+	authorized *authorizedClient
 }
 
 // NewServices returns the Connect clients for options, of which it uses ServerURL, FallbackURLs, Token,
@@ -45,34 +45,40 @@ func NewServices(options Options) (*Services, error) {
 		return nil, err
 	}
 	authorized := &authorizedClient{addresses: addresses, options: options}
-	authorized.transport = &http.Transport{
-		TLSClientConfig: options.TLSConfig.Clone(), DialContext: authorized.dialTCP, ForceAttemptHTTP2: true, IdleConnTimeout: idleConnectionTimeout,
-		HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-	}
-	if options.Dial == nil {
-		authorized.transport.Proxy = http.ProxyFromEnvironment
-	}
-	if len(options.FallbackURLs) > 0 {
-		authorized.transport.TLSHandshakeTimeout = failoverTimeout
-	}
+	authorized.pool.Store(authorized.newPool())
 	// The host is a placeholder, which authorizedClient replaces.
 	const baseURL = "https://server.invalid"
 	return &Services{
-		Rooms:     rollcallv1connect.NewRoomServiceClient(authorized, baseURL),
-		Admin:     rollcallv1connect.NewAdminServiceClient(authorized, baseURL),
-		transport: authorized.transport,
+		Rooms:      rollcallv1connect.NewRoomServiceClient(authorized, baseURL),
+		Admin:      rollcallv1connect.NewAdminServiceClient(authorized, baseURL),
+		authorized: authorized,
 	}, nil
 }
 
 // Close closes the idle connections.
-func (s *Services) Close() { s.transport.CloseIdleConnections() }
+func (s *Services) Close() { s.authorized.pool.Load().CloseIdleConnections() }
 
 // authorizedClient adds the server's URL and the bearer token to each request. It follows no redirect, so the
 // token goes to no other host.
 type authorizedClient struct {
-	transport *http.Transport
+	// pool has the connections for new requests.
+	pool      atomic.Pointer[http.Transport]
 	addresses *transport.AddressBook
 	options   Options
+}
+
+func (a *authorizedClient) newPool() *http.Transport {
+	pool := &http.Transport{
+		TLSClientConfig: a.options.TLSConfig.Clone(), DialContext: a.dialTCP, ForceAttemptHTTP2: true, IdleConnTimeout: idleConnectionTimeout,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+	}
+	if a.options.Dial == nil {
+		pool.Proxy = http.ProxyFromEnvironment
+	}
+	if len(a.options.FallbackURLs) > 0 {
+		pool.TLSHandshakeTimeout = failoverTimeout
+	}
+	return pool
 }
 
 // Do sends request to the server's URLs in order. It tries the next one only if the request never had a
@@ -85,12 +91,13 @@ func (a *authorizedClient) Do(request *http.Request) (response *http.Response, e
 	request.Header.Set("Authorization", "Bearer "+token)
 	for _, serverURL := range a.addresses.ListURLs() {
 		var wasConnected bool
-		response, wasConnected, err = a.sendRequest(request, serverURL)
+		pool := a.pool.Load()
+		response, wasConnected, err = a.sendRequest(pool, request, serverURL)
 		if err == nil {
-			a.rankURL(serverURL, response)
+			a.rankURL(pool, serverURL, response)
 			break
 		}
-		a.avoidURL(serverURL)
+		a.avoidURL(pool, serverURL)
 		if wasConnected || request.GetBody == nil || request.Context().Err() != nil {
 			break
 		}
@@ -99,43 +106,53 @@ func (a *authorizedClient) Do(request *http.Request) (response *http.Response, e
 }
 
 // rankURL decides from response whether later requests go to serverURL.
-func (a *authorizedClient) rankURL(serverURL string, response *http.Response) {
+func (a *authorizedClient) rankURL(pool *http.Transport, serverURL string, response *http.Response) {
 	// The status of a stream is 200 even if its body has only an error. The other statuses are those of UNAVAILABLE.
 	isStream := strings.HasPrefix(response.Header.Get("Content-Type"), "application/connect+")
 	if isStream || slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode) {
-		response.Body = avoidingBody{response.Body, func() { a.avoidURL(serverURL) }}
+		response.Body = observedBody{response.Body, func() { a.avoidURL(pool, serverURL) }}
 	} else {
 		a.addresses.Prefer(serverURL)
+		response.Body = observedBody{response.Body, func() { a.closeIfReplaced(pool) }}
 	}
 }
 
-// avoidURL also closes the idle connections, so that the next dial can select another IP address of the same host.
-func (a *authorizedClient) avoidURL(serverURL string) {
+// avoidURL also replaces pool, that of the failed request, so that the next request dials and can select another IP address
+// of the same host. Closing the idle connections would leave an HTTP/2 connection in use while requests overlap.
+func (a *authorizedClient) avoidURL(pool *http.Transport, serverURL string) {
 	a.addresses.Avoid(serverURL)
-	a.transport.CloseIdleConnections()
+	a.pool.CompareAndSwap(pool, a.newPool())
+	a.closeIfReplaced(pool)
 }
 
-// avoidingBody calls avoid when the body has been read or closed, which is when its connection becomes idle.
-type avoidingBody struct {
+// closeIfReplaced follows each request, and closes only connections that have no other.
+func (a *authorizedClient) closeIfReplaced(pool *http.Transport) {
+	if pool != a.pool.Load() {
+		pool.CloseIdleConnections()
+	}
+}
+
+// observedBody calls handleEnd when the body has been read or closed, which is when its connection can become idle.
+type observedBody struct {
 	io.ReadCloser
-	avoid func()
+	handleEnd func()
 }
 
-func (b avoidingBody) Read(buffer []byte) (int, error) {
+func (b observedBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
 	if err != nil {
-		b.avoid()
+		b.handleEnd()
 	}
 	return count, err
 }
 
-func (b avoidingBody) Close() error {
-	defer b.avoid()
+func (b observedBody) Close() error {
+	defer b.handleEnd()
 	return b.ReadCloser.Close()
 }
 
 // sendRequest sends a copy of request to serverURL.
-func (a *authorizedClient) sendRequest(request *http.Request, serverURL string) (_ *http.Response, wasConnected bool, _ error) {
+func (a *authorizedClient) sendRequest(pool *http.Transport, request *http.Request, serverURL string) (_ *http.Response, wasConnected bool, _ error) {
 	var isConnected atomic.Bool
 	ctx := httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { isConnected.Store(true) }})
 	copied := request.Clone(ctx)
@@ -148,11 +165,12 @@ func (a *authorizedClient) sendRequest(request *http.Request, serverURL string) 
 		return nil, false, err
 	}
 	copied.Host = ""
-	roundTrip := a.transport.RoundTrip
+	var response *http.Response
 	if request.URL.Path == rollcallv1connect.AdminServiceWatchRostersProcedure {
-		roundTrip = a.openWatch
+		response, err = a.openWatch(pool, copied)
+	} else {
+		response, err = pool.RoundTrip(copied)
 	}
-	response, err := roundTrip(copied)
 	return response, isConnected.Load(), err
 }
 

@@ -23,14 +23,14 @@ const (
 var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters stream, not even a keep-alive")
 
 // openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent.
-func (a *authorizedClient) openWatch(request *http.Request) (*http.Response, error) {
+func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request) (*http.Response, error) {
 	timeout := watchStartTimeout
 	if len(a.options.FallbackURLs) > 0 {
 		timeout = watchFailoverTimeout
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	body := &watchBody{ctx: ctx, cancel: cancel, timer: time.AfterFunc(timeout, func() { cancel(errSilentWatch) })}
-	response, err := a.transport.RoundTrip(request.WithContext(ctx))
+	response, err := pool.RoundTrip(request.WithContext(ctx))
 	body.timer.Stop()
 	if err != nil {
 		defer cancel(nil)
