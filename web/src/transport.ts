@@ -28,6 +28,12 @@ const maxUnqueuedDialDuration = 5.5 * second;
 const maxFirstDialBackoff = 60 * second;
 /** Once in this many dials each URL skips the probe, in case something blocks HTTP requests but not WebSockets. */
 const unprobedDialPeriod = 32;
+/**
+ * When a dial replaces hung ones without a probe: after `duration`, and only among the first `dialCount`, because browsers
+ * count each cancelled WebSocket as a failure. A silent connection keeps the lease meanwhile if its node is only slow.
+ */
+const replacementAfterSilence = { duration: 2.5 * second, dialCount: 16 };
+const replacementWithoutLease = { duration: maxUnqueuedDialDuration, dialCount: 4 };
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
 export interface TransportOptions extends Pick<ServerOptions, "token"> {
@@ -302,10 +308,11 @@ export class Transport implements ConnectionListener {
       ),
       probe: "skipped",
     };
+    const isReplacement = probeServer !== undefined && this.#cancelHungWebSockets(dial);
     this.#dials.add(dial);
     this.#startDialTimeout(dial);
     try {
-      if (probeServer && index % unprobedDialPeriod >= serverUrls.count) {
+      if (probeServer && !isReplacement && index % unprobedDialPeriod >= serverUrls.count) {
         dial.probe = "pending";
         await this.#runProbe(dial);
         if (!this.#dials.has(dial)) return;
@@ -322,6 +329,22 @@ export class Transport implements ConnectionListener {
       if (error instanceof SignedOutError) this.listener.handleSignOut(error);
       else this.#failDial(dial, convertToError(error));
     }
+  }
+
+  /**
+   * Returns true, and cancels their WebSockets, if the earlier dials to the URL of `next` hang. P8: their probes may wait on
+   * a pooled connection that a load balancer forwards to a lost node, whereas a WebSocket gets a new connection.
+   */
+  #cancelHungWebSockets(next: Dial): boolean {
+    // A node that has closed the connection has closed the pooled ones too.
+    if (this.#mayHaveLease && !this.active) return false;
+    const earlier = [...this.#dials].filter(({ serverUrl }) => serverUrl === next.serverUrl);
+    const { duration, dialCount } = this.active ? replacementAfterSilence : replacementWithoutLease;
+    const maySucceed = ({ probe, startedAt }: Dial) =>
+      probe === "answered" || (probe === "skipped" && next.startedAt - startedAt <= duration);
+    if (next.index >= dialCount || earlier.length === 0 || earlier.some(maySucceed)) return false;
+    for (const dial of earlier) if (dial.probe === "skipped") this.#cancelDial(dial);
+    return true;
   }
 
   async #runProbe(dial: Dial): Promise<void> {

@@ -144,3 +144,26 @@ for (const [name, deliveredShare] of Object.entries({ after: 1, during: 0.9 })) 
     assert.notEqual(sockets.length, 2, "the device has dialled no other node after 8 s of silence");
   });
 }
+
+test("a browser whose probes hang replaces its hung WebSocket within 3 s, but only at first", async () => {
+  const { clock, sockets } = await startTransport({ probeServer: () => new Promise(() => undefined) });
+  sockets[0]?.dispatchEvent(new Event("open"));
+  sockets[0]?.deliver({ case: "welcome", value: {} });
+  while (sockets.length === 1) await clock.advance(0.1 * second);
+  const listOpenDials = () => sockets.flatMap(({ isClosed }, index) => (index > 0 && !isClosed ? [index] : []));
+  for (const index of [1, 2, 3]) {
+    assert.deepEqual(listOpenDials(), [index]);
+    await clock.advance(3 * second);
+  }
+  await clock.advance(50 * second);
+  assert.ok(sockets.length <= 10, `${sockets.length} WebSockets would make Chromium delay the next one`);
+});
+
+test("a browser whose probes hang replaces its hung first dial", async () => {
+  const { clock, sockets } = await startTransport({ probeServer: () => new Promise(() => undefined) });
+  await clock.advance(8.6 * second);
+  assert.deepEqual(
+    sockets.map(({ isClosed }) => isClosed),
+    [true, false],
+  );
+});
