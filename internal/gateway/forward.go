@@ -73,8 +73,12 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 		if socket := getSocket(request); socket != nil {
 			defer context.AfterFunc(g.getAbortContext(), func() { socket.Close() })()
 		}
-		leader := g.options.Nodes.RouteRequest(request)
-		if leader == nil || request.Context().Value(forwardedKey{}) != nil {
+		leader, isForwarded := g.options.Nodes.RouteRequest(request), request.Context().Value(forwardedKey{}) != nil
+		if !isForwarded && g.options.CheckReady != nil && g.options.CheckReady() != nil {
+			// P8: a load balancer moves only new connections, and a script cannot close a pooled one. HTTP/2 sends GOAWAY.
+			writer.Header().Set("Connection", "close")
+		}
+		if leader == nil || isForwarded {
 			local.ServeHTTP(writer, request)
 			return
 		}
