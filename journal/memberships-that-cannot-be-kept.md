@@ -27,5 +27,5 @@ A second model reviewer found no cheaper way. Each new TCP connection needs the 
 The checker reports `P3.member_returned`. The member's home server is down from 47.5 s, the ban is acknowledged at 48.1 s, and the only two servers that have it are both wiped at 50.7 s.
 The home server never learns of the ban, so no leave is recorded, and P1 covers a disk loss only while one other copy survives. The servers are right to list the member.
 
-The checker's `mayHaveLostBan` assumes that a mirrored ban is never lost, unlike its `mayHaveLostEveryBanCopy`. It is unchanged, so that seed still fails.
+The checker assumed that a mirrored ban is never lost, and [no longer does](checker-excuses.md).
 `TestBanOfAMemberOfAStoppedServerSurvivesWhileOneCopyDoes` checks the same schedule with either one of the two disks.

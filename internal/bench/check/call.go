@@ -266,8 +266,8 @@ func (c *Call) recordLeave(now time.Duration, m *membership, server int, reason 
 			c.violations.add(RuleWrongfulLeave, now, m,
 				"%v was removed with %v, as seen on server %d, although nobody asked for that and its last keep-alive was sent at %v",
 				m, reason, server, seconds(m.keepAliveSentAt.load()))
-		} else if now < m.endedAt.load() && len(c.timeline.listDiskLosses(m.home, always, now)) > 0 && now < m.findGapEnd(c.timeline, now) {
-			c.report.ExcusedRejoinCount++
+		} else if now < m.endedAt.load() {
+			c.checkForcedRejoin(now, m)
 		}
 		m.leaveReason = reason
 	}

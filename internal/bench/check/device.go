@@ -296,13 +296,23 @@ func (d *Device) RecordKeepAlive(now time.Duration) {
 		}
 		m.keepAliveSentAt.storeMax(now)
 		// A device may not have noticed yet that its connection died with the server's process.
-		if c.timeline.servers[m.home].reachable.contains(now) && !c.timeline.wasKilledSince(m.home, d.connectedAt, now) && !d.isBoundToLostNode(now) {
-			m.keepAliveAnsweredAt = m.findAnsweredKeepAlive(c.timeline)
-			m.keepAliveDeliveredAt = max(m.keepAliveDeliveredAt, now)
-			if hasLapsed {
-				m.lapseEndedAt = now
+		if !c.timeline.servers[m.home].reachable.contains(now) || c.timeline.wasKilledSince(m.home, d.connectedAt, now) {
+			return
+		}
+		if d.isBoundToLostNode(now) {
+			if m.isProtected(c.timeline, now) || m.isProtectedWithoutNodeLoss(now) {
+				m.blockedKeepAliveAt = now
+			}
+			return
+		}
+		if hasLapsed {
+			m.lapseEndedAt = now
+			if m.findGapEnd(c.timeline, now) <= now {
+				m.gapEndedAt = now
 			}
 		}
+		m.keepAliveAnsweredAt = m.findAnsweredKeepAlive(c.timeline)
+		m.keepAliveDeliveredAt = max(m.keepAliveDeliveredAt, now)
 	})
 	if m := d.current.Load(); m != nil && m.isSettled(d.call.timeline, now-joinTimeout) {
 		d.call.measureJoin(m, now)

@@ -59,6 +59,10 @@ type membership struct {
 	firstListedAtHomeAt time.Duration
 	// lapseEndedAt is when keep-alives last resumed after a gap that may cost the membership.
 	lapseEndedAt time.Duration
+	// gapEndedAt is lapseEndedAt without the lapses that only a disk loss causes.
+	gapEndedAt time.Duration
+	// blockedKeepAliveAt is the last keep-alive that went to a lost node, and without that loss would have kept P6's protection.
+	blockedKeepAliveAt time.Duration
 	// listedAtHomeAt is when the home server last added it or had it in a snapshot, and at first
 	// requestedAt. The join has survived every disk loss that ended by then.
 	listedAtHomeAt time.Duration
@@ -91,6 +95,7 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 	*m = membership{
 		index: index, home: device.home, device: device, requestedAt: now, id: id, isSender: isSender,
 		lastRequestedAt: now, leaveAcknowledgedAt: never, dismissedAt: never, keepAliveDeliveredAt: now, lapseEndedAt: always,
+		gapEndedAt: always, blockedKeepAliveAt: always,
 		keepAliveAnsweredAt: now, firstListedAtHomeAt: never, listedAtHomeAt: now, acceptedAt: now, checkedUntil: now, divergedAt: never,
 	}
 	for _, unset := range []*atomicTime{&m.settlesAt, &m.endedAt, &m.leftAt, &m.joinAcknowledgedAt, &m.banRequestedAt, &m.banAcknowledgedAt} {

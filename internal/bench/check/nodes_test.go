@@ -77,21 +77,21 @@ func TestLossOfANodeCostsNoMembership(t *testing.T) {
 
 func TestKeepAlivesToALostNodeCountWhileTheDeviceCanDial(t *testing.T) {
 	const noStall = 1000
-	wrongful := []Rule{"P8.wrongful_leave"}
+	wrongful, blocked := []Rule{"P8.wrongful_leave"}, []Rule{RuleBlockedDeviceRemoved}
 	for name, test := range map[string]struct {
 		fault                   NodeFault
 		wasOnNode, hasRedialled bool
 		stalledAt, expiredAt    float64
 		expected                []Rule
 	}{
-		"stall before the loss":           {newNodeFault(Kill, 21, 50), true, false, 10, 35, nil},
+		"stall before the loss":           {newNodeFault(Kill, 21, 50), true, false, 10, 35, blocked},
 		"stall before the loss, too soon": {newNodeFault(Kill, 21, 50), true, false, 10, 34.999, wrongful},
-		"stall after the loss":            {newNodeFault(Pause, 21, 50), true, false, 25, 39, nil},
+		"stall after the loss":            {newNodeFault(Pause, 21, 50), true, false, 25, 39, blocked},
 		"stall after the loss, too soon":  {newNodeFault(Pause, 21, 50), true, false, 25, 38.999, wrongful},
 		"no stall":                        {newNodeFault(Kill, 21, 50), true, false, noStall, 45, wrongful},
 		"stall on another node":           {newNodeFault(Kill, 21, 50), false, false, 10, 45, wrongful},
 		"stall after a redial":            {newNodeFault(Kill, 21, 50), true, true, 25, 45, wrongful},
-		"short kill":                      {newNodeFault(Kill, 21, 21.1), true, false, 10, 45, nil},
+		"short kill":                      {newNodeFault(Kill, 21, 21.1), true, false, 10, 45, blocked},
 		"pause as short as a delay":       {newNodeFault(Pause, 21, 21.999), true, false, 10, 45, []Rule{RuleWrongfulLeave}},
 	} {
 		t.Run(name, func(t *testing.T) {
