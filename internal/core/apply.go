@@ -130,7 +130,7 @@ func (e *Engine) applyEvent(r *room, applied *event.Event, source eventSource) b
 	arrival := e.replication.BeginEvent(writer, applied, source == fromCheckpoint)
 	if arrival.IsNew {
 		if writer == r.Own && source != fromLocal {
-			e.recordLostEvent(time.UnixMilli(applied.Body.CreatedAtMs))
+			e.recordLostEvent(time.UnixMilli(applied.Body.CreatedAtMs), source)
 		}
 		e.applyContent(r, writer, applied, source, arrival.IsHistory)
 		e.storeEvent(r, applied, source)

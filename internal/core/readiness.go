@@ -136,10 +136,11 @@ func (e *Engine) getLogStatus() recovery.LogStatus {
 	return e.recovery.GetLogStatus(e.now, mirroredLogStatuses[e.options.Mirror.GetLogStatus()])
 }
 
-// recordLostEvent precedes the storing of an own event that the disk lacked.
-func (e *Engine) recordLostEvent(createdAt time.Time) {
+// recordLostEvent precedes the storing of an own event that the disk lacked. A late replay shows no need for a silent
+// mirror: the mirror package judges its own records, and a node that returns has all that its server had committed.
+func (e *Engine) recordLostEvent(createdAt time.Time, source eventSource) {
 	e.stepRecovery(recovery.LostEvent{})
-	if !e.recovery.HasDecidedMemberships() {
+	if source != fromMirror || !e.recovery.HasDecidedMemberships() {
 		e.options.Mirror.RecordLostEvent(createdAt)
 	}
 }
