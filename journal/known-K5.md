@@ -9,9 +9,8 @@ levels event.
 
 **Fix.** [Room version 3](room-version-3.md). In a room of version 2, the origin repeats a ban that lost to a kick, and a level that lost to another user's.
 
-**Still open in version 2.** The heal drops the earlier joins, and the ban of the demoted moderator, because neither sender may repeat its event. Signing an invite or a ban in another
-moderator's name would falsify the history, and a changed resolution would disagree with release 0.2. This lasts until the federation's last server is upgraded:
-[the known issue](../test/known-issues/heal-of-a-version-2-room/README.md).
+**In version 2** the heal still drops the earlier joins, and the ban of the demoted moderator, because a changed resolution would disagree with release 0.2. Upgraded servers
+[repeat both](heal-of-a-version-2-room.md).
 
 **Leads.**
 

@@ -326,6 +326,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.applyGraphUpdate(r)
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
-	isRetiring := e.retireKeys(r)
-	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRetiring
+	isRepeating, isRetiring := e.repeatRevertedEvents(r), e.retireKeys(r)
+	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating || isRetiring
 }

@@ -13,20 +13,20 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestHealOfAVersion2RoomKeepsEarlierJoinsAndBans(t *testing.T) {
+// Server b writes its events as release 0.2 does, and repeats none.
+func TestLockOfAnEarlierReleaseSurvivesAFork(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		a, ctx := f.servers["a"], context.Background()
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
 		roomID := f.startModeratedRoom(federation.SupportNone)
-		f.cut("a", "b")
-		must(0, f.servers["b"].joinRoom("late", roomID))
-		must(0, a.joinRoom("early", roomID))
-		a.applyMemberAction("anna", roomID, "@troll:a", requests.ActionBan)
-		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@anna:a", 0))
-		f.connect("a", "b")
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@bob:b", 100))
+		time.Sleep(time.Second)
+		lock := &pb.Event{Sender: "@bob:b", Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}}}
+		signed := b.newForger(roomID).signEvent(lock, b.listHeads(roomID)...)
+		f.muteServer("b")
+		must(a.engine.SetRoomName(ctx, roomID, "@owner:a", "concurrent"))
+		must(0, f.injectEvents("b", "a", roomID, signed))
 		time.Sleep(10 * time.Second)
-		a.expectMembership(roomID, "@early:a", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
-		a.expectMembership(roomID, "@troll:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+		f.expectJoinRule(roomID, abc[:1], pb.JoinRule_JOIN_RULE_INVITE)
 	})
 }
 

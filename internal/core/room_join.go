@@ -17,6 +17,9 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if r.control.HasWaitingExclusion(userID) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
 	}
+	if err := r.checkRevertedRestrictions(userID); err != nil {
+		return nil, err
+	}
 	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, nil
 	}

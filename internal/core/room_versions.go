@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -14,7 +13,7 @@ import (
 )
 
 // Any server of the directory may be invited to any room. So rooms get event.LatestRoomVersion only once all of them
-// support it. Until then, this server repeats those of its moderation events that a resolution of version 2 undoes.
+// support it. Until then, this server repeats what a resolution of version 2 undoes.
 
 // roomVersions is what the engine knows of the federation's support for event.LatestRoomVersion.
 type roomVersions struct {
@@ -77,6 +76,10 @@ func (e *Engine) upgradeRoom(r *room) {
 	if !e.roomVersions.isSupported || r.hasFailedUpgrade || !needsUpgrade || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
 		return
 	}
+	// The upgrade would record the reverted events as lost.
+	if e.repeatRevertedEvents(r) {
+		return
+	}
 	// A server without a link may be stopped for a rollback, after which it could not follow the room.
 	if slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *replication.Origin) bool {
 		return remote.IsParticipant && e.ensurePeer(remote.Peer.Name).link == nil && e.options.Directory.IsActive(remote.Peer.Name)
@@ -92,40 +95,6 @@ func (e *Engine) upgradeRoom(r *room) {
 		r.hasFailedUpgrade = true
 		e.options.Logger.Warn("cannot upgrade the room until its next load", "room", r.ID, "error", err)
 	}
-}
-
-// repeatRevertedEvents follows each resolution of peers' events in the same turn, so that no request or device sees the
-// state without them.
-func (e *Engine) repeatRevertedEvents(r *room) {
-	for r.getState().HasDisplacedEvents() && e.mayMaintain(r) {
-		reverted, repetition := r.control.PopRevertedEvent()
-		if reverted == nil {
-			continue
-		}
-		if err := e.commitRepetition(r, repetition); err != nil {
-			e.options.Logger.Warn("a concurrent event has undone a moderator's event, which cannot be repeated", "room", r.ID, "event", reverted.ID, "error", err)
-		}
-	}
-}
-
-// commitRepetition fails if the sender has lost the permission. A sender who has only left since is joined to the room
-// for this one event, if the join rule permits that. It always does after a lost lock.
-func (e *Engine) commitRepetition(r *room, repetition *pb.Event) error {
-	if !r.control.HasQuotaForRepetitions() {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "the server has used a quarter of its quota of control events")
-	}
-	sender := repetition.Sender
-	if r.findRoomDenial(sender).GetCause() != pb.DenialCause_DENIAL_CAUSE_LEFT_ROOM {
-		_, err := e.commitEvent(r, repetition)
-		return err
-	}
-	const reason = "written by the server, to repeat an event that was undone"
-	if _, err := e.commitEvent(r, event.NewMemberBody(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, reason)); err != nil {
-		return err
-	}
-	_, repetitionErr := e.commitEvent(r, repetition)
-	_, leaveErr := e.commitEvent(r, event.NewMemberBody(sender, sender, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, reason))
-	return errors.Join(repetitionErr, leaveErr)
 }
 
 // IsWithheld reports whether the server's release cannot decode the room's events.

@@ -4,30 +4,41 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// PopRevertedEvent returns the event of room.Graph.PopRevertedEvent and an unsigned body that repeats its effect, or
-// nil twice. IsBusy must be false.
-func (g *Graph) PopRevertedEvent() (reverted *event.Event, repetition *pb.Event) {
-	id, isFound := g.GetState().PopRevertedEvent()
-	if !isFound {
-		return nil, nil
+// FindRevertedEvents returns the events of room.Graph.GetRevertedEvents, or ErrBusy while a job computes them. IsBusy must
+// be false, and room.Graph.MayHaveRevertedEvents true.
+func (g *Graph) FindRevertedEvents() ([]room.RevertedEvent, error) {
+	state := g.GetState()
+	if _, isCurrent := state.GetRevertedEvents(); !isCurrent {
+		g.resolve(g.pool.hasInlineTime, state.FindRevertedEvents)
 	}
-	if reverted = g.findStored(id); reverted == nil {
-		return nil, nil
+	if g.IsBusy() {
+		return nil, ErrBusy
 	}
-	body := proto.CloneOf(reverted.Body)
-	repetition = &pb.Event{Content: body.Content, Intent: body.Intent}
-	if levels := body.GetPowerLevels(); levels != nil {
-		repetition = g.current.BuildLevelChange(string(body.IntentUserId), levels.Users[string(body.IntentUserId)])
-	}
-	repetition.Sender = body.Sender
-	return reverted, repetition
+	found, _ := state.GetRevertedEvents()
+	return found, nil
 }
 
-// HasQuotaForRepetitions reports whether this server has used under a quarter of its quota. A peer can cause one
-// repetition with each of its events, and must not use up the rest.
+// BuildRepetition returns an unsigned body with the sender and the effect of a stored event, or nil if the store has failed.
+func (g *Graph) BuildRepetition(id event.ID) *pb.Event {
+	state, reverted := g.GetState(), g.findStored(id)
+	if reverted == nil {
+		return nil
+	}
+	body := proto.CloneOf(reverted.Body)
+	repetition := &pb.Event{Content: body.Content, Intent: body.Intent}
+	if levels := body.GetPowerLevels(); levels != nil {
+		repetition = state.BuildLevelChange(string(body.IntentUserId), levels.Users[string(body.IntentUserId)])
+	}
+	repetition.Sender = body.Sender
+	return repetition
+}
+
+// HasQuotaForRepetitions reports whether this server has used under a quarter of its quota. A peer can cause
+// repetitions with each of its events, and must not use up the rest.
 func (g *Graph) HasQuotaForRepetitions() bool {
 	return g.Usage.GetUnitCount(g.pool.options.ServerName) < int(g.Usage.quota)/4
 }

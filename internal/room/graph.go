@@ -53,7 +53,7 @@ type Change struct {
 
 // Graph is the control graph of one room and its resolved state.
 type Graph struct {
-	// LocalServer affects only Result.Changes and PopRevertedEvent.
+	// LocalServer affects only Result.Changes and the reverted events.
 	LocalServer string
 	// KeyOrder authorises key retirements. If it is nil, they are rejected.
 	KeyOrder KeyOrder
@@ -77,7 +77,7 @@ type Graph struct {
 	// contents holds the variable-size contents that nodes refer to.
 	contents     paged.Bytes
 	levelChanges paged.Array[levelChangeIndex, levelChange]
-	// lineages is empty in a room of version 2, and otherwise indexed like nodes.
+	// lineages is indexed like nodes. In a room of version 2 it ends at the last FindRevertedEvents.
 	lineages paged.Array[nodeIndex, lineage]
 	// levelKeys has the key of each user whose level an event with a lineage has changed.
 	levelKeys []keyIndex
@@ -87,9 +87,7 @@ type Graph struct {
 	retirements []nodeIndex
 	// hasModeration is set by the first accepted event for which isModeration holds.
 	hasModeration bool
-	// displaced is the input of PopRevertedEvent. lastReplaced is the event that the last accepted one replaced at its parents.
-	displaced    []nodeIndex
-	lastReplaced nodeIndex
+	reverted      revertedEvents
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
@@ -299,8 +297,7 @@ func (g *Graph) computeOutcome(added *action, parents []nodeIndex) (outcome, err
 	if added.kind == kindUpgrade {
 		state, dropped = g.convertState(state, parents)
 	}
-	g.lastReplaced = g.findReplacedEvent(added, auth, state)
-	state = g.replaceEvent(state, g.lastReplaced, g.nodes.Len())
+	state = g.replaceEvent(state, g.findReplacedEvent(added, auth, state), g.nodes.Len())
 	return outcome{auth: auth, state: g.sets.freeze(state), dropped: g.sets.freeze(dropped)}, nil
 }
 
@@ -328,6 +325,9 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		g.parents.Append(parent)
 	}
 	appended.parentsEnd = g.parents.Len()
+	if len(parents) > 1 {
+		g.reverted.lastMerge = g.nodes.Len()
+	}
 	if result.isRejected {
 		g.appendNode(node{id: id, kind: kindRejected, depth: appended.depth, parentsEnd: appended.parentsEnd, state: result.state})
 		g.appendLineage(result.dropped)
@@ -362,6 +362,10 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	}
 	g.replaceHeads(parents, index)
 	g.selectHeads(event.GetServerName(added.sender), index)
+	if writer := g.findOrigin(event.GetServerName(added.sender)); added.isBaseline && g.compareDepths(index, writer.baseline) > 0 {
+		writer.baseline = index
+	}
+	g.observeAppended(index)
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.

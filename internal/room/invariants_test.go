@@ -145,6 +145,7 @@ func (h *history) addStep(step historyEvent, createdAtMs int64, parents []int) i
 	case opUnban:
 		body.Intent = intentUnban
 	}
+	body.IsBaseline = event.GetServerName(sender) == h.LocalServer && h.mayBeBaseline()
 	h.sendAt(setTimestamp(body, createdAtMs), ids...)
 	h.steps = append(h.steps, &step)
 	return len(h.steps) - 1
@@ -372,7 +373,7 @@ func (h *history) expectOrderIndependence(seed uint64) {
 		}
 	}
 	ancestors := h.mergeAncestors(h.heads)
-	full := resolution{Graph: h.Graph, ancestors: ancestors, upgrades: upgradeSet{h.Graph, h.listKeyEvents(h.upgradeKey, ancestors)}, revokers: map[keyIndex][]nodeIndex{}}
+	full := resolution{Graph: h.Graph, ancestors: ancestors, upgrades: upgradeSet{graph: h.Graph, events: h.listKeyEvents(h.upgradeKey, ancestors)}, revokers: map[keyIndex][]nodeIndex{}}
 	decided := full.selectEvents()
 	full.decideEvents(decided)
 	state, _ := full.applyStatuses(decided)

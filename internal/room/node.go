@@ -153,11 +153,12 @@ type action struct {
 	intentUserID string
 	roomVersion  uint32
 	signingKeyID uint32
+	isBaseline   bool
 }
 
 // describeBody returns the action of a control event. Its content shares memory with body.
 func describeBody(body *pb.Event) action {
-	described := action{sender: body.Sender, intent: body.Intent, signingKeyID: body.KeyId}
+	described := action{sender: body.Sender, intent: body.Intent, signingKeyID: body.KeyId, isBaseline: body.IsBaseline}
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
 		described.roomVersion = content.Create.GetRoomVersion()

@@ -1,102 +1,236 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// The state resolution of version 2 can undo a moderator's event that nobody has revoked, for example in favour of
-// its own ancestor. Its result cannot change, because earlier releases compute it too. So the event's origin repeats
-// the event, on top of the heads that undid it.
+// The state resolution of version 2 can undo an event that nobody has revoked, for example in favour of its own
+// ancestor. Its result cannot change, because earlier releases compute it too. So servers write the event's value again.
+//
+// An event is reverted if the resolved state lacks its value, but would have it had LocalServer upgraded the room at its
+// baseline. That is its deepest event with is_baseline, which it sets while it has no reverted event left to handle.
+// The answer depends only on the graph, so a restart loses none and a replay invents none. What had lost at the baseline
+// stays lost, and a server of an earlier release has no baseline.
+//
+// A repetition can lose again, and its server can be down. So until a reverted lock or ban of any origin is back, the
+// server admits no user whom it forbids, and keeps its baseline.
 
-// recordDisplaced notes the moderation events of LocalServer that leave a state of version 2 when current replaces
-// previous, other than for an event that was written to replace them.
-func (g *Graph) recordDisplaced(previous, current nodeIndex) {
-	record := func(index nodeIndex) {
-		if g.nodes.At(index).isPowerEvent() && g.getOrigin(index) == g.LocalServer && !slices.Contains(g.displaced, index) {
-			g.displaced = append(g.displaced, index)
+// RevertedEvent is a join or a moderator's event whose value is to be written again.
+type RevertedEvent struct {
+	ID event.ID
+	// Substitute is a user of LocalServer whose later event took the sender's permission, or "". It is set only for a
+	// join, where it is the sender of the lock, and for a ban, kick, lock or demotion.
+	Substitute string
+}
+
+// revertedEvents is the search for reverted events.
+type revertedEvents struct {
+	// isHandled is unset from a load, and from each change that may revert an event, until FinishRepetitions.
+	isHandled bool
+	// found is the result of FindRevertedEvents, when the graph had nodeCount nodes.
+	found     []RevertedEvent
+	nodeCount nodeIndex
+	// restrictions has the reverted locks and bans of every origin.
+	restrictions []nodeIndex
+	// lastMerge is the last node with several parents.
+	lastMerge nodeIndex
+}
+
+// findBaseline returns the baseline, or noNode if the rules of version 3 apply to it. A server without one borrows the
+// deepest of the other servers', by which it only finds restrictions.
+func (g *Graph) findBaseline() (baseline nodeIndex, isOwn bool) {
+	for _, origin := range g.origins {
+		if isOwn = origin.name == g.LocalServer && origin.baseline != noNode; isOwn {
+			baseline = origin.baseline
+			break
+		}
+		if origin.baseline != noNode && g.compareDepths(origin.baseline, baseline) > 0 {
+			baseline = origin.baseline
 		}
 	}
-	if g.nodes.At(previous).kind != kindPowerLevels {
-		if previous != noNode && previous != g.lastReplaced {
-			record(previous)
-		}
-		return
+	if baseline == noNode || g.isVersion3(g.nodes.At(baseline).state) {
+		return noNode, false
 	}
-	// Power levels carry the changes of their whole auth chain.
-	for previous != current {
+	return baseline, isOwn
+}
+
+// hasForkSinceBaseline is false if no event can be reverted.
+func (g *Graph) hasForkSinceBaseline() bool {
+	baseline, _ := g.findBaseline()
+	return baseline != noNode && (len(g.heads) > 1 || g.reverted.lastMerge > baseline)
+}
+
+// observeAppended notes an accepted event. One that is resolved as the only head takes effect, and can only be replaced.
+func (g *Graph) observeAppended(index nodeIndex) {
+	appended := g.nodes.At(index)
+	if appended.kind == kindUpgrade || appended.isPowerEvent() && (len(g.heads) > 1 || g.isLoading || len(g.reverted.restrictions) > 0) {
+		g.reverted.isHandled = false
+	}
+}
+
+// observeReplacement notes that current replaces previous in a resolved state of version 2.
+func (g *Graph) observeReplacement(previous, current nodeIndex) {
+	kind := g.nodes.At(previous).kind
+	isSuccessor := kind == kindMember && g.nodes.At(current).auth[authTarget] == previous
+	if previous != noNode && kind != kindGeneric && !isSuccessor {
+		g.reverted.isHandled = false
+	}
+}
+
+// MayHaveRevertedEvents reports whether FindRevertedEvents is due.
+func (g *Graph) MayHaveRevertedEvents() bool {
+	return !g.reverted.isHandled && g.hasModeration && g.hasForkSinceBaseline()
+}
+
+// mayBeBaseline reports whether the next event of LocalServer gets is_baseline.
+func (g *Graph) mayBeBaseline() bool {
+	baseline, _ := g.findBaseline()
+	isPending := g.MayHaveRevertedEvents() || len(g.reverted.restrictions) > 0 && g.hasForkSinceBaseline()
+	return !isPending && (g.GetVersion() == event.RoomVersion || baseline != noNode)
+}
+
+// CheckRevertedRestrictions fails if a lock or ban that the last FindRevertedEvents found forbids userID to join.
+func (g *Graph) CheckRevertedRestrictions(userID string) error {
+	if len(g.reverted.restrictions) == 0 || !g.hasForkSinceBaseline() {
+		return nil
+	}
+	membership, userKey := g.GetMembership(userID), g.findKey(userID)
+	for _, index := range g.reverted.restrictions {
 		g.countStep()
-		if previous > current {
-			record(previous)
-			previous = g.nodes.At(previous).auth[authPowerLevels]
-		} else {
-			current = g.nodes.At(current).auth[authPowerLevels]
+		switch source := *g.nodes.At(index); {
+		case source.key == userKey:
+			return newForbiddenError("%s has banned %s from the room, and a concurrent event has undone that ban until it is repeated", g.copyKeyName(source.sender), userID)
+		case source.key == joinRulesKey && membership != membershipInvite && membership != membershipJoin:
+			return newForbiddenError("%s is not invited, and a concurrent event has undone the room's lock until it is repeated or a moderator sets the join rule", userID)
 		}
 	}
+	return nil
 }
 
-// HasDisplacedEvents reports whether PopRevertedEvent may return an event.
-func (g *Graph) HasDisplacedEvents() bool { return len(g.displaced) > 0 }
+// FindRevertedEvents computes the result of GetRevertedEvents, in time in proportion to the graph. MayHaveRevertedEvents must hold.
+func (g *Graph) FindRevertedEvents() {
+	baseline, isOwn := g.findBaseline()
+	converted, lost := g.convertState(g.nodes.At(baseline).state, []nodeIndex{baseline})
+	defer g.sets.release(lost)
+	g.sets.release(converted)
+	r := resolution{Graph: g, ancestors: g.mergeAncestors(g.listResolvedHeads()), revokers: make(map[keyIndex][]nodeIndex)}
+	defer g.sets.release(r.ancestors)
+	r.upgrades = upgradeSet{graph: g, events: g.listKeyEvents(g.upgradeKey, r.ancestors), assumed: &lineage{ancestors: g.lineages.At(baseline).ancestors, dropped: lost}}
+	r.collectRetirements()
+	defer r.releaseRetirements()
+	decided := r.selectEvents()
+	r.decideEvents(decided)
+	expected, dropped := r.applyStatuses(decided)
+	defer g.sets.release(expected)
+	g.sets.release(dropped)
 
-// PopRevertedEvent returns the oldest moderation event of LocalServer whose effect a resolution of version 2 has
-// undone, although no later event replaces it and no concurrent one is more restrictive. Its sender may have lost the
-// permission for it.
-func (g *Graph) PopRevertedEvent() (id event.ID, isFound bool) {
-	slices.Sort(g.displaced)
-	for len(g.displaced) > 0 {
-		index := g.displaced[0]
-		g.displaced = g.displaced[1:]
-		if !g.hasEffect(index) && !g.isOverruled(index) {
-			return g.nodes.At(index).id, true
+	var found []RevertedEvent
+	var restrictions []nodeIndex
+	for _, index := range decided {
+		g.countStep()
+		if !g.sets.contains(expected, index) {
+			continue
+		}
+		if index = cmp.Or(r.findRepeatedJoin(index), index); !g.isReverted(index) {
+			continue
+		}
+		if source := *g.nodes.At(index); source.getMembership() == membershipBan || source.kind == kindJoinRules && g.isRestriction(index) {
+			restrictions = append(restrictions, index)
+		}
+		if substitute := g.findSubstitute(index); isOwn && (substitute != "" || g.getOrigin(index) == g.LocalServer) {
+			found = append(found, RevertedEvent{ID: g.nodes.At(index).id, Substitute: substitute})
 		}
 	}
-	g.displaced = nil
-	return event.ID{}, false
+	g.reverted.found, g.reverted.restrictions, g.reverted.nodeCount = found, restrictions, g.nodes.Len()
 }
 
-// hasEffect reports whether the resolved state has the value that the power event at index sets.
-func (g *Graph) hasEffect(index nodeIndex) bool {
+// findRepeatedJoin returns the kept join of a local user that the invite at index directly follows, or noNode. Only a
+// reverted join can be followed by an invite, which is the first half of its repetition.
+func (r *resolution) findRepeatedJoin(index nodeIndex) nodeIndex {
+	source := *r.nodes.At(index)
+	if source.getMembership() != membershipInvite || event.GetServerName(r.getKeyName(source.key)) != r.LocalServer {
+		return noNode
+	}
+	previous := r.selectWinner(source.key, r.lineages.At(index).ancestors, func(other nodeIndex) bool { return other != index && r.getStatus(other) == statusKept })
+	if r.nodes.At(previous).getMembership() != membershipJoin {
+		return noNode
+	}
+	return previous
+}
+
+// GetRevertedEvents returns the reverted events that concern LocalServer, ancestors first. isCurrent is false if
+// FindRevertedEvents has not run since the last Add.
+func (g *Graph) GetRevertedEvents() (found []RevertedEvent, isCurrent bool) {
+	return g.reverted.found, g.reverted.nodeCount == g.nodes.Len()
+}
+
+// FinishRepetitions reports that each result of GetRevertedEvents has been repeated, or cannot be.
+func (g *Graph) FinishRepetitions() {
+	remaining := slices.DeleteFunc(g.reverted.restrictions, func(index nodeIndex) bool { return !g.isReverted(index) })
+	g.reverted = revertedEvents{isHandled: true, restrictions: remaining, lastMerge: g.reverted.lastMerge}
+}
+
+// isReverted reports whether the resolved state lacks the value of the event at index, which version 3 would select. A
+// repetition never overrides a more restrictive event that its sender had not seen, even one that version 3 would drop.
+func (g *Graph) isReverted(index nodeIndex) bool {
 	source := *g.nodes.At(index)
 	current := g.keys.At(source.key).current
-	switch source.kind {
-	case kindPowerLevels:
+	var hasEffect bool
+	switch {
+	case !source.isPowerEvent() && source.getMembership() != membershipJoin:
+		return false
+	case source.kind == kindPowerLevels:
 		userID := g.readLevelUser(index)
-		return g.readUserLevel(index, userID) == g.readCurrentLevels(&action{sender: userID}).getUserLevel(userID)
-	case kindJoinRules:
-		return g.readJoinRule(index) == g.readJoinRule(current)
-	case kindMember:
-		return source.membership == g.nodes.At(current).membership
+		current = g.findCurrentLevelEvent(userID)
+		hasEffect = userID == "" || g.readUserLevel(index, userID) == g.readUserLevel(current, userID)
+	case source.kind == kindJoinRules:
+		hasEffect = g.readJoinRule(index) == g.readJoinRule(current)
+	case source.kind == kindMember:
+		hasEffect = source.membership == g.nodes.At(current).membership
+	default:
+		hasEffect = index == current
 	}
-	return index == current
+	return !hasEffect && (current == noNode || g.descendsFrom(index, current) || g.getRestrictiveness(current) <= g.getRestrictiveness(index))
 }
 
-// isOverruled reports whether an event for the same value descends from index, or is concurrent and more restrictive.
-func (g *Graph) isOverruled(index nodeIndex) bool {
-	isRelated := make([]bool, g.nodes.Len())
-	isRelated[index] = true
-	var parents []nodeIndex
-	for later := index + 1; later < g.nodes.Len(); later++ {
-		g.countStep()
-		parents = g.appendNodeParents(parents[:0], later)
-		isRelated[later] = slices.ContainsFunc(parents, func(parent nodeIndex) bool { return isRelated[parent] })
+// findCurrentLevelEvent returns the event that sets the level of userID in the resolved state, or noNode.
+func (g *Graph) findCurrentLevelEvent(userID string) nodeIndex {
+	if g.isVersion3(g.current) {
+		return g.findLevelEvent(g.current, userID)
 	}
-	var stricter []nodeIndex
-	userID := g.readLevelUser(index)
-	for other := g.keys.At(g.nodes.At(index).key).latest; other != noNode; other = g.nodes.At(other).previousOfKey {
-		g.countStep()
-		switch {
-		case other == index || g.readLevelUser(other) != userID:
-		case isRelated[other]:
-			return true
-		case g.getRestrictiveness(other) > g.getRestrictiveness(index):
-			stricter = append(stricter, other)
+	return g.findLastLevelChange(g.keys.At(powerLevelsKey).current, userID)
+}
+
+// findSubstitute returns RevertedEvent.Substitute for the event at index.
+func (g *Graph) findSubstitute(index nodeIndex) string {
+	source := *g.nodes.At(index)
+	var causes []nodeIndex
+	switch {
+	case source.getMembership() == membershipJoin:
+		causes = []nodeIndex{g.keys.At(joinRulesKey).current}
+	case g.isRestriction(index):
+		causes = []nodeIndex{g.keys.At(source.sender).current, g.findCurrentLevelEvent(g.copyKeyName(source.sender))}
+	}
+	for _, cause := range causes {
+		if cause != index && g.descendsFrom(cause, index) && g.isRestriction(cause) && g.getOrigin(cause) == g.LocalServer {
+			return g.copyKeyName(g.nodes.At(cause).sender)
 		}
 	}
-	if len(stricter) == 0 {
-		return false
+	return ""
+}
+
+// isRestriction reports whether the event at index is a ban, kick, lock or demotion.
+func (g *Graph) isRestriction(index nodeIndex) bool {
+	switch g.nodes.At(index).kind {
+	case kindPowerLevels:
+		change, isChange := g.findOwnLevelChange(index)
+		return isChange && change.nextLevel < change.previousLevel
+	case kindJoinRules:
+		return g.readJoinRule(index) != pb.JoinRule_JOIN_RULE_PUBLIC
 	}
-	isRelated[noNode] = true
-	g.markAncestors(isRelated, g.appendNodeParents(nil, index)...)
-	return slices.ContainsFunc(stricter, func(other nodeIndex) bool { return !isRelated[other] })
+	return g.canRevoke(index)
 }

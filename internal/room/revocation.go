@@ -51,7 +51,7 @@ func (g *Graph) resolveRevocations(events []nodeIndex) (state, dropped stateSet)
 	}
 	r.ancestors, r.revokers = g.mergeAncestors(events), make(map[keyIndex][]nodeIndex)
 	defer g.sets.release(r.ancestors)
-	r.upgrades = upgradeSet{g, g.listKeyEvents(g.upgradeKey, r.ancestors)}
+	r.upgrades = upgradeSet{graph: g, events: g.listKeyEvents(g.upgradeKey, r.ancestors)}
 	retirements := r.collectRetirements()
 	defer r.releaseRetirements()
 	if slices.ContainsFunc(slices.Concat(r.upgrades.events, retirements), func(index nodeIndex) bool { return !g.descendsFrom(deepest, index) }) {

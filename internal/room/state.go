@@ -104,7 +104,7 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 		}
 		key.current = current
 		if !isVersion3 {
-			g.recordDisplaced(previous, current)
+			g.observeReplacement(previous, current)
 		}
 		g.countEvent(previous, -1)
 		g.countEvent(current, +1)

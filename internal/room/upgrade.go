@@ -98,10 +98,15 @@ func (g *Graph) convertState(state stateSet, parents []nodeIndex) (converted, lo
 type upgradeSet struct {
 	graph  *Graph
 	events []nodeIndex
+	// assumed is nil, or the lineage of a further upgrade that the graph lacks.
+	assumed *lineage
 }
 
 func (s upgradeSet) holdsForAll(isMatch func(upgrade *lineage) bool) bool {
-	return len(s.events) > 0 && !slices.ContainsFunc(s.events, func(upgrade nodeIndex) bool {
+	if s.assumed != nil && !isMatch(s.assumed) {
+		return false
+	}
+	return (s.assumed != nil || len(s.events) > 0) && !slices.ContainsFunc(s.events, func(upgrade nodeIndex) bool {
 		s.graph.countStep()
 		return !isMatch(s.graph.lineages.At(upgrade))
 	})

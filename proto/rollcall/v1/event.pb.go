@@ -351,6 +351,9 @@ type Event struct {
 	// Set in a call event if the origin's mirrors show that its wall clock is behind. It is the time that they confirm, and
 	// the retention period counts from it.
 	ConfirmedAtMs int64 `protobuf:"varint,14,opt,name=confirmed_at_ms,json=confirmedAtMs,proto3" json:"confirmed_at_ms,omitempty"`
+	// Set in a control event of a room that was created with version 2, if the origin has nothing left to repeat there.
+	// The origin repeats what a resolution of version 2 undoes from this event on. Other servers ignore it.
+	IsBaseline bool `protobuf:"varint,13,opt,name=is_baseline,json=isBaseline,proto3" json:"is_baseline,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*Event_Create
@@ -487,6 +490,13 @@ func (x *Event) GetConfirmedAtMs() int64 {
 		return x.ConfirmedAtMs
 	}
 	return 0
+}
+
+func (x *Event) GetIsBaseline() bool {
+	if x != nil {
+		return x.IsBaseline
+	}
+	return false
 }
 
 func (x *Event) GetContent() isEvent_Content {
@@ -1287,7 +1297,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x89\b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaa\b\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1302,7 +1312,9 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	" \x01(\x0e2\x13.rollcall.v1.IntentR\x06intent\x12$\n" +
 	"\x0eintent_user_id\x18\v \x01(\fR\fintentUserId\x12(\n" +
 	"\x10erased_before_ms\x18\x0f \x01(\x03R\x0eerasedBeforeMs\x12&\n" +
-	"\x0fconfirmed_at_ms\x18\x0e \x01(\x03R\rconfirmedAtMs\x121\n" +
+	"\x0fconfirmed_at_ms\x18\x0e \x01(\x03R\rconfirmedAtMs\x12\x1f\n" +
+	"\vis_baseline\x18\r \x01(\bR\n" +
+	"isBaseline\x121\n" +
 	"\x06create\x18\x10 \x01(\v2\x17.rollcall.v1.RoomCreateH\x00R\x06create\x12=\n" +
 	"\fpower_levels\x18\x11 \x01(\v2\x18.rollcall.v1.PowerLevelsH\x00R\vpowerLevels\x127\n" +
 	"\n" +

@@ -1,0 +1,27 @@
+# A heal of a room of version 2 dropped earlier joins and bans
+
+**Found** as the rest of [the bug of the heal](known-K5.md). A model tester also showed it on three upgraded servers: the room's first moderation fell into the cut, so the room still had version 2 at the heal.
+
+**Cause.** Only an event's own sender repeated it, and neither a user who was dropped from a locked room nor a demoted moderator has the permission.
+
+**Fix.** The [search for reverted events](repetition-from-transient-state.md) finds both.
+
+- A dropped user's server writes an invite by one of its members and the join, in the commit that merges the fork, so the user's devices stay in the call. If that server has no member left or runs release 0.2, the
+  lock's server writes the invite, and the user can enter again.
+- A ban, kick, lock or demotion is repeated in the name of the user whose later event took the sender's permission. That user had seen it in force, had not reversed it, and outranks its sender. Nothing that grants a
+  permission is repeated in another name.
+
+**Rejected.**
+
+- Upgrading a room once its own servers support version 3. Every user of a server of release 0.2 would be refused that room, public or not, for as long as one operator is late.
+- A second join at the parents from before the heal, which needs no invite. It passes only for a user without an earlier leave, since the replay applies that first.
+
+**Cost.** The history has invites, joins and bans that no user has requested, with a reason that says so.
+
+**Tests.** `TestHealOfAVersion2RoomKeepsEarlierJoinsAndBans` and `TestDroppedUserOfAServerWithoutMembersIsInvited` in `internal/core`.
+
+## What remains
+
+[The known issue](../test/known-issues/heal-of-a-version-2-room/README.md) is an event that only a server of release 0.2, or one without a member, could repeat. The resolution cannot change while that release computes
+it too, and only a server can sign for its users. Another server could write the value for one of its own moderators, but that user has made no such decision, and a room need not have one. Upgraded servers
+[refuse the users](reverted-lock-admits-users.md) whom the event forbids. A kick by release 0.2 can also lose to a concurrent repetition of its target's join, as it can to any concurrent join.
