@@ -86,6 +86,8 @@ type Options struct {
 	RequireLink func(peer string) (release func())
 	// GetRoomSupport returns what is known of a server, which may be this one. It must not block.
 	GetRoomSupport func(serverName string) federation.RoomSupport
+	// HasOlderNode is nil, or reports whether another node is known to lack event.LatestRoomVersion. It must not block.
+	HasOlderNode func() bool
 	// GraphTuning is nil outside tests and the simulation.
 	GraphTuning *graph.Tuning
 	Limits      Limits

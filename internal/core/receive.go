@@ -124,6 +124,7 @@ func (e *Engine) applyRoomInput(from *sender, r *room, input inbound.Input) {
 	switch body := input.Body.(type) {
 	case inbound.Events:
 		if r != nil {
+			body.Events = e.omitEventsForOlderNodes(r, body.Events)
 			e.applyPeerEvents(r, e.ensureOrigin(r, from.Name), body, from.lane)
 		}
 	case inbound.ProofLinks:

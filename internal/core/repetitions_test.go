@@ -127,7 +127,9 @@ func TestReplayOfTheMirrorsRepeatsNoRevokedEvent(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		history := b.listHistory(roomID)
 		// A log is in the order of arrival.
-		slices.SortStableFunc(history, func(first, second *event.Event) int { return cmp.Compare(first.Body.CreatedAtMs, second.Body.CreatedAtMs) })
+		slices.SortStableFunc(history, func(first, second *event.Event) int {
+			return cmp.Compare(first.Body.CreatedAtMs, second.Body.CreatedAtMs)
+		})
 		b.restartWithEmptyDisk()
 		must(0, b.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(history)})))
 		time.Sleep(20 * time.Second)

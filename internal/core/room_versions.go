@@ -97,6 +97,19 @@ func (e *Engine) upgradeRoom(r *room) {
 	}
 }
 
+// omitEventsForOlderNodes returns events without those that a node of an earlier release could not load as the leader. A
+// bootstrap that needs one fails, and otherwise a later summary offers it again.
+func (e *Engine) omitEventsForOlderNodes(r *room, events []*event.Event) []*event.Event {
+	isUnreadable := func(received *event.Event) bool { return event.RequiresLatestVersion(received.Body) }
+	if e.options.HasOlderNode == nil || !slices.ContainsFunc(events, isUnreadable) || !e.options.HasOlderNode() || e.options.Store.HasLatestRooms() {
+		return events
+	}
+	err := apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "room %s has version %d, which a node of server %s lacks; its operator must upgrade every node", r.ID, event.LatestRoomVersion, e.options.ServerName)
+	e.options.Logger.Warn("refused a room for a node of an earlier release", "error", err)
+	e.replication.FailBootstrap(r.Room, err)
+	return slices.DeleteFunc(slices.Clone(events), isUnreadable)
+}
+
 // IsWithheld reports whether the server's release cannot decode the room's events.
 func (h roomHistory) IsWithheld(serverName string) bool {
 	return h.room.getState().GetVersion() == event.LatestRoomVersion && h.room.engine.options.GetRoomSupport(serverName) == federation.SupportNone

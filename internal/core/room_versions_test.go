@@ -218,3 +218,26 @@ func TestLockIsRepeatedAfterItsSenderHasLeft(t *testing.T) {
 		b.expectMembership(roomID, "@owner:a", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
 	})
 }
+
+func TestServerWithAnOlderNodeStoresNoEventOfVersion3(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		c := f.servers["c"]
+		upgradedID := f.startModeratedRoom(federation.SupportNone)
+		f.roomSupports.Clear()
+		roomIDs, hasOlderNode := []string{upgradedID, f.shareRoom("a", "b")}, true
+		must(0, c.engine.stage(func() error { c.engine.options.HasOlderNode = func() bool { return hasOlderNode }; return nil }))
+		for _, roomID := range roomIDs {
+			if err := c.joinRoom("u", roomID); err == nil || !strings.Contains(err.Error(), "must upgrade every node") {
+				t.Errorf("the join returned %v, expected a refusal that names the nodes", err)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		if c.engine.options.Store.HasLatestRooms() {
+			t.Error("the store has an event of version 3")
+		}
+		must(0, c.engine.stage(func() error { hasOlderNode = false; return nil }))
+		for _, roomID := range roomIDs {
+			must(0, c.joinRoom("u", roomID))
+		}
+	})
+}

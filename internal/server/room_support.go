@@ -13,3 +13,12 @@ func (s *server) hasOlderNodes(r *run) bool {
 	status := local.GetStatus()
 	return status.HasOlderNode || (status.HasUnheardNode && !r.store.HasLatestRooms())
 }
+
+// hasReportedOlderNode is hasOlderNodes without the nodes that have not reported, whose loss must cost no room (P8).
+func (s *server) hasReportedOlderNode() bool {
+	if s.nodes == nil {
+		return false
+	}
+	local := s.nodes.current.Load()
+	return local != nil && local.GetStatus().HasOlderNode
+}

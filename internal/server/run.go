@@ -260,6 +260,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		GetPublishedRoom: getPublishedRoom,
 		Preloaded:        r.preloaded,
 		GetRoomSupport:   r.network.GetRoomSupport,
+		HasOlderNode:     s.hasReportedOlderNode,
 		RequireLink:      r.network.Require,
 		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
