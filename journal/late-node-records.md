@@ -11,7 +11,7 @@ third. When the other returned with the only copy of the ban, it replaced its st
 each leader until one has replayed them and appended them to its own log. It does so only when the leader lacks an entry that the node knows to be
 committed, which proves a rollback. Each node syncs its commit index once it has stood for a tick, so that this knowledge survives a power loss.
 
-An election that may have lost entries skips terms. One path did not: a node that had heard the longest log and then lost its holder. It now skips them too.
+An election that may have lost entries [skips terms](late-node-with-a-higher-term.md). One path did not: a node that had heard the longest log and then lost its holder. It now skips them too.
 
 **My first fix caused a worse bug.** It replayed the unapplied end of the log after every such election, since a follower may not know that its last entry was
 committed. A second model tester showed that a plain power failure of all three nodes is enough for that election. The old leader then replayed a ban that was

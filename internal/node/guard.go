@@ -39,8 +39,12 @@ type guard struct {
 	verifiedIndex uint64
 }
 
-// minTermGap exceeds the terms that a rolled-back node may have forgotten.
-const minTermGap = 1 << 20
+const (
+	// minTermGap exceeds the terms that ordinary elections use.
+	minTermGap = 1 << 20
+	// termGapRange makes it unlikely that two branches, each unaware of the other's gaps, end within minTermGap of each other.
+	termGapRange = 1 << 36
+)
 
 func (n *Node) hasGuardTimedOut() bool { return n.now.Sub(n.guard.lastLeaderContactAt) >= guardTimeout }
 
@@ -82,12 +86,14 @@ func (n *Node) hearsMajorityOfOthers() bool {
 	})
 }
 
-// summarizeReports returns the highest term and the longest log of the reachable nodes of the group.
+// summarizeReports returns the highest term of the reachable nodes of the group, and the longest log of those on this node's branch.
 func (n *Node) summarizeReports() (term uint64, lastEntry *pb.LogPosition) {
 	for _, p := range n.peers {
 		if n.isInGroup(p) {
 			term = max(term, p.report.Term)
-			lastEntry = slices.MaxFunc([]*pb.LogPosition{lastEntry, p.report.LastEntry}, comparePositions)
+			if !n.isOnOtherBranch(p) {
+				lastEntry = slices.MaxFunc([]*pb.LogPosition{lastEntry, p.report.LastEntry}, comparePositions)
+			}
 		}
 	}
 	return term, lastEntry
@@ -108,15 +114,16 @@ func (n *Node) rejoinGroup() error {
 	term, n.guard.floor = n.summarizeReports()
 	voters, verifiedCount := n.listVoters(), 0
 	for _, address := range voters {
-		if p := n.peers[address]; p != nil && n.isInGroup(p) && p.isVerified {
+		if p := n.peers[address]; p != nil && n.isInGroup(p) && p.isVerified && !n.isOnOtherBranch(p) {
 			verifiedCount++
 		}
 	}
-	n.guard.isFloorVerified = verifiedCount > len(voters)/2
+	// One of such a majority has each committed entry, unless this node is on another branch.
+	n.guard.isFloorVerified = verifiedCount > len(voters)/2 && comparePositions(n.guard.floor, n.log.getCommittedEntry()) >= 0
 	if n.hasGroupState() && !n.hearsMajorityOfOthers() && !n.hearsLeader() {
 		// The silent nodes may know later terms, so skip far ahead. If a term were reused, Raft would treat two
 		// different entries with the same term and index as equal.
-		term = max(term, n.log.state.Term) + minTermGap + drawID()%minTermGap
+		term = max(term, n.log.state.Term) + minTermGap + drawID()%termGapRange
 	}
 	if state := n.log.state; term >= state.Term {
 		state.Term, state.Vote = term, state.NodeId
@@ -162,7 +169,7 @@ func (n *Node) isFirstCandidate() bool {
 	voters, heardCount := n.listVoters(), countTrue(n.guard.hasHeardLeader)
 	var candidates []*peer
 	for _, address := range voters {
-		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping {
+		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping && !n.isOnOtherBranch(p) {
 			candidates, heardCount = append(candidates, p), heardCount+countTrue(p.report.HasHeardLeader)
 		}
 	}
@@ -195,14 +202,17 @@ func (g *guard) clearVerification() {
 }
 
 // contradictsLeader reports whether the log of a message's leader differs from the committed part of this node's
-// log. Raft assumes that this cannot happen, and would acknowledge that part without comparing it.
-func (n *Node) contradictsLeader(message *raftpb.Message, acknowledged *pb.LogPosition) bool {
-	commitIndex, snapshot := n.log.state.CommitIndex, message.GetSnapshot().GetMetadata()
-	commitTerm, _ := n.log.Term(commitIndex) // The log has it.
+// log. Raft assumes that this cannot happen, and would acknowledge that part without comparing it. leaderEntry is
+// one more entry of the leader's log, or nil.
+func (n *Node) contradictsLeader(message *raftpb.Message, leaderEntry *pb.LogPosition) bool {
+	committed, snapshot := n.log.getCommittedEntry(), message.GetSnapshot().GetMetadata()
 	isContradicted := func(term, index uint64) bool {
-		return index <= commitIndex && (term > commitTerm || !n.log.hasEntry(&pb.LogPosition{Term: term, Index: index}))
+		if index > committed.Index {
+			return term != 0 && term < committed.Term
+		}
+		return term > committed.Term || !n.log.hasEntry(&pb.LogPosition{Term: term, Index: index})
 	}
-	return isContradicted(acknowledged.GetTerm(), acknowledged.GetIndex()) || isContradicted(message.GetLogTerm(), message.GetIndex()) ||
+	return isContradicted(leaderEntry.GetTerm(), leaderEntry.GetIndex()) || isContradicted(message.GetLogTerm(), message.GetIndex()) ||
 		isContradicted(snapshot.GetTerm(), snapshot.GetIndex()) ||
 		slices.ContainsFunc(message.GetEntries(), func(entry *raftpb.Entry) bool { return isContradicted(entry.GetTerm(), entry.GetIndex()) })
 }
@@ -228,7 +238,8 @@ func (n *Node) mayCampaign() bool { return n.guard.floor == nil && !n.isStopping
 func (n *Node) mayHandle(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return comparePositions(&pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}, n.guard.floor) >= 0
+		return comparePositions(&pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}, n.guard.floor) >= 0 &&
+			!n.isOnOtherBranch(n.findPeerByID(message.GetFrom()))
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()
 	default:

@@ -116,3 +116,86 @@ func TestFailedHandOverLeadsToElection(t *testing.T) {
 		g.waitForLeader(maxElectionDuration, followers[1:]...)
 	})
 }
+
+func (m *machine) readNodeID() uint64 {
+	state, _, err := readState(m.store)
+	requireNoError(m.group.t, err)
+	return state.NodeId
+}
+
+// splitLog commits lateRows on late and forgetful, and then rows on the rolled-back forgetful and lagging. The first branch
+// skips terms so often that it outranks the second. late stays down.
+func splitLog(g *testGroup, late, forgetful, lagging *machine, lateRows, rows []string) {
+	files := forgetful.copyDisk()
+	lagging.cutPower()
+	for range 12 {
+		late.cutPower()
+		forgetful.cutPower()
+		late.start()
+		forgetful.start()
+		g.waitForLeader(guardTimeout+maxElectionDuration, late, forgetful)
+	}
+	findLeader(late, forgetful).commitRows(lateRows...)
+	time.Sleep(time.Second)
+	late.cutPower()
+	forgetful.restartWith(files)
+	lagging.start()
+	g.waitForLeader(guardTimeout+maxElectionDuration, forgetful, lagging).commitRows(rows...)
+	time.Sleep(time.Second)
+}
+
+func TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		for _, rowCounts := range [][2]int{{1, 1}, {1, 15}, {5, 1}, {1, 80}, {30, 80}} {
+			runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {
+				rows, previousID := createRows("kept", rowCounts[1]), late.readNodeID()
+				splitLog(g, late, followers[0], followers[1], createRows("lost", rowCounts[0]), rows)
+				if isRestarted {
+					for _, m := range followers {
+						m.cutPower()
+						m.start()
+					}
+				}
+				late.start()
+				time.Sleep(2 * maxElectionDuration)
+				g.waitUntilReady(g.machines...)
+				g.requireRows(rows, g.machines...)
+				if late.readNodeID() == previousID {
+					g.t.Errorf("rowCounts %v: the node has not left the group, so it has kept no record for a replay", rowCounts)
+				}
+			})
+		}
+	}
+}
+
+// The late node has compacted the entries by which the others could recognize its branch.
+func TestLateNodeThatIsAheadOfAllOthersIsNotIntact(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {
+		splitLog(g, late, followers[0], followers[1], createRows("late", 80), []string{"mirrored"})
+		late.start()
+		if g.waitForLeader(2*maxElectionDuration, late).getLeadership().IsIntact {
+			g.t.Error("the leader would not replay the mirrors")
+		}
+	})
+}
+
+// keepOrphanedRecords recognizes another branch by its distance in terms.
+func TestBranchesThatSkipTermsIndependentlyEndFarApart(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, absent *machine, pair []*machine) {
+		absent.cutPower()
+		files := []*vfs.MemFS{pair[0].copyDisk(), pair[1].copyDisk()}
+		var terms []uint64
+		for range 6 {
+			for index, m := range pair {
+				m.cutPower()
+				m.files = files[index].CrashClone(vfs.CrashCloneCfg{})
+			}
+			pair[0].start()
+			pair[1].start()
+			terms = append(terms, g.waitForLeader(guardTimeout+maxElectionDuration, pair...).getLeadership().term)
+		}
+		if spread := slices.Max(terms) - slices.Min(terms); spread < 1000*minTermGap {
+			g.t.Errorf("the terms %d lie within %d of each other", terms, spread)
+		}
+	})
+}

@@ -77,7 +77,7 @@ func (n *Node) receiveSnapshot(accepted net.Conn) {
 		n.staged = staged
 		switch {
 		case n.raft == nil || header.GroupId != n.log.state.GroupId:
-		case message.GetTerm() >= n.raft.BasicStatus().GetTerm() && n.contradictsLeader(message, nil):
+		case message.GetTerm() >= n.raft.BasicStatus().GetTerm() && n.contradictsLeader(message, n.peers[header.Address].getCompactedEntry()):
 			return n.leaveGroup()
 		default:
 			n.stepRaft(message)

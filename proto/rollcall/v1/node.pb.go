@@ -289,7 +289,9 @@ type NodeReport struct {
 	// Why the node should not lead, or empty.
 	Problem string `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The latest room version that the node's release supports. Zero means 2.
-	RoomVersion   uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	// As in NodeState. Version 0.2 sends none.
+	TermStarts    []*LogPosition `protobuf:"bytes,31,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *NodeReport) GetRoomVersion() uint32 {
 		return x.RoomVersion
 	}
 	return 0
+}
+
+func (x *NodeReport) GetTermStarts() []*LogPosition {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
 }
 
 // NodeState is what a node stores of itself.
@@ -880,7 +889,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc1\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfc\x04\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -903,7 +912,9 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"device_url\x18\r \x01(\tR\tdeviceUrl\x12(\n" +
 	"\x10has_heard_leader\x18\x0e \x01(\bR\x0ehasHeardLeader\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x12!\n" +
-	"\froom_version\x18\x1e \x01(\rR\vroomVersion\"\xbe\x02\n" +
+	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x129\n" +
+	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
+	"termStarts\"\xbe\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -980,19 +991,20 @@ var file_rollcall_v1_node_proto_depIdxs = []int32{
 	1,  // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
 	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
 	8,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
-	1,  // 5: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	1,  // 6: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
-	5,  // 7: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	9,  // 8: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	10, // 9: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	11, // 10: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
-	7,  // 11: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	12, // 12: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1,  // 5: rollcall.v1.NodeReport.term_starts:type_name -> rollcall.v1.LogPosition
+	1,  // 6: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
+	1,  // 7: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
+	5,  // 8: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
+	9,  // 9: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	10, // 10: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	11, // 11: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	7,  // 12: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
+	12, // 13: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
