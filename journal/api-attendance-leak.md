@@ -14,4 +14,8 @@ for every request about another user but an invite.
 success instead hides nothing: the member reads the room's invites next, and finds none. Only forbidding members to invite would. Unlike the
 old probes, each wrong guess writes an event. The threat model lists it.
 
+**Review.** Another model looked for a different mechanism, and built none. Two documented behaviours give the answer between them: any member may invite a stranger, and `GetRoom` shows
+every member the open invites. So a fix must drop one of them, which breaks programs written for release 0.2, or list a joined user as invited, which is a wrong answer. Hiding
+the list is not even enough, since `ListEvents` shows a member its own invite as a signed event, which the room's rules reject for a joined user.
+
 **Test.** `TestAnswersToANonModeratorRevealNoAttendance` in `internal/core`.

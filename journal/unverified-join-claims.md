@@ -17,6 +17,10 @@ undetected rollback, the reports of earlier SDKs, and proofs from before a key r
 
 **Test.** `TestFalseDepartureReportsEndNoMembership` replaces a test that expected the rejoin.
 
+**Review.** Another model considered three ways to refuse the remaining false report, and built none. Counting only reporters whose membership was recovered fails, because an honest
+reporter's join can be lost with the same leave. Counting only reporters of an earlier SDK fails, because anyone can claim to be one. Letting the subject's running lease refute the
+report fails, because a device that a moderator has just removed has one too. The server sees the same in both cases, and P4 outranks one rejoin.
+
 ## `is_rejoin`
 
 **How it showed.** Any `Join` with that flag skipped admission in an overload.
