@@ -11,6 +11,9 @@ The other two stay. A server that lacks the parents of a ban must decide by what
 sender, then the ban looks exactly like one that a demoted or invented moderator has forged. Applying it lets any former moderator's server remove any member at will, and waiting delays an honest
 ban. Only trust in one server's word for the room's state tells them apart, and no server has that role. The delay needs a server whose user has or had authority over the moderator.
 
+Two narrower rules were examined, and neither was built. A proof could name the event that revokes the demotion, but without their parents the receiver cannot see that the two are concurrent. Or a waiting ban could apply
+if any user of its origin may issue it, which gives that server no new power. That helps only a moderator on a higher moderator's server, and ends the target's memberships for an honest ban that a demotion then revokes.
+
 ## Splitting a room with a second server (K19)
 
 [No rule with a bound on a room's size can prevent it](large-graphs.md#two-colluders). Bans, kicks and removals cross the split, the log names the server to revoke, and the revocation heals it.
