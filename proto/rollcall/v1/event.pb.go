@@ -663,7 +663,7 @@ func (*Event_KeyRetirement) isEvent_Content() {}
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 3, or 2 while a server of the federation lacks that version. The rules of 1, in an older room, ignore intents.
+	// 3, or 2 while a server of the federation lacks that version. A room of version 1 rejects every event.
 	RoomVersion uint32 `protobuf:"varint,1,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// Makes the event ID, and so the room ID, unique.
 	Nonce         []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`

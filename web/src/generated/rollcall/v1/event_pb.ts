@@ -231,7 +231,7 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
  */
 export type RoomCreate = Message<"rollcall.v1.RoomCreate"> & {
   /**
-   * 3, or 2 while a server of the federation lacks that version. The rules of 1, in an older room, ignore intents.
+   * 3, or 2 while a server of the federation lacks that version. A room of version 1 rejects every event.
    *
    * @generated from field: uint32 room_version = 1;
    */
