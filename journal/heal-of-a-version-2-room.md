@@ -16,6 +16,9 @@
 - Upgrading a room once its own servers support version 3. Every user of a server of release 0.2 would be refused that room, public or not, for as long as one operator is late.
 - A second join at the parents from before the heal, which needs no invite. It passes only for a user without an earlier leave, since the replay applies that first.
 
+**A bug of the first version.** It took every invite that follows a join for half of a repetition, and so joined a user who had rightly been dropped and was invited later. The simulation's model of moderation
+showed it, in one of 120 seeds that were run with every room kept at version 2. An invite now counts only if it is newer than the baseline.
+
 **Cost.** The history has invites, joins and bans that no user has requested, with a reason that says so.
 
 **Tests.** `TestHealOfAVersion2RoomKeepsEarlierJoinsAndBans` and `TestDroppedUserOfAServerWithoutMembersIsInvited` in `internal/core`.

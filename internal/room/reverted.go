@@ -149,10 +149,11 @@ func (g *Graph) FindRevertedEvents() {
 }
 
 // findRepeatedJoin returns the kept join of a local user that the invite at index directly follows, or noNode. Only a
-// reverted join can be followed by an invite, which is the first half of its repetition.
+// reverted join can be followed by an invite, which is the first half of its repetition. An invite from before the baseline
+// does not count, because it makes any join that it replaces look kept.
 func (r *resolution) findRepeatedJoin(index nodeIndex) nodeIndex {
 	source := *r.nodes.At(index)
-	if source.getMembership() != membershipInvite || event.GetServerName(r.getKeyName(source.key)) != r.LocalServer {
+	if source.getMembership() != membershipInvite || r.sets.contains(r.upgrades.assumed.ancestors, index) || event.GetServerName(r.getKeyName(source.key)) != r.LocalServer {
 		return noNode
 	}
 	previous := r.selectWinner(source.key, r.lineages.At(index).ancestors, func(other nodeIndex) bool { return other != index && r.getStatus(other) == statusKept })

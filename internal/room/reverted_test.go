@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func TestRevertedEventsOfVersion2(t *testing.T) {
@@ -78,6 +79,13 @@ func TestRevertedEventsOfVersion2(t *testing.T) {
 			h.LocalServer = event.GetServerName(creator)
 			h.sendStep(opInvite, 0, 6, merged)
 			h.sendStep(opLeave, 3, 3, merged)
+			return nil
+		},
+		"revoked join whose user was invited before the baseline": func(h *history, base int) []int {
+			h.LocalServer = event.GetServerName(historyUsers[5])
+			invited := h.sendStep(opInvite, 0, 5, h.sendStep(opJoin, 5, 5, base), h.sendStep(opLock, 0, 0, base))
+			h.sendAt(&pb.Event{Sender: "@other:f", IsBaseline: true, Content: leave("@other:f").Content}, h.sendAt(invite(creator, "@other:f"), h.events[invited].ID))
+			h.sendAt(leave(historyUsers[4]), h.events[invited].ID)
 			return nil
 		},
 		"another server's lock": func(h *history, base int) []int {
