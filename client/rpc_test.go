@@ -68,3 +68,27 @@ func TestWatchWithoutKeepAlivesEndsOnlyWhenItsServerIsSilent(t *testing.T) {
 		}
 	})
 }
+
+// A load balancer can pass the next connection to the same hung node.
+func TestWatchOfTheOnlyURLGivesUpAHungHandshakeEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket, hungNode := net.Pipe()
+		defer hungNode.Close()
+		dial := func(context.Context, string, string) (net.Conn, error) { return socket, nil }
+		services, err := NewServices(Options{ServerURL: "https://example.com", Token: NewStaticToken("token"), Dial: dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer services.Close()
+		startedAt := time.Now()
+		stream, err := services.Admin.WatchRosters(t.Context(), &pb.WatchRostersRequest{})
+		if err == nil {
+			defer stream.Close()
+			stream.Receive()
+			err = stream.Err()
+		}
+		if delay := time.Since(startedAt); connect.CodeOf(err) != connect.CodeUnavailable || delay > 5*time.Second {
+			t.Errorf("the watch ended after %v with %v, expected UNAVAILABLE within 5 s", delay, err)
+		}
+	})
+}

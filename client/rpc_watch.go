@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"time"
 
 	"connectrpc.com/connect"
@@ -16,7 +17,8 @@ import (
 const (
 	// watchStartTimeout covers the start of a server, which answers once it is ready.
 	watchStartTimeout = 15 * time.Second
-	// watchFailoverTimeout applies if the server has other URLs. It covers a node's wait for an election.
+	// watchFailoverTimeout applies if the server has other URLs, and otherwise until there is a connection, since a load
+	// balancer may select a hung node. It covers a node's wait for an election.
 	watchFailoverTimeout = 5 * time.Second
 )
 
@@ -24,12 +26,11 @@ var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters
 
 // openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent.
 func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request) (*http.Response, error) {
-	timeout := watchStartTimeout
-	if len(a.options.FallbackURLs) > 0 {
-		timeout = watchFailoverTimeout
-	}
 	ctx, cancel := context.WithCancelCause(request.Context())
-	body := &watchBody{ctx: ctx, cancel: cancel, timer: time.AfterFunc(timeout, func() { cancel(errSilentWatch) })}
+	body := &watchBody{ctx: ctx, cancel: cancel, timer: time.AfterFunc(watchFailoverTimeout, func() { cancel(errSilentWatch) })}
+	if len(a.options.FallbackURLs) == 0 {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { body.timer.Reset(watchStartTimeout) }})
+	}
 	response, err := pool.RoundTrip(request.WithContext(ctx))
 	body.timer.Stop()
 	if err != nil {
