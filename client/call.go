@@ -232,6 +232,7 @@ func (c *Call) startLeave() {
 		return
 	}
 	c.leave, c.request = &operation{}, request{id: c.request.id}
+	c.revokeExportedKey()
 	if c.endErr == nil && (c.membership == nil || !c.membership.isRequested) {
 		c.leave.isDone = true
 		c.endCall(ErrLeft)
@@ -351,6 +352,7 @@ func (c *Call) endCall(cause error) {
 		return
 	}
 	c.endErr = cmp.Or(c.failure, cause)
+	c.revokeExportedKey()
 	c.connector.stop()
 	c.notifyWaiters()
 	c.client.mutex.Lock()

@@ -61,3 +61,32 @@ func TestEngineIsToldWhenTheValidityOfItsKeyFalls(t *testing.T) {
 		}
 	})
 }
+
+func TestEngineIsToldOnceWhenItsMembershipEnds(t *testing.T) {
+	endMembership := func(reason pb.LeaveReason) func(*Call) {
+		return func(call *Call) {
+			ended := &pb.MembershipEnded{PublicKey: call.membership.publicKey, Reason: reason}
+			_ = deliverMessage(call, &pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: ended}})
+		}
+	}
+	for name, end := range map[string]func(*Call){
+		"removal": endMembership(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL), "expiry": endMembership(pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED),
+		"hang-up": func(call *Call) { call.membership.isRequested = true; call.startLeave() }, "close": (*Call).Close,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			call := newOfflineCall(t)
+			call.handleTimer()
+			if _, _, err := call.ExportSenderKey(); err != nil {
+				t.Fatal(err)
+			}
+			eventCount := 0
+			call.observer.SenderKeyChanged = func(KeyIndex) { eventCount++ }
+			end(call)
+			countAtEnd := eventCount
+			call.Close()
+			if countAtEnd != 1 || eventCount != 1 {
+				t.Errorf("%s: SenderKeyChanged ran %d times, and %d with Close, expected once", name, countAtEnd, eventCount)
+			}
+		})
+	}
+}

@@ -217,6 +217,16 @@ func (c *Call) observeSenderKey() {
 	}
 }
 
+// revokeExportedKey tells an engine that the membership of its key is ending.
+func (c *Call) revokeExportedKey() {
+	if own := c.membership; own != nil && own.exportedUntil != 0 {
+		own.exportedUntil = 0
+		if c.observer.SenderKeyChanged != nil {
+			c.observer.SenderKeyChanged(own.observedIndex)
+		}
+	}
+}
+
 const (
 	maxWorkerCount = 4
 	// minWorkerShare is the least number of key agreements for which it is worth starting a goroutine.

@@ -35,6 +35,6 @@ type Observer struct {
 	// KeyReceived runs for each key that authenticates, duplicates included.
 	KeyReceived func(Key)
 	// SenderKeyChanged runs before the first frame under index: after a switch or a ratchet step. It also runs, with
-	// the same index, when an exported key must no longer be used up to its ValidUntil.
+	// the same index, when an exported key must no longer be used up to its ValidUntil, as at the end of the membership.
 	SenderKeyChanged func(index KeyIndex)
 }

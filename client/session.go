@@ -349,6 +349,7 @@ func (c *Call) applyMembershipEnded(ended *pb.MembershipEnded) {
 		c.endCall(&RemovedError{Reason: ended.Reason, Denial: decodeDenial(ended.Denial)})
 		return
 	}
+	c.revokeExportedKey()
 	previousPublicKey := c.membership.publicKey
 	c.startMembership(c.client.GetUserID())
 	c.membership.previousPublicKey, c.request = previousPublicKey, request{id: c.request.id}
