@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/media"
@@ -22,6 +24,7 @@ type joinCommand struct {
 }
 
 func (c *joinCommand) Run(ctx context.Context, console *Console) error {
+	signal.Ignore(syscall.SIGPIPE) // It would end the process without a hang-up.
 	device, err := c.newDevice()
 	if err != nil {
 		return err

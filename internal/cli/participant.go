@@ -58,6 +58,9 @@ func (p *terminalParticipant) run(parent context.Context) error {
 		select {
 		case line := <-output:
 			p.console.printLine("%s", line)
+			if err := p.console.getOutputError(); err != nil {
+				stop(err)
+			}
 		case <-ctx.Done():
 		}
 	}
