@@ -9,6 +9,9 @@
 **Fix.** A server that stops marks its store, and its next start removes the mark. A copy with the mark still waits for every mirror. It counts as intact if each has a complete
 copy of the log and nothing newer, because a later run of the original sends them a segment at once.
 
+**A gap in that fix.** A model tester started a mirror while the copy waited for it, and the devices rejoined. A mirror calls its copy complete only after its own recovery, so the
+copy now gives it 7 s for that. A move beside a mirror that has lost its copy takes that much longer.
+
 | Rejected | Why |
 | --- | --- |
 | Count every copy as intact once both mirrors show nothing newer | That undoes the detection, and a removed device gets keys again. |

@@ -132,6 +132,8 @@ type recovery struct {
 	// progressedAt is when a fetch last brought a new record, or else when fetching became possible.
 	progressedAt  clock.Time
 	replayedCount uint64
+	// heardAllAt is when a restore had first heard every holder, or zero.
+	heardAllAt clock.Time
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {
@@ -213,7 +215,7 @@ func (r *recovery) canFinish() bool {
 			}
 		}
 	}
-	return !r.needsRestore || len(r.listUnheardHolders()) == 0 && !r.isRestoreEmpty()
+	return !r.needsRestore || len(r.listUnheardHolders()) == 0 && !r.isRestoreEmpty() && !r.isAwaitingCompleteCopies()
 }
 
 func (r *recovery) finish() error {

@@ -74,10 +74,24 @@ func (m *Mirror) areFormerMirrorsCovered() bool {
 func (m *Mirror) recordPossibleLoss(batch *store.Batch) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if len(m.chosen) == 0 || len(m.abandoned) > 0 || slices.ContainsFunc(m.chosen, func(name string) bool { return !m.heard[name].isComplete }) {
+	if len(m.chosen) == 0 || len(m.abandoned) > 0 || m.hasIncompleteCopy() {
 		m.hasLostRecords = true
 		m.RecordLoss(batch)
 	}
+}
+
+// hasIncompleteCopy reports whether a mirror has not stated that its copy is complete. The caller must hold m.mutex.
+func (m *Mirror) hasIncompleteCopy() bool {
+	return slices.ContainsFunc(m.chosen, func(name string) bool { return !m.heard[name].isComplete })
+}
+
+// isAwaitingCompleteCopies reports whether a moved store that has heard every holder should still wait before
+// recordPossibleLoss. A mirror that has just started calls its copy complete only after its own recovery. The caller must
+// hold r.mutex.
+func (r *recovery) isAwaitingCompleteCopies() bool {
+	now := r.options.Clock.Now()
+	r.heardAllAt = cmp.Or(r.heardAllAt, now)
+	return !r.hasLostRecords && len(r.abandoned) == 0 && r.hasIncompleteCopy() && now.Sub(r.heardAllAt) < inventoryTimeout
 }
 
 // listSilentHolders returns the unheard holders that are not serving their copies, or have taken over timeout for a

@@ -8,7 +8,9 @@ import (
 )
 
 func TestMovedStoreIsIntactOnlyIfEveryMirrorRulesOutALaterRun(t *testing.T) {
-	for fault, expected := range map[string]LogStatus{"none": LogIntact, "later run": LogTruncated, "wiped mirror": LogTruncated, "accepted loss": LogTruncated} {
+	for fault, expected := range map[string]LogStatus{
+		"none": LogIntact, "restarted mirror": LogIntact, "later run": LogTruncated, "wiped mirror": LogTruncated, "accepted loss": LogTruncated,
+	} {
 		runFederation(t, 4, func(f *testFederation) {
 			// These are the marks of Store.DetectCopy on the copy of a stopped server.
 			owner := f.servers["a"]
@@ -28,6 +30,10 @@ func TestMovedStoreIsIntactOnlyIfEveryMirrorRulesOutALaterRun(t *testing.T) {
 			case "wiped mirror":
 				f.wipe("b")
 				f.start("b")
+			case "restarted mirror":
+				f.crash("b", "d") // c waits for its mirror d.
+				f.crash("c")
+				f.start("b", "c")
 			case "accepted loss":
 				f.crash("b")
 			}
