@@ -2,8 +2,10 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -55,6 +57,55 @@ func TestOnlyAMoveOfAStoppedServerKeepsItsMemberships(t *testing.T) {
 			}
 		})
 	}
+}
+
+// P1, P4: the copies are older than a mirrored suspension.
+func TestCopiesOfAllNodesWaitForTheirMirrors(t *testing.T) {
+	t.Parallel()
+	options := make([]cluster.ServerOptions, 2)
+	options[0].OtherNodes = make([]cluster.NodeOptions, 2)
+	servers := launchWithOptions(t, cluster.Options{Servers: options}).Servers
+	nodes, mirror, operator := servers[0].Nodes, servers[1], newServerShell(t, servers[0])
+	if readFile(t, filepath.Join(nodes[0].Config.DataDirectory, store.IdentityFileName)) == "" {
+		t.Skipf("the file system of %s records no birth times", nodes[0].Config.DataDirectory)
+	}
+	restartNodes := func(change func(data string) error) {
+		for _, node := range nodes {
+			node.Kill()
+		}
+		for _, node := range nodes {
+			requireSuccess(t, errors.Join(change(node.Config.DataDirectory), node.Start()))
+		}
+	}
+	waitForMirror := func() {
+		waitUntil(t, stepTimeout, func() error {
+			output, err := operator.tryCommand("status")
+			return errors.Join(err, checkContains(strings.Join(strings.Fields(output), " "), mirror.Name+" true 0"))
+		})
+	}
+	waitForMirror()
+	restartNodes(func(data string) error { return os.CopyFS(data+".copy", os.DirFS(data)) })
+	operator.waitForSuccess("user", "suspend", servers[0].FormatUserID("suspended"))
+	waitForMirror()
+	mirror.Kill()
+	restartNodes(func(data string) error { return errors.Join(os.RemoveAll(data), os.Rename(data+".copy", data)) })
+	waitUntil(t, stepTimeout, func() error {
+		_, err := operator.tryCommand("status")
+		return checkContains(fmt.Sprint(err), "accept-loss "+mirror.Name)
+	})
+	requireSuccess(t, mirror.Start())
+	for _, node := range nodes {
+		requireSuccess(t, node.WaitUntilReady(newStepContext(t)))
+	}
+	operator.expectFailure("suspended", "room", "create", "--as", "suspended")
+
+	t.Log("A plain restart no longer waits for the mirror.")
+	time.Sleep(2 * time.Second) // Each node clears its mark, and a commit syncs that.
+	operator.waitForSuccess("room", "create", "--as", "owner")
+	waitForMirror()
+	mirror.Kill()
+	restartNodes(func(string) error { return nil })
+	requireSuccess(t, nodes[0].WaitUntilReady(newStepContext(t)))
 }
 
 func runUntilMirrored(t *testing.T, server *cluster.Server) {

@@ -37,6 +37,8 @@ type guard struct {
 	// unverified leader.
 	isVerified    bool
 	verifiedIndex uint64
+	// hasClearedCopy is set once the node has first been verified, after which a copied disk no longer counts as old.
+	hasClearedCopy bool
 }
 
 const (
@@ -154,6 +156,10 @@ func (n *Node) advanceGuard() error {
 	}
 	if g.verifiedIndex != 0 && n.group.Applied.Index >= g.verifiedIndex && n.leadership == nil {
 		g.isVerified, g.verifiedIndex = true, 0
+	}
+	if g.isVerified && !g.hasClearedCopy {
+		g.hasClearedCopy = true
+		return n.options.Store.ClearNodeCopy()
 	}
 	return nil
 }

@@ -89,6 +89,11 @@ func (s *server) serveStore(ctx context.Context) error {
 	defer opened.Close() // Its error repeats the failure that ended the run.
 	s.saveDirectoryCopy()
 	if s.nodes != nil {
+		if isCopy, err := opened.DetectNodeCopy(); err != nil {
+			return startError{error: err}
+		} else if isCopy {
+			s.Logger.Warn("the data directory is a copy and may be old, so this node waits for every mirror if it leads before it has caught up", "data_directory", s.Config.DataDirectory)
+		}
 		return s.executeNode(ctx, opened)
 	}
 	if err := node.CheckDetached(opened); err != nil {
@@ -117,6 +122,11 @@ func (s *server) listenForPeers() (net.Listener, error) {
 
 // executeRun serves from the store of r until ctx ends or that store fails.
 func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) error {
+	if r.leadership != nil && !r.isFailover() {
+		if err := r.store.RestoreNodeCopy(); err != nil {
+			return startError{error: err}
+		}
+	}
 	incarnation := core.NewIncarnation()
 	if err := s.createNetwork(r, incarnation); err != nil {
 		return startError{error: err}

@@ -36,6 +36,57 @@ func (s *Store) DetectCopy() (isCopy bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	return s.checkIdentity(func(isCopy bool) error {
+		if !isCopy && !wasStopped {
+			return nil
+		}
+		batch := s.NewBatch()
+		batch.deleteRow([]byte(stoppedKey))
+		if !wasStopped {
+			batch.RequireRestore()
+		} else if isCopy {
+			batch.putRow([]byte(needsRestoreKey), nil)
+		}
+		return s.applyAndSync(batch)
+	})
+}
+
+// DetectNodeCopy is DetectCopy for one of several nodes, which must not write shared rows alone. It marks only this
+// node, because the others may have everything that the copy lacks.
+func (s *Store) DetectNodeCopy() (isCopy bool, err error) {
+	return s.checkIdentity(func(isCopy bool) error {
+		if !isCopy {
+			return nil
+		}
+		batch := s.NewBatch()
+		batch.putRow([]byte(nodeCopyKey), nil)
+		return s.applyAndSync(batch)
+	})
+}
+
+// RestoreNodeCopy durably sets NeedsRestore if the node has the mark of DetectNodeCopy. s is the store of a leader that
+// no verified majority has elected.
+func (s *Store) RestoreNodeCopy() error {
+	if _, isCopy, err := s.readMetadata(nodeCopyKey); !isCopy {
+		return err
+	}
+	batch := s.NewBatch()
+	batch.putRow([]byte(needsRestoreKey), nil)
+	return s.applyAndSync(batch)
+}
+
+// ClearNodeCopy removes the mark of DetectNodeCopy, once the node has every acknowledged write.
+func (s *Store) ClearNodeCopy() error {
+	if _, isCopy, err := s.readMetadata(nodeCopyKey); !isCopy {
+		return err
+	}
+	batch := s.NewBatch()
+	batch.deleteRow([]byte(nodeCopyKey))
+	return s.Apply(batch)
+}
+
+// checkIdentity passes its result to recordResult, and only then makes the files an original.
+func (s *Store) checkIdentity(recordResult func(isCopy bool) error) (isCopy bool, err error) {
 	path := s.options.FS.PathJoin(s.options.Directory, IdentityFileName)
 	recorded, actual, err := readIdentity(s.options.FS, path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -43,17 +94,8 @@ func (s *Store) DetectCopy() (isCopy bool, err error) {
 	}
 	isOriginal := err == nil && recorded == actual
 	isCopy = !isOriginal && recorded != "" && actual != ""
-	if isCopy || wasStopped {
-		batch := s.NewBatch()
-		_ = batch.batch.Delete([]byte(stoppedKey), nil)
-		if !wasStopped {
-			batch.RequireRestore()
-		} else if isCopy {
-			batch.putRow([]byte(needsRestoreKey), nil)
-		}
-		if err := s.applyAndSync(batch); err != nil {
-			return false, fmt.Errorf("record the start of the store: %w", err)
-		}
+	if err := recordResult(isCopy); err != nil {
+		return false, fmt.Errorf("record the start of the store: %w", err)
 	}
 	if isOriginal {
 		return false, nil

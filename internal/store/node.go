@@ -13,6 +13,7 @@ import (
 const (
 	nodeStateKey    = "N/state"
 	nodeEntryPrefix = "N/entry/" // index: an entry of the replicated log
+	nodeCopyKey     = "N/copy"
 	groupStateKey   = "v/group"
 
 	sharedStart, sharedEnd = "a", "\xff"
@@ -50,6 +51,7 @@ func (s *Store) ScanLogEntries(firstIndex, endIndex uint64, visit func(entry []b
 // DeleteNodeState makes the store that of a server with one node.
 func (b *Batch) DeleteNodeState() {
 	b.deleteRow([]byte(nodeStateKey))
+	b.deleteRow([]byte(nodeCopyKey))
 	b.deleteRow([]byte(groupStateKey))
 	b.DeleteLogEntries(0, math.MaxUint64)
 }
