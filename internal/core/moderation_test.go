@@ -72,14 +72,17 @@ func TestEntrantAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 // The record has what server b had attached before it lost its disk. No other server is up.
 func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 	for name, listBodies := range moderationCases {
-		for suffix, test := range map[string]struct{ isRestarted, isSplit bool }{
+		for suffix, test := range map[string]struct{ isRestarted, isSplit, isVersion3 bool }{
 			"": {}, ", with a restart": {isRestarted: true}, ", with a tick between two records and a restart": {isRestarted: true, isSplit: true},
+			", in version 3": {isVersion3: true}, ", in version 3 with a tick and a restart": {isRestarted: true, isSplit: true, isVersion3: true},
 		} {
 			t.Run(name+suffix, func(t *testing.T) {
 				names := []string{"a", "b", "c", "m"}
 				runFederation(t, names, func(f *testFederation) {
 					b := f.servers["b"]
-					f.keepRoomVersion2() // Version 3 resolves the slow chain within the budget of a replay.
+					if !test.isVersion3 {
+						f.keepRoomVersion2()
+					}
 					slow := b.restartWithSlowClock()
 					roomID, _ := f.startCall(names)
 					events := f.signAfterSlowChain(roomID, 800, listBodies("@excluded:b"))
@@ -97,7 +100,9 @@ func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testin
 						events = events[firstEventCount:]
 					}
 					must(0, b.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(events)})))
-					b.expectSlowEventsToWait(roomID)
+					if !test.isVersion3 { // Version 3 resolves the slow chain within the budget of a replay.
+						b.expectSlowEventsToWait(roomID)
+					}
 					if time.Sleep(time.Second); test.isRestarted {
 						b.crash()
 						release = b.blockJobs(roomID, graph.JobResolution)

@@ -296,7 +296,7 @@ func (d *Device) RecordKeepAlive(now time.Duration) {
 		}
 		m.keepAliveSentAt.storeMax(now)
 		// A device may not have noticed yet that its connection died with the server's process.
-		if !c.timeline.servers[m.home].reachable.contains(now) || c.timeline.wasKilledSince(m.home, d.connectedAt, now) {
+		if !c.timeline.isKeepAliveDelivered(m.home, now) || c.timeline.wasKilledSince(m.home, d.connectedAt, now) {
 			return
 		}
 		if d.isBoundToLostNode(now) {

@@ -219,6 +219,15 @@ func (t *Timeline) isShortPause(server int, downtime interval) bool {
 	return downtime.end-downtime.start < connectedRoundTripMax && !t.wasKilledSince(server, downtime.start, downtime.end)
 }
 
+// isKeepAliveDelivered reports whether a keep-alive that is sent at sentAt reaches the server. A short pause only delays it.
+func (t *Timeline) isKeepAliveDelivered(server int, sentAt time.Duration) bool {
+	home := &t.servers[server]
+	if downtime, isDown := home.down.findInterval(sentAt); isDown {
+		return t.isShortPause(server, downtime) && home.reachable.contains(downtime.start-1) && home.reachable.contains(downtime.end)
+	}
+	return home.reachable.contains(sentAt)
+}
+
 // isIsolatedAt is false during a downtime that has a resume deadline of its own. A short pause has none, and
 // counts as isolated if the server is unreachable both before and after it.
 func (t *Timeline) isIsolatedAt(server int, at time.Duration) bool {

@@ -18,3 +18,15 @@ func TestRunOfShortPausesExtendsAKeepAliveGapByAtMostFourSeconds(t *testing.T) {
 		allowed: 39, forbidden: 38.999, expected: []Rule{RuleWrongfulLeave},
 	}})
 }
+
+// A paused process reads the keep-alive when it continues, so the device has no gap.
+func TestKeepAliveThatIsSentDuringAShortPauseProtectsTheDevice(t *testing.T) {
+	var pauses []Fault
+	for start := 20.75; start < 45; start++ {
+		pauses = append(pauses, newFault(Pause, start, start+0.5, 1))
+	}
+	h := newHistory(t, pauses...)
+	h.advanceTo(42.5)
+	h.expireLease(h.bob)
+	expectRules(t, h.finish(), RuleWrongfulLeave)
+}

@@ -216,6 +216,8 @@ func TestDeviceIgnoresALeaverThatItsRolledBackServerListsAgain(t *testing.T) {
 		})
 		time.Sleep(limits.ConvergenceTimeout)
 		f.requireNoError(b.verifyResumed())
+		leaver.Close() // It has resumed, as in the known issue snapshot-revives-a-membership.
+		f.waitUntil(limits.MaxSilence, f.verifyCall(b, c))
 		if count := b.countChanges(client.MemberAdded, "leaver"); count != 1 {
 			f.Errorf("b added the leaver %d times, expected once", count)
 		}

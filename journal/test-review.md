@@ -1,0 +1,43 @@
+# Review of the tests that changed since version 0.2
+
+A model that had written none of them read each modified or deleted test, checker rule and model from f104dce to 442942a, and compared it with the promises. No scenario file has changed.
+Its own changes below have had no such review.
+
+## Weaker than before, and corrected
+
+| Test or rule | What it had lost | Now |
+| --- | --- | --- |
+| The checker's limit of 4 s on [short pauses](checker-excuses.md#two-errors-of-the-checker) | A keep-alive that was sent during such a pause never counted. With the limit, a device that sent one every 4 s could be removed without a violation | It counts: `TestKeepAliveThatIsSentDuringAShortPauseProtectsTheDevice`. 150 seeds of `TestShortPauseSchedules` pass |
+| `TestDeviceIgnoresALeaverThatItsRolledBackServerListsAgain` | Its predecessor's check that the rosters agree in the end | It checks that after the leaver has stopped. See below |
+| `TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes` | Rooms of the current version | It runs in both versions |
+
+The second test fails with the old check alone, because the leaver resumes: both disks that had its leave were rolled back. It gets keys from the device that had missed the leave,
+and the device that saw the leave disagrees with its server. That is the known issue `snapshot-revives-a-membership`, whose description had required that no other server or device saw the leave.
+
+## As strict
+
+| Change | Reason |
+| --- | --- |
+| The wait for every mirror, in the checker and in the tests that now wipe a mirror or accept its loss | The promises excuse that wait, and the checker does so only while the server is unready |
+| A member may return if every copy of its ban is lost | P1 needs one surviving copy, and no leave was recorded |
+| `ghost` on devices, 100 leaves for a drain, the two new rules for rejoins | Stricter |
+| The driver's roster stream and the runner's rollback | The driver no longer helps the stream off a lost node, and a rollback is as undetectable as before |
+| `TestStalePowerLevelsAuthorizeNoBan` expects one ban to apply | The lower of two concurrent levels wins, so that ban is authorised. It still must not apply during the partition |
+| The delays in an idle room, the refusals in a grace period and for an incomplete history, the browser's redials | Each asserts the exact new behaviour |
+| Fewer users in the test of the quota, more senders in that of the outbox | They avoid a new limit, and the assertions are unchanged |
+| One more round trip in `TestInterruptedCompactionsDoNotAccumulate` | It ensures that there is a compaction to interrupt |
+| The model's TTL | Each property is checked against its worse room version |
+
+Each test of a fixed or narrowed known issue has a regular successor with its assertions. Five whose setup had changed also pass in their original text, 3 of 3 runs each: the lost leave of a peer, the
+outage after a crash loop, the forked stay, the leaves beyond the quota, and the heal in version 2. Two differ for a reason:
+
+- The resume in a second frame needs the harness to say that the device has a membership.
+- The successor of `TestRetiredKeyCannotLiftABan` lets the server run after its rotation. The original case, in which it does not, remains open as `revoked-key-signs-events`.
+
+The ports of [the replaced authority](operator-replace-authority.md) and [the node without the key](nodes-node-without-current-key.md) have the checks of the testers' scripts, but the first restarts all servers at once and the
+second is simulated. So both scripts ran once more on real processes, with `--installed` and without the wait for that node. Both pass.
+
+## Still weaker
+
+- Overlapping faults of nodes are judged [without the timed rules](checker-excuses.md#the-older-excuses).
+- `TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead` runs only in version 2, since its events are not slow in version 3.
