@@ -10,6 +10,7 @@
   lock's server writes the invite, and the user can enter again.
 - A ban, kick, lock or demotion is repeated in the name of the user whose later event took the sender's permission. That user had seen it in force, had not reversed it, and outranks its sender. Nothing that grants a
   permission is repeated in another name.
+- A lost invite, and a user's own lost leave, are repeated by their origins too. The simulation's model showed both.
 
 **Rejected.**
 
@@ -28,3 +29,5 @@ showed it, in one of 120 seeds that were run with every room kept at version 2. 
 [The known issue](../test/known-issues/heal-of-a-version-2-room/README.md) is an event that only a server of release 0.2, or one without a member, could repeat. The resolution cannot change while that release computes
 it too, and only a server can sign for its users. Another server could write the value for one of its own moderators, but that user has made no such decision, and a room need not have one. Upgraded servers
 [refuse the users](reverted-lock-admits-users.md) whom the event forbids. A kick by release 0.2 can also lose to a concurrent repetition of its target's join, as it can to any concurrent join.
+
+Nothing removes an event that version 2 keeps and version 3 would revoke, such as a join that is concurrent with a lock which itself lost.

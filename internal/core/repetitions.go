@@ -58,7 +58,7 @@ func (e *Engine) commitRepetitions(r *room) {
 			return
 		}
 		if err != nil {
-			e.options.Logger.Warn("a concurrent event has undone a join or a moderator's event, which cannot be repeated", "room", r.ID, "event", reverted.ID, "error", err)
+			e.options.Logger.Warn("a concurrent event has undone a membership or a moderator's event, which cannot be repeated", "room", r.ID, "event", reverted.ID, "error", err)
 		}
 	}
 	r.getState().FinishRepetitions()

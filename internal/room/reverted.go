@@ -19,7 +19,7 @@ import (
 // A repetition can lose again, and its server can be down. So until a reverted lock or ban of any origin is back, the
 // server admits no user whom it forbids, and keeps its baseline.
 
-// RevertedEvent is a join or a moderator's event whose value is to be written again.
+// RevertedEvent is a member event or a moderator's event whose value is to be written again.
 type RevertedEvent struct {
 	ID event.ID
 	// Substitute is a user of LocalServer whose later event took the sender's permission, or "". It is set only for a
@@ -182,7 +182,7 @@ func (g *Graph) isReverted(index nodeIndex) bool {
 	current := g.keys.At(source.key).current
 	var hasEffect bool
 	switch {
-	case !source.isPowerEvent() && source.getMembership() != membershipJoin:
+	case !source.isPowerEvent() && source.kind != kindMember:
 		return false
 	case source.kind == kindPowerLevels:
 		userID := g.readLevelUser(index)
@@ -191,7 +191,8 @@ func (g *Graph) isReverted(index nodeIndex) bool {
 	case source.kind == kindJoinRules:
 		hasEffect = g.readJoinRule(index) == g.readJoinRule(current)
 	case source.kind == kindMember:
-		hasEffect = source.membership == g.nodes.At(current).membership
+		isOwnLeave := source.getMembership() == membershipLeave && source.sender == source.key
+		hasEffect = source.membership == g.nodes.At(current).membership || isOwnLeave && current == noNode
 	default:
 		hasEffect = index == current
 	}

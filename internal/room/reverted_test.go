@@ -84,9 +84,23 @@ func TestRevertedEventsOfVersion2(t *testing.T) {
 		"revoked join whose user was invited before the baseline": func(h *history, base int) []int {
 			h.LocalServer = event.GetServerName(historyUsers[5])
 			invited := h.sendStep(opInvite, 0, 5, h.sendStep(opJoin, 5, 5, base), h.sendStep(opLock, 0, 0, base))
-			h.sendAt(&pb.Event{Sender: "@other:f", IsBaseline: true, Content: leave("@other:f").Content}, h.sendAt(invite(creator, "@other:f"), h.events[invited].ID))
+			h.sendAt(&pb.Event{Sender: "@other:f", CreatedAtMs: 1, IsBaseline: true, Content: leave("@other:f").Content}, h.sendAt(invite(creator, "@other:f"), h.events[invited].ID))
 			h.sendAt(leave(historyUsers[4]), h.events[invited].ID)
 			return nil
+		},
+		"invite by a member who was later kicked": func(h *history, base int) []int {
+			h.LocalServer = event.GetServerName(historyUsers[4])
+			invited := h.sendStep(opInvite, 4, 5, base)
+			h.sendStep(opKick, 0, 4, invited)
+			h.sendStep(opJoin, 6, 6, base)
+			return []int{invited}
+		},
+		"leave that loses to a concurrent invite": func(h *history, base int) []int {
+			h.LocalServer = event.GetServerName(historyUsers[5])
+			base = h.sendStep(opInvite, 0, 5, base)
+			left := h.sendStep(opLeave, 5, 5, base)
+			h.sendStep(opInvite, 1, 5, base)
+			return []int{left}
 		},
 		"another server's lock": func(h *history, base int) []int {
 			base = h.sendStep(opUnlock, 2, 0, base)
