@@ -102,13 +102,17 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	if l.isAbandoned(socket) {
 		return errAbandoned
 	}
+	hasPriority := first.hasMark
 	if !first.hasMark {
-		first.account, first.hasMark = l.memberAddresses.admitConnection(getSourceAddress(socket), l.options.Clock.Now())
+		first.account, hasPriority = l.memberAddresses.admitConnection(getSourceAddress(socket), l.options.Clock.Now())
 	} else if l.options.ReportMarkedHandshake != nil {
 		l.options.ReportMarkedHandshake()
 	}
-	if first.hasMark && l.marks.admitConnection(first.account, l.options.Clock.Now()) {
-		l.metrics.markedConnections.Inc()
+	if hasPriority && l.marks.admitConnection(first.account, l.options.Clock.Now()) {
+		// Operators read this counter to see that marks reach the server, so priority by address is excluded.
+		if first.hasMark {
+			l.metrics.markedConnections.Inc()
+		}
 		tcp.AllowEviction(socket, markedEvictionDelay, func() {})
 		err := l.waitForBudget(ctx, socket, budget.Resume, l.cpu.markedHandshakes)
 		// After a restart, handshakes are the only writes whose losses can be seen.

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -258,5 +260,17 @@ func TestOnlyAConnectionWithAValidMarkIsReportedAsAMarkedHandshake(t *testing.T)
 	}
 	if count := reportCount.Load(); count != 1 {
 		t.Errorf("reportCount is %d, expected 1", count)
+	}
+}
+
+func TestPriorityByAddressIsNotCountedAsAMarkedConnection(t *testing.T) {
+	t.Parallel()
+	h := startTCPHarness(t, 10, nil)
+	h.gateway.memberAddresses.addConnection("127.0.0.1", accountDigest{1})
+	for _, mark := range []string{"", h.issueMark()} {
+		checkResponse(t, h.sendInput(formatHealthRequest(mark)))
+	}
+	if count := testutil.ToFloat64(h.gateway.metrics.markedConnections); count != 1 {
+		t.Errorf("markedConnections is %v, expected 1", count)
 	}
 }
