@@ -15,6 +15,9 @@ delete early once its clock is corrected.
 so the stay now gets the mirror's time too. A server asks at every start, and again until a mirror has answered and agrees. A date over one period in the future is ignored, so
 that a wrong mirror cannot end retention.
 
+**A gap in that fix.** A model tester stopped both mirrors for 16 s, and later stays lost their confirmed time: one unanswered query discarded the last answer. That answer now lasts for
+the run. Until the first one, the server asks every minute instead of every hour (`TestClockThatIsBehindIsCorrectedAcrossOutagesOfItsPeers`).
+
 **Cost.** One optional field, which the previous release ignores. Every server probes its mirrors at a start and after a step of its clock. If the only mirror that
 answers is ahead by less than about two periods, stays last longer by that difference.
 

@@ -13,6 +13,8 @@ import (
 const (
 	// maxClockDifference is how far the wall clock may be from the counted time before the peers are asked.
 	maxClockDifference = time.Minute
+	// maxFirstQueryDelay bounds the time between queries until a peer has answered, since stays get no confirmed time until then.
+	maxFirstQueryDelay = time.Minute
 	// saveInterval bounds the counted time that a restart loses.
 	saveInterval = time.Hour
 	// Without an answer from a peer, the counted time approaches the wall clock by 1/slewDivisor of the elapsed time.
@@ -31,7 +33,9 @@ type ConfirmedClock struct {
 	// hasPeerAnswered is the result of the last query, and queryDelay the wait before the next.
 	hasPeerAnswered bool
 	// peerLead is how far the earliest clock of the last answer was ahead of counted.
-	peerLead   time.Duration
+	peerLead time.Duration
+	// reference is from the last answer. It outlasts later queries that get none.
+	reference  TimeReference
 	queryAt    clock.Time
 	queryDelay time.Duration
 }
@@ -58,6 +62,9 @@ func (c *ConfirmedClock) advance(ctx context.Context, timer clock.Clock, source 
 	if !c.isUndisputed(wall) && now >= c.queryAt {
 		c.queryPeers(ctx, wall)
 		c.queryDelay = min(max(2*c.queryDelay, pollInterval), maxRetryDelay)
+		if c.reference.counted.IsZero() {
+			c.queryDelay = min(c.queryDelay, maxFirstQueryDelay)
+		}
 		c.queryAt, isBehind = now.Add(c.queryDelay), wall.Sub(c.counted) > maxClockDifference
 	}
 	if c.isUndisputed(wall) {
@@ -93,6 +100,9 @@ func (c *ConfirmedClock) queryPeers(ctx context.Context, wall time.Time) {
 	if len(peerTimes) > 1 { // Two peers outweigh a wall clock that has been behind from the start.
 		c.counted, c.peerLead = c.counted.Add(c.peerLead), 0
 	}
+	if c.hasPeerAnswered {
+		c.reference = TimeReference{c.counted.Add(c.peerLead), c.countedAt}
+	}
 }
 
 // TimeReference is a calendar time that a peer has confirmed, and its monotonic time. The zero TimeReference confirms nothing.
@@ -102,12 +112,7 @@ type TimeReference struct {
 	countedAt clock.Time
 }
 
-func (c *ConfirmedClock) getReference() TimeReference {
-	if !c.hasPeerAnswered {
-		return TimeReference{}
-	}
-	return TimeReference{c.counted.Add(c.peerLead), c.countedAt}
-}
+func (c *ConfirmedClock) getReference() TimeReference { return c.reference }
 
 // ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early.
 func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
