@@ -108,6 +108,8 @@ type connector struct {
 	mayHaveLease bool
 	// queuedDuration is how long the server has left this call's first dials without an answer.
 	queuedDuration time.Duration
+	// firstQueuedDialEndedAt is when queuedDuration last rose from zero.
+	firstQueuedDialEndedAt clock.Time
 	// redialInterval is what the lost connection last stated, or zero. hasRedialPhase is set by the first refusal since.
 	redialInterval time.Duration
 	hasRedialPhase bool
@@ -483,10 +485,13 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		}
 		// An overloaded server pays for each accept, so waiting joiners must dial less as they become more.
 		if waited := now.Sub(ended.startedAt); !c.mayHaveLease && ended.isReached && waited > limits.HandshakeSpacing {
-			// P5: one such dial is no evidence of an overload, since the restart of a paused server ends it too.
-			isRepeated := c.queuedDuration > 0
+			// P5: the first such dial, and those that end with it, are no evidence of an overload. The restart of a paused
+			// server ends them too, and so does a change of the network.
+			if c.queuedDuration == 0 {
+				c.firstQueuedDialEndedAt = now
+			}
 			c.queuedDuration += waited
-			if isRepeated {
+			if now.Sub(c.firstQueuedDialEndedAt) > limits.RedialInterval {
 				c.dialAt = max(c.dialAt, now.Add(rand.N(min(2*c.queuedDuration, maxFirstDialBackoff))))
 			}
 		}

@@ -96,6 +96,8 @@ export class Transport implements ConnectionListener {
   #mayHaveLease = false;
   /** How long the dials without a lease have gone without an answer. */
   #queuedDuration = 0;
+  /** When `#queuedDuration` rose from zero. */
+  #firstQueuedDialEndedAt = 0;
   #markQuery = "";
   #markSubdomain = "";
   /** The `nodeUrl` of the newest open connection. */
@@ -401,12 +403,14 @@ export class Transport implements ConnectionListener {
 
   /**
    * An overloaded server pays for each accept, so joiners dial less often the longer they have waited. P5: a timeout
-   * or a single late failure is no evidence of an overload, since an outage causes them too.
+   * or late failures at a single time are no evidence of an overload, since an outage causes them too.
    */
   #backOffFirstDial(failed: Dial): void {
-    const duration = this.options.clock.getTime() - failed.startedAt;
+    const now = this.options.clock.getTime();
+    const duration = now - failed.startedAt;
     if (this.#mayHaveLease || duration <= maxUnqueuedDialDuration) return;
-    const isRepeated = this.#queuedDuration > 0;
+    if (this.#queuedDuration === 0) this.#firstQueuedDialEndedAt = now;
+    const isRepeated = now - this.#firstQueuedDialEndedAt > maxRedialInterval;
     this.#queuedDuration += duration;
     if (isRepeated) this.delayRedial(Math.random() * Math.min(2 * this.#queuedDuration, maxFirstDialBackoff));
   }

@@ -325,6 +325,19 @@ test("first dials that the server ends late back off from the second on, by up t
   assert.deepEqual(overlappingTimes.slice(0, 4), [0, 3, 6, 30]);
 });
 
+test("first dials that end together do not back off, as when a paused server restarts", async (context) => {
+  context.mock.method(Math, "random", () => 0.5);
+  const clock = new VirtualClock();
+  const { sockets, WebSocket } = createSocketClass();
+  const serverUrls = new ServerUrls(options.serverUrl, []);
+  new Transport({ ...options, serverUrls, clock, socketConstructor: WebSocket, probeServer: undefined }, idleListener);
+  await clock.advance(14.5 * second);
+  assert.equal(sockets.length, 2);
+  for (const socket of sockets) socket.dispatchEvent(new Event("close"));
+  await clock.advance(second);
+  assert.equal(sockets.length, 3);
+});
+
 test("first dials that time out do not back off, so that a join completes soon after an outage", async (context) => {
   assert.equal((await listFirstDialTimes(context, 60 * second)).length, 18);
 });
