@@ -117,7 +117,7 @@ func (r *roomRequest) isForbiddenIn(state roomValues) bool {
 	case r.kind == requestJoin:
 		return membership == memberBanned || membership == memberAbsent && state[joinRuleKey] == ruleInvite
 	case r.kind == requestLeave:
-		return false
+		return membership != memberJoined && membership != memberInvited
 	case r.kind == requestInvite:
 		return membership != memberJoined || state[r.key] == memberBanned
 	case r.sender.name == creatorName:
