@@ -42,10 +42,14 @@ Both corrections accept a history that the checker used to refuse.
 | A lost ban binds no later join (84724f6) | As strict. P4 binds senders "connected to the banning server throughout", and that server was down for its disk loss |
 | Ratchet steps are tried for 8 senders (a1d9df2) | As strict where keys derive as specified: `key_used_after_leave` follows every generation of every sender. The probe looks only for a fault of the derivation, which all senders share |
 | Keep-alives to a lost node are a gap while the device cannot dial (d835706) | It was wider than P8. The leave is now the violation `blocked_device_removed`. 2 of 400 node and coincident seeds showed it; it is the known issue `blocked-device-loses-its-node` |
-| Rejoins after a rollback or wipe, and the later protection (0360782) | They were wider than the promises. After an outage of at most 12 s the leave is now the violation `rejoin_after_short_outage`. A scripted scenario shows it, and none of 700 seeds did; see `rollback-past-a-join` and [the offline device](unproven-leases.md) |
-| Overlapping faults of nodes are judged without the timed rules (0eb0413) | **Wider than P8.** The checker cannot see when a majority votes. `bare-majority-starts-late` is one known miss |
+| Rejoins after a rollback or wipe, and the later protection (0360782) | They were wider than the promises. After an outage of at most 12 s the leave is now the violation `rejoin_after_short_outage`. 1 of 1,300 seeds showed it; see `rollback-past-a-join` and [the offline device](unproven-leases.md) |
+| A server that lost a leave with its disk could list the member again on a third server's word | Removed while the home server has the leave, since [that bug](lost-leave-of-a-peer.md) is fixed. **Still wider than P3** if the home server has lost it too, as in `snapshot-revives-a-membership`: without that, seed 14 of `TestMultiDiskSchedules` fails in every run |
+| Overlapping faults of nodes are judged without the timed rules (0eb0413) | Narrowed to the time from the start of an overlap until 20 s after it, and **still wider than P8**. The checker cannot see when a majority votes |
 
-In the two cases before the last, the rules of P1 and P3 still do not demand such a membership on the rosters, so one loss is one violation.
+The rules of P1 and P3 still do not demand a membership on the rosters that `blocked_device_removed` or `rejoin_after_short_outage` covers, so one loss is one violation.
+
+With every rule, 9 of 200 overlapping schedules failed, and none was traced in the logs. By their timelines, five had a bare majority that was up to 1.3 s late, as in
+`bare-majority-starts-late`. In four, the checker had assumed wrongly whether a wiped node had its vote back. With the narrowed excuse, 300 seeds pass.
 
 ## New schedules
 
@@ -53,7 +57,7 @@ In the two cases before the last, the rules of P1 and P3 still do not demand suc
 
 The first model of the moderation rules failed 21 of 1,000 seeds by its own errors. It let two concurrent locks defeat each other (4), and refused a moderator's
 repetition of an equal's level (17), which the server acknowledges without effect, so that a promotion can be retried. It was also too lenient: a promotion
-of its sender released a ban, and nothing required a revocation. `TestModerationModelRefusesLostAndRevokedRequests` has a case for each.
+of its sender released a ban, and nothing required a revocation. `TestModerationModelRefusesLostAndRevokedRequests` has cases for the locks and both leniencies. The stricter model then failed 1 seed, because it held a leave binding whose join was revoked.
 
 | Mutation | Failing seeds of 16 |
 | --- | --- |

@@ -143,8 +143,8 @@ func TestSecondHandAdditionAroundAHeal(t *testing.T) {
 	})
 }
 
-func TestLeaveThatADiskLostMayReturnOnlySecondHand(t *testing.T) {
-	for kind, expected := range map[FaultKind][]Rule{Wipe: nil, Kill: {RuleMemberReturned}} {
+func TestLeaverMayNotReturnWhileItsHomeServerHasTheLeave(t *testing.T) {
+	for _, kind := range []FaultKind{Wipe, Kill} {
 		h := newHistory(t, newFault(Partition, 20, 24, 2), newFault(Partition, 22, 40, 0), newFault(kind, 22, 23, 1))
 		h.detachDevices()
 		h.advanceTo(21)
@@ -154,7 +154,7 @@ func TestLeaveThatADiskLostMayReturnOnlySecondHand(t *testing.T) {
 		h.changeRosters(h.alice, added, 1)
 		h.advanceTo(41)
 		h.changeRosters(h.alice, hangUp, 1, 2)
-		expectRules(t, h.finish(), expected...)
+		expectRules(t, h.finish(), RuleMemberReturned)
 	}
 }
 

@@ -119,15 +119,15 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 	}
 	c.report.Checks[P3]++
 	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
-	isSecondHand := c.isSecondHand(m, server, now)
 	view := m.getView(server.slot)
-	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now && (isSecondHand || c.mayHaveLostBan(m, now)) {
+	if loss, isFound := c.timeline.findDiskLoss(server.number, view.changedAt); isFound && loss.start < now &&
+		(c.mayHaveLostBan(m, now) || c.mayHaveLostLeave(m, now) && c.isSecondHand(m, server, now)) {
 		view.isDropped = false
 	}
 	switch {
 	case view.isDropped:
 		c.violations.add(RuleMemberReturned, now, m, "server %d added %v again after its leave", server.number, m)
-	case now-delay > leftAt+ghostLimit && path.connected.contains(now) && !isSecondHand:
+	case now-delay > leftAt+ghostLimit && path.connected.contains(now) && !c.isSecondHand(m, server, now):
 		c.violations.add(RuleGhost, now, m,
 			"server %d added %v at %v, whose leave was recorded at %v", server.number, m, seconds(now-delay), seconds(leftAt))
 	}
@@ -139,10 +139,15 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 // the home server must agree with one that missed the leave, and it cannot know of a heal before a link is up. A home
 // server that lost the leave needs its allowance to find that the device is gone.
 func (c *Call) isSecondHand(m *membership, server *roomServer, now time.Duration) bool {
-	leftAt, path := m.leftAt.load(), c.timeline.getPath(m.home, server.number)
-	isRecoveringLeave := leftAt < now && !path.settled.contains(now) && c.timeline.mayHaveLostEvent(m.home, leftAt, false) &&
-		len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
+	path := c.timeline.getPath(m.home, server.number)
+	isRecoveringLeave := !path.settled.contains(now) && c.mayHaveLostLeave(m, now)
 	return (isRecoveringLeave || !path.connected.covers(now-ghostLimit, now)) && c.isShownElsewhere(m, server, now)
+}
+
+// mayHaveLostLeave reports whether, by now, m's home server may have lost its leave before any mirror had it.
+func (c *Call) mayHaveLostLeave(m *membership, now time.Duration) bool {
+	leftAt := m.leftAt.load()
+	return leftAt < now && c.timeline.mayHaveLostEvent(m.home, leftAt, false) && len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
 }
 
 // isShownElsewhere reports whether m is, or until ghostLimit ago was, on the roster of a third server

@@ -56,7 +56,7 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	for range 1 + g.IntN(8) {
 		earlierCount := len(g.Faults)
 		g.addFault()
-		if (profile == SeveralNodes || profile == CoincidentActions) && g.mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
+		if (profile == SeveralNodes || profile == CoincidentActions) && mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
 			g.Faults = g.Faults[:earlierCount]
 		}
 	}

@@ -41,7 +41,7 @@ func (g *generator) hasLostNodeDisk(server int) bool {
 }
 
 // mayLoseMajority reports whether one of added stops nodes of a server while one of earlier does, and either hits a single node.
-func (g *generator) mayLoseMajority(earlier, added []scenario.Fault) bool {
+func mayLoseMajority(earlier, added []scenario.Fault) bool {
 	stopsNodes := func(f scenario.Fault) bool {
 		return f.Node != "" || f.Kind == scenario.FaultKill || f.Kind == scenario.FaultPause || losesDisk(f)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/cluster"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
@@ -410,6 +411,20 @@ var timelessRules = []check.Rule{
 	check.RuleKeyUsedAfterLeave, check.RuleDepartedDecrypted, check.RuleUnknownRecipient, check.RuleWrongPlaintext, check.RuleEarlierKeyShared, check.RuleEarlierDecrypted,
 }
 
+// mayLackMajority reports whether at is between the start of an overlap of two faults of one server's nodes, and the
+// allowance after both nodes vote again.
+func mayLackMajority(faults []scenario.Fault, at scenario.Seconds) bool {
+	for index, later := range faults {
+		for _, earlier := range faults[:index] {
+			end := max(earlier.At+earlier.For, later.At+later.For) + 2*nodeRecoveryDuration
+			if later.At <= at && at <= end && mayLoseMajority([]scenario.Fault{earlier}, []scenario.Fault{later}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func TestOverlappingNodeSchedules(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -423,7 +438,7 @@ func TestOverlappingNodeSchedules(t *testing.T) {
 					f.Errorf("the run checked %v obligations, expected some of P3 or P4", report.Checks)
 				}
 				for _, example := range report.Examples {
-					if slices.Contains(timelessRules, example.Rule) {
+					if slices.Contains(timelessRules, example.Rule) || !mayLackMajority(s.Faults, scenario.Seconds(example.AtS)) {
 						f.Fatalf("%s: violations %v\n%s%s\n%s", s.Name, report.ViolationsByRule, FormatScenario(s), example.Message, strings.Join(example.Timeline, "\n"))
 					}
 				}
