@@ -15,7 +15,8 @@ restart of a whole server. It serves after 9.2 s.
 **Cost.** If one of the two disks is rolled back, a write that only the third node has applies only once that node [has returned](late-node-records.md). That used to need a
 delay of 8 s to show, and now needs 5 s.
 
-**What remains.** With both mirrors down in a larger federation, the [search for a relay](slow-mirrors-after-rollback.md) takes 5.25 s, and only a leader can run it.
+**What remains.** With both mirrors down in a larger federation, the [search for a relay](slow-mirrors-after-rollback.md) takes 5.25 s, and only a leader can run it. A model tester showed that one
+mirror down and the other at 600 ms or more is up to 1.4 s late too. Overlapping the waits for the mirror and the peer should fix that case, and was not tried.
 
 **Tests.** `TestBareMajorityServesWithinTheAllowanceWithoutAPeer`, and `test/known-issues/bare-majority-starts-late` for the rest.
 
