@@ -20,7 +20,7 @@ if any user of its origin may issue it, which gives that server no new power. Th
 
 ## Signing with a retired or revoked key (K21)
 
-This one lets an excluded party in: a thief who has a moderator's server's old key, and a listed server that passes its events on, can lift a ban. It was [later fixed for a rotation](retired-key-signs-events.md), by the last of these designs.
+This one lets an excluded party in: a thief who has a moderator's server's old key, and a listed server that passes its events on, can lift a ban. It is not fixed. The last of these designs was [built and withdrawn](retired-key-signs-events.md).
 
 | Design | Why not |
 | --- | --- |

@@ -1,47 +1,33 @@
-# A stolen key signed room events after its rotation
+# A stolen key signs room events after its rotation
 
-**Found** in a review of the threat model, and shown by a test of three engines. A thief had a moderator's server's retired key, and a listed server passed on an unban under it. Every server
-lifted the ban.
+**Found** in a review of the threat model, and shown by a test of three engines. A thief has a moderator's server's retired key, and a listed server passes on an unban under it. Every server lifts the ban.
 
-**Cause.** Every listed key verified events, because no trusted clock says when one was signed.
+**Cause.** Every listed key verifies events, because no trusted clock says when one was signed.
 
-**Fix.** After a rotation, the server writes a [key retirement](../docs/rooms.md#retired-keys) to each of its rooms. Its ancestors stay valid, and every other control event under the old key is
-rejected or dropped. This is the last design of [the earlier comparison](hostile-servers.md#signing-with-a-retired-or-revoked-key-k21), whose objections have these answers:
+**Not fixed.** It is [a known issue](../test/known-issues/retired-key-signs-events/README.md). Commit 7a9e8a1 has an attempt, which was withdrawn.
 
-| Objection | Answer |
+## The attempt
+
+After a rotation, the server wrote a *retirement* under its new key to each of its rooms of version 3. That event's ancestors stayed valid, and every other control event under the old key was rejected or dropped. A
+scan loaded 50 stored rooms a second for it. It waited while the room had evidence of lost events, and an event stayed valid if any retirement of its key descended from it. The thief's unban then failed in loaded,
+idle and abandoned rooms, and 1,000 seeded graphs resolved alike in two orders.
+
+A model tester lost an acknowledged ban to it in two ways, on real servers and with no thief:
+
+| Case | Why the ban was revoked |
 | --- | --- |
-| The resolution would read the directory | Only the auth rule of the retirement does, and only for the order of two keys, which no edit changes. A link sends a directory ahead of the events that need it |
-| It must be written to every room | A scan loads 50 stored rooms a second, and a row records its end |
-| It would revoke acknowledged events that return later | It waits while the room has evidence of lost events. An event also counts if any retirement of its key descends from it, so a second one from an old disk revokes no history |
-| A revoked server has no key to sign it | This stands. Rotate first |
+| A server lost its key file and its disk. The only peer with the ban was unreachable when a user entered the room again | The retirement was written once one peer had answered |
+| A server was rolled back to before a rotation, and acknowledged a ban while it was cut off | The ban had the old key, and was concurrent with the retirement that a mirror returned |
 
-**Failed attempts.**
+That is worse than the bug, which needs a thief and a second malicious server.
 
-- The first wait ended at a peer's summary, before the fetch of the events that it named. A backup that was restored together with a rotation then lost a later ban. It now waits for the offers too.
-- One event that retires every earlier key, by its index in the directory. `replace-authority` can reorder keys, and an honest key's history would then fall to an older retirement. Each event names one key.
-- Checking the order with the signature. After such a reordering a stored event would close links, as in [an earlier bug](operator-replace-authority.md). A rejected event closes none.
-- A thief can give the server more than 64 heads with lower IDs, which would keep the retirement out of the resolution. Retirements are therefore always resolved.
+## Why no such rule is safe
 
-**Cost.** A rotation loads each stored room of that server once, there and on its peers, and a room stays loaded while one of its servers is unreachable. The server writes one event for each of its
-retired keys to each room, also to those that it enters later, and upgrades those of version 2. Merging a concurrent retirement decides the whole room again. A node of the graph has 104 bytes instead of 96.
-A malicious server with a rotated key can revoke its own users' earlier events, such as invites, by a backdated retirement.
+Take two runs, in both of which server `m` shows an event under an old key of server `c`, and `c` does not have it. In one, `c` acknowledged it, reached only an honest `m`, and lost its disk. In the other a thief
+signed it. Every server but `m` sees the same bytes in both, `c` included. P1 requires the event in the first run, so whatever revokes it in the second breaks P1.
 
-**Tests.** `internal/core/key_retirement_test.go`, of which each test fails without the retirement, and `internal/room/retirement_test.go`, which compares 1,000 seeded graphs with a rule written
-apart from the resolver, in two orders and through a snapshot.
+A wait for every server of the room would have closed the first case, but not a loss that leaves no evidence, or a holder that entered the room after the copy. It is also a wait for `m`, which can refuse to answer. A revoked
+server writes nothing at all.
 
-## What remains
-
-[The known issue](../test/known-issues/revoked-key-signs-events/README.md) is a room without the retirement. Take two runs, in both of which server `m` shows an event under the key of a silent server `c`.
-In one, `c` signed and acknowledged it, and reached only an honest `m`. In the other, a thief signed it later. A third server sees the same bytes in both. P3 requires the event in the first run, so only
-`c` can tell them apart.
-
-| Case | Why no retirement helps |
-| --- | --- |
-| The server is revoked, or has not run since the rotation | It writes none. One by the creator's server would revoke the acknowledged bans that this server has yet to receive, and a wait for all servers of the room is a wait for `m`. A moderator can make that choice, by a demotion |
-| The room has version 2 | Release 0.2 cannot decode the event, and would resolve the room differently. Only a server with a member can upgrade it |
-| The thief's events reached the server first, or it was never in the room | They look like events that it has lost with a disk, and become ancestors. A malicious server can prolong this by offering such events, and the log names it |
-| Every server that its copy names has left the room too | The retirement reaches the room when one of them returns |
-| The thief exceeds the server's quota before another server has built on the retirement | The suspension removes the retirement from the graph |
-
-Call events under a retired key still verify. They can end that server's memberships or falsify its history, but media keys go only to the holder of the current key. An honest event is revoked only if
-its server lost it without a mirror and without any evidence, rotated its key before the event returned, and did not hear the event's holder within the room's catch-up.
+So only a person can decide that a key was stolen, and that late events under it are to be lost. A moderator does that by a demotion, which in version 3 revokes whatever is signed in that user's name at older parents. A
+retirement that an operator requests after a theft would also cover the creator, and could start from that commit. It needs a new room version.

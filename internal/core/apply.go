@@ -1,7 +1,6 @@
 package core
 
 import (
-	"crypto/ed25519"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -41,8 +40,6 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 // signAsNextEvent is signEvent for a body that has its dates. A call event keeps any control parents that it has.
 func (e *Engine) signAsNextEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
-	key := e.options.GetSigningKey()
-	body.KeyId = event.ComputeKeyID(key.Public().(ed25519.PublicKey))
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: e.options.ServerName, Incarnation: e.options.Incarnation, Class: event.GetClass(body)})
 		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]
@@ -52,7 +49,7 @@ func (e *Engine) signAsNextEvent(r *room, body *pb.Event) (*event.Event, error) 
 			return nil, err
 		}
 	}
-	signed, err := event.Sign(body, key)
+	signed, err := event.Sign(body, e.options.GetSigningKey())
 	if err != nil {
 		return nil, apierror.WrapInvalidArgument(err)
 	}

@@ -130,7 +130,6 @@ type Engine struct {
 	replication  *replication.Machine
 	peers        map[string]*peer
 	roomVersions roomVersions
-	retiredKeys  retiredKeys
 
 	calls        *call.Machine
 	edges        map[*call.Edge]*EdgeLink
@@ -300,7 +299,6 @@ func (e *Engine) runTimers() error {
 	e.refreshRoomVersions()
 	e.replication.Tick()
 	e.advanceResync()
-	e.advanceRetirementScan()
 	e.executeEffects()
 	for timed := range e.timedRooms {
 		if !e.runRoomTimers(timed) {
@@ -328,6 +326,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.applyGraphUpdate(r)
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
-	isRepeating, isRetiring := e.repeatRevertedEvents(r), e.retireKeys(r)
-	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating || isRetiring
+	isRepeating := e.repeatRevertedEvents(r)
+	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating
 }

@@ -12,7 +12,7 @@ import (
 
 func (e *Engine) newGraphPool() *graph.Pool {
 	options := graph.Options{
-		ServerName: e.options.ServerName, Store: e.options.Store, Clock: e.options.Clock, KeyOrder: e.options.Directory, Tuning: e.options.GraphTuning,
+		ServerName: e.options.ServerName, Store: e.options.Store, Clock: e.options.Clock, Tuning: e.options.GraphTuning,
 		Observe: e.observeGraph, FlushWrites: e.applyWrites, Fail: e.checkStore,
 		RunTurn: func(change func()) {
 			_ = e.update(func() error { change(); return nil }) // A stopped engine needs no result.

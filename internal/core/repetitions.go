@@ -3,8 +3,10 @@ package core
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -30,6 +32,20 @@ func (e *Engine) repeatRevertedEvents(r *room) (isWaiting bool) {
 		e.markTimed(r)
 	}
 	return isWaiting
+}
+
+// updateRestoreSource sets restoreSource while a peer offers control events of this server, and clears it once they are attached.
+// The first events of a lost room precede the summary that offers the rest.
+func (e *Engine) updateRestoreSource(r *room) {
+	remotes, source := r.ListRemoteOrigins(), r.restoreSource
+	if source != nil && !source.HasSummary() && e.options.Directory.IsActive(source.Peer.Name) {
+		return
+	}
+	if index := slices.IndexFunc(remotes, (*replication.Origin).MayOfferOwnControlEvents); index >= 0 {
+		r.restoreSource = remotes[index]
+	} else if source != nil && !r.control.HasWaitingEvents(e.options.ServerName) {
+		r.restoreSource = nil
+	}
 }
 
 // checkRevertedRestrictions fails if a reverted lock or ban forbids userID to join. The graph must not be busy.

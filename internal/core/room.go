@@ -35,8 +35,6 @@ type room struct {
 	isPublished bool
 	// hasFailedUpgrade is set if this server cannot write an upgrade, for example for lack of quota.
 	hasFailedUpgrade bool
-	// hasFailedRetirement is the same for a key retirement, and hasLoggedRetirementDelay is set once one had to wait.
-	hasFailedRetirement, hasLoggedRetirementDelay bool
 	// restoreSource is a peer that has returned or offered a lost control event of this server, until no further one is expected.
 	restoreSource *replication.Origin
 	usedAt        clock.Time

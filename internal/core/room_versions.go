@@ -72,8 +72,7 @@ func (e *Engine) mayMaintain(r *room) bool {
 
 // upgradeRoom runs in each seal of a dirty room, and ahead of a peer's events, so that version 3 merges them.
 func (e *Engine) upgradeRoom(r *room) {
-	needsUpgrade := r.getState().NeedsUpgrade() || len(e.retiredKeys.ids) > 0 && r.getState().GetVersion() == event.RoomVersion
-	if !e.roomVersions.isSupported || r.hasFailedUpgrade || !needsUpgrade || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
+	if !e.roomVersions.isSupported || r.hasFailedUpgrade || !r.getState().NeedsUpgrade() || !e.mayMaintain(r) || r.catchUp != nil || r.control.HasWork() {
 		return
 	}
 	// The upgrade would record the reverted events as lost.

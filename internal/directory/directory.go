@@ -59,14 +59,6 @@ type Server struct {
 // ListAddresses returns Address and OtherAddresses.
 func (s Server) ListAddresses() []string { return append([]string{s.Address}, s.OtherAddresses...) }
 
-// ListRetiredKeyIDs returns the IDs of RetiredKeys.
-func (s Server) ListRetiredKeyIDs() (keyIDs []uint32) {
-	for _, key := range s.RetiredKeys {
-		keyIDs = append(keyIDs, event.ComputeKeyID(key))
-	}
-	return keyIDs
-}
-
 // Directory is one verified version of the list.
 type Directory struct {
 	version   uint64
@@ -126,20 +118,6 @@ func (d *Directory) LookupKey(origin string, keyID uint32) (ed25519.PublicKey, b
 		}
 	}
 	return nil, false
-}
-
-// IsEarlierKey reports whether the server name had the key earlierID before the key laterID. A key that d lacks counts
-// as the latest, because events from a mirror can arrive ahead of the directory that lists their key.
-func (d *Directory) IsEarlierKey(name string, earlierID, laterID uint32) bool {
-	server, _ := d.GetServer(name)
-	keyIDs := server.ListRetiredKeyIDs()
-	if server.CurrentKey != nil {
-		keyIDs = append(keyIDs, event.ComputeKeyID(server.CurrentKey))
-	}
-	if index := slices.Index(keyIDs, laterID); index >= 0 {
-		return slices.Contains(keyIDs[:index], earlierID)
-	}
-	return earlierID != laterID
 }
 
 // AuthenticateServer returns nil if key is the current key of the unrevoked server name.

@@ -106,11 +106,6 @@ func (h *Holder) IsActive(serverName string) bool {
 	return isListed && !server.IsRevoked
 }
 
-// IsEarlierKey is Directory.IsEarlierKey for the present directory.
-func (h *Holder) IsEarlierKey(serverName string, earlierID, laterID uint32) bool {
-	return h.Get().IsEarlierKey(serverName, earlierID, laterID)
-}
-
 // ListActive returns the names for which IsActive holds.
 func (h *Holder) ListActive() (serverNames []string) {
 	for _, server := range h.Get().ListServers() {

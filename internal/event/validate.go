@@ -72,8 +72,6 @@ func ValidateContent(body *pb.Event) error {
 			return fmt.Errorf("room_version of an upgrade is %d, expected %d", version, LatestRoomVersion)
 		}
 		return nil
-	case *pb.Event_KeyRetirement:
-		return nil
 	case *pb.Event_PowerLevels:
 		return validatePowerLevels(content.PowerLevels)
 	case *pb.Event_JoinRules:
@@ -104,7 +102,7 @@ func ValidateContent(body *pb.Event) error {
 
 // RequiresLatestVersion reports whether a release without LatestRoomVersion fails to decode body.
 func RequiresLatestVersion(body *pb.Event) bool {
-	return body.GetRoomUpgrade() != nil || body.GetKeyRetirement() != nil || body.GetCreate().GetRoomVersion() == LatestRoomVersion
+	return body.GetRoomUpgrade() != nil || body.GetCreate().GetRoomVersion() == LatestRoomVersion
 }
 
 // ValidateCallEntry checks the fields of entry. It does not verify the identity signature, which

@@ -146,7 +146,7 @@ func (d *dag) restoreSnapshot(stored []byte) {
 	d.suspendedCount = d.owner.Usage.suspendedCount
 	if snapshot, isCurrent := bytes.CutPrefix(stored, d.encodeSnapshotPrefix()); isCurrent {
 		if restored, err := room.RestoreGraph(d.GetRoomID(), snapshot, d.findStored, d.owner.pages, nil); err == nil {
-			restored.LocalServer, restored.KeyOrder, d.Graph = d.LocalServer, d.KeyOrder, restored
+			restored.LocalServer, d.Graph = d.LocalServer, restored
 		}
 	}
 	d.EnablePaging(d.owner.pages)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/paged"
-	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
@@ -59,8 +58,6 @@ type Options struct {
 	ServerName string
 	Store      *store.Store
 	Clock      clock.Clock
-	// KeyOrder must be safe for concurrent use.
-	KeyOrder room.KeyOrder
 	// Tuning is nil for NewTuning.
 	Tuning *Tuning
 	// RunTurn has the owner run change in a turn. Jobs call it, and it may block.

@@ -34,13 +34,7 @@ func (g *Graph) CheckVersion() error {
 func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
 	checked.followsCreate = isCreateOnly(parents)
 	auth := g.findAuthEvents(checked, state)
-	if err := cmp.Or(g.CheckVersion(), g.checkSigningKey(checked, state)); err != nil {
-		return auth, err
-	}
-	if checked.kind == kindKeyRetirement {
-		return auth, g.checkRetirement(checked, auth, state)
-	}
-	if err := g.checkRules(checked, auth, g.isVersion3(state)); err != nil {
+	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth, g.isVersion3(state))); err != nil {
 		return auth, err
 	}
 	return auth, g.checkIntent(checked, auth, state)

@@ -71,7 +71,7 @@ func needsRank(body *pb.Event) bool {
 // by authority. It ignores an element of authority that does not state the effect of its role.
 func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
 	checked := describeBody(body)
-	if g.nodes.Len() == 0 || checked.kind == kindCreate || g.CheckVersion() != nil || checked.lacksLeaveIntent() || g.checkSigningKey(&checked, g.current) != nil {
+	if g.nodes.Len() == 0 || checked.kind == kindCreate || g.CheckVersion() != nil || checked.lacksLeaveIntent() {
 		return false
 	}
 	state := g.overlayState(&checked, authority)
@@ -90,7 +90,7 @@ func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
 // target from the call.
 func (g *Graph) PermitsExclusion(body *pb.Event, authority Authority) bool {
 	checked := describeBody(body)
-	if g.nodes.Len() == 0 || g.CheckVersion() != nil || checked.lacksLeaveIntent() || g.checkSigningKey(&checked, g.current) != nil {
+	if g.nodes.Len() == 0 || g.CheckVersion() != nil || checked.lacksLeaveIntent() {
 		return false
 	}
 	state := g.overlayState(&checked, authority)

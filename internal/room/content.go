@@ -14,7 +14,6 @@ import (
 //
 //	string        the length, the bytes
 //	join rule     the value
-//	key ID        the value
 //	call removal  the number of prefixes, the prefixes, the user ID as a string
 //	power levels  the numbers of users and of event types, a mask of the scalar levels that are set, those
 //	              five levels, a row for each user and then for each event type, the rows' names as strings
@@ -37,8 +36,6 @@ func (g *Graph) storeContent(content any) int64 {
 	case string:
 		g.contents.Append(appendString(nil, content))
 	case pb.JoinRule:
-		g.contents.Append(appendIntegers(nil, int64(content)))
-	case uint32:
 		g.contents.Append(appendIntegers(nil, int64(content)))
 	case *callRemoval:
 		g.contents.Append(appendString(appendIntegers(appendIntegers(nil, len(content.prefixes)), content.prefixes...), content.userID))

@@ -3,7 +3,7 @@
 // conflicted set and mainline. Rooms of version 2 use state resolution v2.1, and those of version 3 revocation.go. A head is an accepted event without an accepted
 // descendant, which Matrix calls a forward extremity.
 //
-// Every answer of a Graph is a pure function of the events added to it and of Graph.KeyOrder. An event is authorised against the
+// Every answer of a Graph is a pure function of the events added to it. An event is authorised against the
 // resolved state of its control parents, from which its auth events are also computed. The room's state is the
 // resolution of the states at the heads that heads.go selects.
 //
@@ -55,8 +55,6 @@ type Change struct {
 type Graph struct {
 	// LocalServer affects only Result.Changes and the reverted events.
 	LocalServer string
-	// KeyOrder authorises key retirements. If it is nil, they are rejected.
-	KeyOrder KeyOrder
 	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph, so that the
 	// owner can serve other requests. During the callback the owner may trim the cache and read the graph, in
 	// which each state key has either its previous or its next value. It must set Yield to nil while it does so.
@@ -83,8 +81,6 @@ type Graph struct {
 	levelKeys []keyIndex
 	// upgradeKey is noKey until an upgrade is accepted.
 	upgradeKey keyIndex
-	// retirements has the accepted key retirements.
-	retirements []nodeIndex
 	// hasModeration is set by the first accepted event for which isModeration holds.
 	hasModeration bool
 	reverted      revertedEvents
@@ -313,7 +309,7 @@ func (g *Graph) findReplacedEvent(added *action, auth authEvents, state stateSet
 // pages.
 func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, parents []nodeIndex, result outcome) {
 	g.cache.Trim()
-	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership), signingKeyID: added.signingKeyID}
+	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
 	if added.kind == kindCreate {
 		appended.sender, g.creator, g.roomVersion = g.internKey(added.sender), added.sender, added.roomVersion
 		g.heads = append(g.heads, g.appendNode(appended))
@@ -354,9 +350,6 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), g.selectLevelUser(added, result.auth, isVersion3))
 	}
 	g.appendLineage(result.dropped)
-	if added.kind == kindKeyRetirement {
-		g.retirements = append(g.retirements, index)
-	}
 	if serverName := event.GetServerName(added.sender); added.kind == kindMember && !g.WasAdmitted(serverName) {
 		g.admittedServers = append(g.admittedServers, serverName)
 	}

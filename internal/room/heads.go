@@ -149,8 +149,8 @@ func (g *Graph) listResolvedHeads() []nodeIndex {
 
 // listHiddenHeads finds the events, such as another origin's ban, that would be left out of the resolution because
 // all the heads that descend from them are surplus. It returns the deepest events that are ancestors of no
-// resolved event, up to the head limit for each origin without a surplus. It also returns key retirements, since the
-// thief of the retired key can cause a surplus. While a surplus exists, it takes time in proportion to the graph.
+// resolved event, up to the head limit for each origin without a surplus. While a surplus exists, it takes time in
+// proportion to the graph.
 func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	if !slices.ContainsFunc(g.origins, func(origin originHeads) bool { return origin.surplus != nil }) {
 		return nil
@@ -158,8 +158,6 @@ func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	isResolved := make([]bool, g.nodes.Len())
 	isResolved[noNode] = true
 	g.markAncestors(isResolved, g.heads...)
-	hiddenHeads = slices.DeleteFunc(g.selectDistinctRetirements(), func(index nodeIndex) bool { return isResolved[index] })
-	g.markAncestors(isResolved, hiddenHeads...)
 	var hidden []rankedEvent
 	for index := range g.nodes.Len() {
 		g.countStep()

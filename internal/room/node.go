@@ -10,14 +10,13 @@ import (
 
 // The event types, as named in Change.Type and in the `events` map of the power levels.
 const (
-	TypeCreate        = "m.room.create"
-	TypePowerLevels   = "m.room.power_levels"
-	TypeJoinRules     = "m.room.join_rules"
-	TypeMember        = "m.room.member"
-	TypeName          = "m.room.name"
-	TypeCallRemoval   = "m.rtc.removal"
-	TypeUpgrade       = "m.room.upgrade"
-	TypeKeyRetirement = "m.room.key_retirement"
+	TypeCreate      = "m.room.create"
+	TypePowerLevels = "m.room.power_levels"
+	TypeJoinRules   = "m.room.join_rules"
+	TypeMember      = "m.room.member"
+	TypeName        = "m.room.name"
+	TypeCallRemoval = "m.rtc.removal"
+	TypeUpgrade     = "m.room.upgrade"
 )
 
 const (
@@ -47,8 +46,7 @@ const (
 
 // stateKey is a Matrix pair of event type and state key.
 type stateKey struct {
-	// name is the user ID for a member, formatRemovalKey for a removal, formatRetirementKey for a
-	// key retirement, and otherwise the type.
+	// name is the user ID for a member, formatRemovalKey for a removal, and otherwise the type.
 	name paged.StringRef
 	// latest is the accepted event with the greatest index, and starts the list node.previousOfKey.
 	latest nodeIndex
@@ -62,15 +60,14 @@ type stateKey struct {
 type eventKind uint8
 
 const (
-	kindCreate        eventKind = iota // no content
-	kindPowerLevels                    // *pb.PowerLevels
-	kindJoinRules                      // pb.JoinRule
-	kindMember                         // the reason as a string, or no content
-	kindCallRemoval                    // *callRemoval
-	kindGeneric                        // a string: the room name
-	kindUpgrade                        // no content
-	kindKeyRetirement                  // the retired key ID as a uint32
-	kindRejected                       // only the ID, the state, the depth and the parents are set
+	kindCreate      eventKind = iota // no content
+	kindPowerLevels                  // *pb.PowerLevels
+	kindJoinRules                    // pb.JoinRule
+	kindMember                       // the reason as a string, or no content
+	kindCallRemoval                  // *callRemoval
+	kindGeneric                      // a string: the room name
+	kindUpgrade                      // no content
+	kindRejected                     // only the ID, the state, the depth and the parents are set
 )
 
 // authEvents holds an event's auth events by role. An unused role is noNode.
@@ -86,7 +83,7 @@ const (
 	authTargetLevel = authJoinRules
 )
 
-// node is what the graph retains of an event: 104 bytes with no pointer.
+// node is what the graph retains of an event: 96 bytes with no pointer.
 type node struct {
 	id          event.ID
 	createdAtMs int64
@@ -112,7 +109,6 @@ type node struct {
 	isIsolatedJoin bool
 	// lastLevelChange is set for power levels.
 	lastLevelChange levelChangeIndex
-	signingKeyID    uint32
 }
 
 func (n *node) getMembership() pb.RoomMembership { return pb.RoomMembership(n.membership) }
@@ -152,13 +148,12 @@ type action struct {
 	intent       pb.Intent
 	intentUserID string
 	roomVersion  uint32
-	signingKeyID uint32
 	isBaseline   bool
 }
 
 // describeBody returns the action of a control event. Its content shares memory with body.
 func describeBody(body *pb.Event) action {
-	described := action{sender: body.Sender, intent: body.Intent, signingKeyID: body.KeyId, isBaseline: body.IsBaseline}
+	described := action{sender: body.Sender, intent: body.Intent, isBaseline: body.IsBaseline}
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
 		described.roomVersion = content.Create.GetRoomVersion()
@@ -169,9 +164,6 @@ func describeBody(body *pb.Event) action {
 		described.kind, described.keyName, described.content = kindJoinRules, TypeJoinRules, content.JoinRules.GetJoinRule()
 	case *pb.Event_RoomUpgrade:
 		described.kind, described.keyName = kindUpgrade, TypeUpgrade
-	case *pb.Event_KeyRetirement:
-		keyID := content.KeyRetirement.GetKeyId()
-		described.kind, described.keyName, described.content = kindKeyRetirement, formatRetirementKey(event.GetServerName(body.Sender), keyID), keyID
 	case *pb.Event_Name:
 		described.kind, described.keyName, described.content = kindGeneric, TypeName, content.Name.GetName()
 	case *pb.Event_Member:

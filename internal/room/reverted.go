@@ -120,8 +120,6 @@ func (g *Graph) FindRevertedEvents() {
 	r := resolution{Graph: g, ancestors: g.mergeAncestors(g.listResolvedHeads()), revokers: make(map[keyIndex][]nodeIndex)}
 	defer g.sets.release(r.ancestors)
 	r.upgrades = upgradeSet{graph: g, events: g.listKeyEvents(g.upgradeKey, r.ancestors), assumed: &lineage{ancestors: g.lineages.At(baseline).ancestors, dropped: lost}}
-	r.collectRetirements()
-	defer r.releaseRetirements()
 	decided := r.selectEvents()
 	r.decideEvents(decided)
 	expected, dropped := r.applyStatuses(decided)

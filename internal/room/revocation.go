@@ -12,7 +12,7 @@ import (
 //  3. Events that wait for each other are decided by cycles.go.
 //  4. Each key gets one of its kept events that have no kept descendant of that key; see winners.go.
 //
-// Ahead of these rules, retirement.go drops the events under a retired signing key. docs/rooms.md has the details.
+// docs/rooms.md has the details.
 
 type eventStatus uint8
 
@@ -26,9 +26,8 @@ const (
 // have the status that they have at one of the resolved events.
 type resolution struct {
 	*Graph
-	ancestors   stateSet
-	upgrades    upgradeSet
-	retiredKeys map[signingKey]*retiredKey
+	ancestors stateSet
+	upgrades  upgradeSet
 	// base has the outcome at that resolved event, and baseState its state. Both are zero if all events are decided again.
 	base      lineage
 	baseState stateSet
@@ -52,9 +51,7 @@ func (g *Graph) resolveRevocations(events []nodeIndex) (state, dropped stateSet)
 	r.ancestors, r.revokers = g.mergeAncestors(events), make(map[keyIndex][]nodeIndex)
 	defer g.sets.release(r.ancestors)
 	r.upgrades = upgradeSet{graph: g, events: g.listKeyEvents(g.upgradeKey, r.ancestors)}
-	retirements := r.collectRetirements()
-	defer r.releaseRetirements()
-	if slices.ContainsFunc(slices.Concat(r.upgrades.events, retirements), func(index nodeIndex) bool { return !g.descendsFrom(deepest, index) }) {
+	if slices.ContainsFunc(r.upgrades.events, func(upgrade nodeIndex) bool { return !g.descendsFrom(deepest, upgrade) }) {
 		r.base, r.baseState = lineage{}, 0
 	}
 	decided := r.selectEvents()
@@ -141,11 +138,8 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 	if r.nodes.At(index).kind == kindUpgrade {
 		return statusKept
 	}
-	if r.upgrades.hasLost(index) || r.isRetired(index) {
+	if r.upgrades.hasLost(index) {
 		return statusDropped
-	}
-	if r.nodes.At(index).kind == kindKeyRetirement {
-		return statusKept
 	}
 	// Most events are first joins, which depend on nothing but the join rule.
 	if source := r.nodes.At(index); source.isIsolatedJoin && source.auth[authJoinRules] == r.finalJoinRule && r.getStatus(r.finalJoinRule) == statusKept {

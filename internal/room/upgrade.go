@@ -41,13 +41,9 @@ func (n *node) isModeration() bool {
 
 // FindJoinedUser returns a joined user of serverName, the creator if possible, or "" if there is none.
 func (g *Graph) FindJoinedUser(serverName string) string {
-	return g.findUser(serverName, func(membership pb.RoomMembership) bool { return membership == membershipJoin })
-}
-
-func (g *Graph) findUser(serverName string, isMatch func(pb.RoomMembership) bool) string {
 	for key := range g.keys.Len() {
 		g.countStep()
-		if isMatch(g.nodes.At(g.keys.At(key).current).getMembership()) && event.GetServerName(g.getKeyName(key)) == serverName {
+		if g.nodes.At(g.keys.At(key).current).getMembership() == membershipJoin && event.GetServerName(g.getKeyName(key)) == serverName {
 			return g.copyKeyName(key)
 		}
 	}

@@ -365,7 +365,6 @@ type Event struct {
 	//	*Event_CallEntry
 	//	*Event_CallLeave
 	//	*Event_RoomUpgrade
-	//	*Event_KeyRetirement
 	Content       isEvent_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -587,15 +586,6 @@ func (x *Event) GetRoomUpgrade() *RoomUpgrade {
 	return nil
 }
 
-func (x *Event) GetKeyRetirement() *KeyRetirement {
-	if x != nil {
-		if x, ok := x.Content.(*Event_KeyRetirement); ok {
-			return x.KeyRetirement
-		}
-	}
-	return nil
-}
-
 type isEvent_Content interface {
 	isEvent_Content()
 }
@@ -636,10 +626,6 @@ type Event_RoomUpgrade struct {
 	RoomUpgrade *RoomUpgrade `protobuf:"bytes,24,opt,name=room_upgrade,json=roomUpgrade,proto3,oneof"`
 }
 
-type Event_KeyRetirement struct {
-	KeyRetirement *KeyRetirement `protobuf:"bytes,25,opt,name=key_retirement,json=keyRetirement,proto3,oneof"`
-}
-
 func (*Event_Create) isEvent_Content() {}
 
 func (*Event_PowerLevels) isEvent_Content() {}
@@ -657,8 +643,6 @@ func (*Event_CallEntry) isEvent_Content() {}
 func (*Event_CallLeave) isEvent_Content() {}
 
 func (*Event_RoomUpgrade) isEvent_Content() {}
-
-func (*Event_KeyRetirement) isEvent_Content() {}
 
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
@@ -762,53 +746,6 @@ func (x *RoomUpgrade) GetRoomVersion() uint32 {
 	return 0
 }
 
-// KeyRetirement revokes the control events under an earlier signing key of its origin, other than its own ancestors.
-// It needs room version 3. A server writes it by itself, in the name of one of its users who has any membership.
-type KeyRetirement struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The `key_id` of those events. The directory must list that key before the one that signs this event.
-	KeyId         uint32 `protobuf:"fixed32,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeyRetirement) Reset() {
-	*x = KeyRetirement{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyRetirement) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyRetirement) ProtoMessage() {}
-
-func (x *KeyRetirement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyRetirement.ProtoReflect.Descriptor instead.
-func (*KeyRetirement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *KeyRetirement) GetKeyId() uint32 {
-	if x != nil {
-		return x.KeyId
-	}
-	return 0
-}
-
 // PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
 // only `users` may be set.
 type PowerLevels struct {
@@ -827,7 +764,7 @@ type PowerLevels struct {
 
 func (x *PowerLevels) Reset() {
 	*x = PowerLevels{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +776,7 @@ func (x *PowerLevels) String() string {
 func (*PowerLevels) ProtoMessage() {}
 
 func (x *PowerLevels) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +789,7 @@ func (x *PowerLevels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerLevels.ProtoReflect.Descriptor instead.
 func (*PowerLevels) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PowerLevels) GetUsers() map[string]int64 {
@@ -914,7 +851,7 @@ type JoinRules struct {
 
 func (x *JoinRules) Reset() {
 	*x = JoinRules{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +863,7 @@ func (x *JoinRules) String() string {
 func (*JoinRules) ProtoMessage() {}
 
 func (x *JoinRules) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +876,7 @@ func (x *JoinRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRules.ProtoReflect.Descriptor instead.
 func (*JoinRules) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JoinRules) GetJoinRule() JoinRule {
@@ -961,7 +898,7 @@ type RoomMember struct {
 
 func (x *RoomMember) Reset() {
 	*x = RoomMember{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +910,7 @@ func (x *RoomMember) String() string {
 func (*RoomMember) ProtoMessage() {}
 
 func (x *RoomMember) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +923,7 @@ func (x *RoomMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomMember.ProtoReflect.Descriptor instead.
 func (*RoomMember) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RoomMember) GetUserId() string {
@@ -1020,7 +957,7 @@ type RoomName struct {
 
 func (x *RoomName) Reset() {
 	*x = RoomName{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +969,7 @@ func (x *RoomName) String() string {
 func (*RoomName) ProtoMessage() {}
 
 func (x *RoomName) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +982,7 @@ func (x *RoomName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomName.ProtoReflect.Descriptor instead.
 func (*RoomName) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoomName) GetName() string {
@@ -1072,7 +1009,7 @@ type CallRemoval struct {
 
 func (x *CallRemoval) Reset() {
 	*x = CallRemoval{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1021,7 @@ func (x *CallRemoval) String() string {
 func (*CallRemoval) ProtoMessage() {}
 
 func (x *CallRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1034,7 @@ func (x *CallRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRemoval.ProtoReflect.Descriptor instead.
 func (*CallRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CallRemoval) GetUserId() string {
@@ -1137,7 +1074,7 @@ type CallEntry struct {
 
 func (x *CallEntry) Reset() {
 	*x = CallEntry{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1086,7 @@ func (x *CallEntry) String() string {
 func (*CallEntry) ProtoMessage() {}
 
 func (x *CallEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1099,7 @@ func (x *CallEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEntry.ProtoReflect.Descriptor instead.
 func (*CallEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CallEntry) GetDeviceId() string {
@@ -1241,7 +1178,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[11]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1190,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[11]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1203,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -1297,7 +1234,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaa\b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe5\a\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1326,17 +1263,14 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"call_entry\x18\x16 \x01(\v2\x16.rollcall.v1.CallEntryH\x00R\tcallEntry\x127\n" +
 	"\n" +
 	"call_leave\x18\x17 \x01(\v2\x16.rollcall.v1.CallLeaveH\x00R\tcallLeave\x12=\n" +
-	"\froom_upgrade\x18\x18 \x01(\v2\x18.rollcall.v1.RoomUpgradeH\x00R\vroomUpgrade\x12C\n" +
-	"\x0ekey_retirement\x18\x19 \x01(\v2\x1a.rollcall.v1.KeyRetirementH\x00R\rkeyRetirementB\t\n" +
+	"\froom_upgrade\x18\x18 \x01(\v2\x18.rollcall.v1.RoomUpgradeH\x00R\vroomUpgradeB\t\n" +
 	"\acontent\"E\n" +
 	"\n" +
 	"RoomCreate\x12!\n" +
 	"\froom_version\x18\x01 \x01(\rR\vroomVersion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"0\n" +
 	"\vRoomUpgrade\x12!\n" +
-	"\froom_version\x18\x01 \x01(\rR\vroomVersion\"&\n" +
-	"\rKeyRetirement\x12\x15\n" +
-	"\x06key_id\x18\x01 \x01(\aR\x05keyId\"\xdc\x03\n" +
+	"\froom_version\x18\x01 \x01(\rR\vroomVersion\"\xdc\x03\n" +
 	"\vPowerLevels\x129\n" +
 	"\x05users\x18\x01 \x03(\v2#.rollcall.v1.PowerLevels.UsersEntryR\x05users\x12(\n" +
 	"\rusers_default\x18\x02 \x01(\x03H\x00R\fusersDefault\x88\x01\x01\x12<\n" +
@@ -1429,49 +1363,47 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rollcall_v1_event_proto_goTypes = []any{
-	(Intent)(0),           // 0: rollcall.v1.Intent
-	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
-	(RoomMembership)(0),   // 2: rollcall.v1.RoomMembership
-	(LeaveReason)(0),      // 3: rollcall.v1.LeaveReason
-	(*SignedEvent)(nil),   // 4: rollcall.v1.SignedEvent
-	(*Event)(nil),         // 5: rollcall.v1.Event
-	(*RoomCreate)(nil),    // 6: rollcall.v1.RoomCreate
-	(*RoomUpgrade)(nil),   // 7: rollcall.v1.RoomUpgrade
-	(*KeyRetirement)(nil), // 8: rollcall.v1.KeyRetirement
-	(*PowerLevels)(nil),   // 9: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),     // 10: rollcall.v1.JoinRules
-	(*RoomMember)(nil),    // 11: rollcall.v1.RoomMember
-	(*RoomName)(nil),      // 12: rollcall.v1.RoomName
-	(*CallRemoval)(nil),   // 13: rollcall.v1.CallRemoval
-	(*CallEntry)(nil),     // 14: rollcall.v1.CallEntry
-	(*CallLeave)(nil),     // 15: rollcall.v1.CallLeave
-	nil,                   // 16: rollcall.v1.PowerLevels.UsersEntry
-	nil,                   // 17: rollcall.v1.PowerLevels.EventsEntry
+	(Intent)(0),         // 0: rollcall.v1.Intent
+	(JoinRule)(0),       // 1: rollcall.v1.JoinRule
+	(RoomMembership)(0), // 2: rollcall.v1.RoomMembership
+	(LeaveReason)(0),    // 3: rollcall.v1.LeaveReason
+	(*SignedEvent)(nil), // 4: rollcall.v1.SignedEvent
+	(*Event)(nil),       // 5: rollcall.v1.Event
+	(*RoomCreate)(nil),  // 6: rollcall.v1.RoomCreate
+	(*RoomUpgrade)(nil), // 7: rollcall.v1.RoomUpgrade
+	(*PowerLevels)(nil), // 8: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),   // 9: rollcall.v1.JoinRules
+	(*RoomMember)(nil),  // 10: rollcall.v1.RoomMember
+	(*RoomName)(nil),    // 11: rollcall.v1.RoomName
+	(*CallRemoval)(nil), // 12: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),   // 13: rollcall.v1.CallEntry
+	(*CallLeave)(nil),   // 14: rollcall.v1.CallLeave
+	nil,                 // 15: rollcall.v1.PowerLevels.UsersEntry
+	nil,                 // 16: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
 	6,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
-	9,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
-	10, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
-	11, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
-	12, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
-	13, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	14, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	15, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	8,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
+	9,  // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
+	10, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
+	11, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
+	12, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
+	13, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	14, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
 	7,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
-	8,  // 10: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
-	16, // 11: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	17, // 12: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
-	1,  // 13: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
-	2,  // 14: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	3,  // 15: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 10: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	16, // 11: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	1,  // 12: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
+	2,  // 13: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
+	3,  // 14: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1489,16 +1421,15 @@ func file_rollcall_v1_event_proto_init() {
 		(*Event_CallEntry)(nil),
 		(*Event_CallLeave)(nil),
 		(*Event_RoomUpgrade)(nil),
-		(*Event_KeyRetirement)(nil),
 	}
-	file_rollcall_v1_event_proto_msgTypes[5].OneofWrappers = []any{}
+	file_rollcall_v1_event_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/event.proto.
  */
 export const file_rollcall_v1_event: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwimgYKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSIwoGaW50ZW50GAogASgOMhMucm9sbGNhbGwudjEuSW50ZW50EhYKDmludGVudF91c2VyX2lkGAsgASgMEhgKEGVyYXNlZF9iZWZvcmVfbXMYDyABKAMSFwoPY29uZmlybWVkX2F0X21zGA4gASgDEhMKC2lzX2Jhc2VsaW5lGA0gASgIEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSAASNAoOa2V5X3JldGlyZW1lbnQYGSABKAsyGi5yb2xsY2FsbC52MS5LZXlSZXRpcmVtZW50SABCCQoHY29udGVudCIxCgpSb29tQ3JlYXRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDRINCgVub25jZRgCIAEoDCIjCgtSb29tVXBncmFkZRIUCgxyb29tX3ZlcnNpb24YASABKA0iHwoNS2V5UmV0aXJlbWVudBIOCgZrZXlfaWQYASABKAcihgMKC1Bvd2VyTGV2ZWxzEjIKBXVzZXJzGAEgAygLMiMucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuVXNlcnNFbnRyeRIaCg11c2Vyc19kZWZhdWx0GAIgASgDSACIAQESNAoGZXZlbnRzGAMgAygLMiQucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuRXZlbnRzRW50cnkSGgoNc3RhdGVfZGVmYXVsdBgEIAEoA0gBiAEBEhMKBmludml0ZRgFIAEoA0gCiAEBEhEKBGtpY2sYBiABKANIA4gBARIQCgNiYW4YByABKANIBIgBARosCgpVc2Vyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEaLQoLRXZlbnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIQCg5fdXNlcnNfZGVmYXVsdEIQCg5fc3RhdGVfZGVmYXVsdEIJCgdfaW52aXRlQgcKBV9raWNrQgYKBF9iYW4iNQoJSm9pblJ1bGVzEigKCWpvaW5fcnVsZRgBIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIl4KClJvb21NZW1iZXISDwoHdXNlcl9pZBgBIAEoCRIvCgptZW1iZXJzaGlwGAIgASgOMhsucm9sbGNhbGwudjEuUm9vbU1lbWJlcnNoaXASDgoGcmVhc29uGAMgASgJIhgKCFJvb21OYW1lEgwKBG5hbWUYASABKAkiOwoLQ2FsbFJlbW92YWwSDwoHdXNlcl9pZBgBIAEoCRIbChNtZW1iZXJzaGlwX3ByZWZpeGVzGAIgAygGIssBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0iXAoJQ2FsbExlYXZlEhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEigKBnJlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uKmoKBkludGVudBIWChJJTlRFTlRfVU5TUEVDSUZJRUQQABISCg5JTlRFTlRfUFJPTU9URRABEhEKDUlOVEVOVF9ERU1PVEUQAhIQCgxJTlRFTlRfVU5CQU4QAxIPCgtJTlRFTlRfS0lDSxAEKlEKCEpvaW5SdWxlEhkKFUpPSU5fUlVMRV9VTlNQRUNJRklFRBAAEhQKEEpPSU5fUlVMRV9QVUJMSUMQARIUChBKT0lOX1JVTEVfSU5WSVRFEAIqmwEKDlJvb21NZW1iZXJzaGlwEh8KG1JPT01fTUVNQkVSU0hJUF9VTlNQRUNJRklFRBAAEhoKFlJPT01fTUVNQkVSU0hJUF9JTlZJVEUQARIYChRST09NX01FTUJFUlNISVBfSk9JThACEhkKFVJPT01fTUVNQkVSU0hJUF9MRUFWRRADEhcKE1JPT01fTUVNQkVSU0hJUF9CQU4QBCqmAgoLTGVhdmVSZWFzb24SHAoYTEVBVkVfUkVBU09OX1VOU1BFQ0lGSUVEEAASGAoUTEVBVkVfUkVBU09OX0hBTkdfVVAQARIeChpMRUFWRV9SRUFTT05fTEVBU0VfRVhQSVJFRBACEhkKFUxFQVZFX1JFQVNPTl9SRVBMQUNFRBADEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fUk9PTRAEEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fQ0FMTBAFEhsKF0xFQVZFX1JFQVNPTl9DQUxMX0VOREVEEAYSHwobTEVBVkVfUkVBU09OX0FDQ0VTU19SRVZPS0VEEAcSHgoaTEVBVkVfUkVBU09OX0VOVFJZX0VYUElSRUQQCGIGcHJvdG8z");
+  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwi5AUKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSIwoGaW50ZW50GAogASgOMhMucm9sbGNhbGwudjEuSW50ZW50EhYKDmludGVudF91c2VyX2lkGAsgASgMEhgKEGVyYXNlZF9iZWZvcmVfbXMYDyABKAMSFwoPY29uZmlybWVkX2F0X21zGA4gASgDEhMKC2lzX2Jhc2VsaW5lGA0gASgIEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSABCCQoHY29udGVudCIxCgpSb29tQ3JlYXRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDRINCgVub25jZRgCIAEoDCIjCgtSb29tVXBncmFkZRIUCgxyb29tX3ZlcnNpb24YASABKA0ihgMKC1Bvd2VyTGV2ZWxzEjIKBXVzZXJzGAEgAygLMiMucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuVXNlcnNFbnRyeRIaCg11c2Vyc19kZWZhdWx0GAIgASgDSACIAQESNAoGZXZlbnRzGAMgAygLMiQucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuRXZlbnRzRW50cnkSGgoNc3RhdGVfZGVmYXVsdBgEIAEoA0gBiAEBEhMKBmludml0ZRgFIAEoA0gCiAEBEhEKBGtpY2sYBiABKANIA4gBARIQCgNiYW4YByABKANIBIgBARosCgpVc2Vyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEaLQoLRXZlbnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIQCg5fdXNlcnNfZGVmYXVsdEIQCg5fc3RhdGVfZGVmYXVsdEIJCgdfaW52aXRlQgcKBV9raWNrQgYKBF9iYW4iNQoJSm9pblJ1bGVzEigKCWpvaW5fcnVsZRgBIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIl4KClJvb21NZW1iZXISDwoHdXNlcl9pZBgBIAEoCRIvCgptZW1iZXJzaGlwGAIgASgOMhsucm9sbGNhbGwudjEuUm9vbU1lbWJlcnNoaXASDgoGcmVhc29uGAMgASgJIhgKCFJvb21OYW1lEgwKBG5hbWUYASABKAkiOwoLQ2FsbFJlbW92YWwSDwoHdXNlcl9pZBgBIAEoCRIbChNtZW1iZXJzaGlwX3ByZWZpeGVzGAIgAygGIssBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0iXAoJQ2FsbExlYXZlEhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEigKBnJlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uKmoKBkludGVudBIWChJJTlRFTlRfVU5TUEVDSUZJRUQQABISCg5JTlRFTlRfUFJPTU9URRABEhEKDUlOVEVOVF9ERU1PVEUQAhIQCgxJTlRFTlRfVU5CQU4QAxIPCgtJTlRFTlRfS0lDSxAEKlEKCEpvaW5SdWxlEhkKFUpPSU5fUlVMRV9VTlNQRUNJRklFRBAAEhQKEEpPSU5fUlVMRV9QVUJMSUMQARIUChBKT0lOX1JVTEVfSU5WSVRFEAIqmwEKDlJvb21NZW1iZXJzaGlwEh8KG1JPT01fTUVNQkVSU0hJUF9VTlNQRUNJRklFRBAAEhoKFlJPT01fTUVNQkVSU0hJUF9JTlZJVEUQARIYChRST09NX01FTUJFUlNISVBfSk9JThACEhkKFVJPT01fTUVNQkVSU0hJUF9MRUFWRRADEhcKE1JPT01fTUVNQkVSU0hJUF9CQU4QBCqmAgoLTGVhdmVSZWFzb24SHAoYTEVBVkVfUkVBU09OX1VOU1BFQ0lGSUVEEAASGAoUTEVBVkVfUkVBU09OX0hBTkdfVVAQARIeChpMRUFWRV9SRUFTT05fTEVBU0VfRVhQSVJFRBACEhkKFUxFQVZFX1JFQVNPTl9SRVBMQUNFRBADEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fUk9PTRAEEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fQ0FMTBAFEhsKF0xFQVZFX1JFQVNPTl9DQUxMX0VOREVEEAYSHwobTEVBVkVfUkVBU09OX0FDQ0VTU19SRVZPS0VEEAcSHgoaTEVBVkVfUkVBU09OX0VOVFJZX0VYUElSRUQQCGIGcHJvdG8z");
 
 /**
  * SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -208,12 +208,6 @@ export type Event = Message<"rollcall.v1.Event"> & {
      */
     value: RoomUpgrade;
     case: "roomUpgrade";
-  } | {
-    /**
-     * @generated from field: rollcall.v1.KeyRetirement key_retirement = 25;
-     */
-    value: KeyRetirement;
-    case: "keyRetirement";
   } | { case: undefined; value?: undefined };
 };
 
@@ -275,28 +269,6 @@ export const RoomUpgradeSchema: GenMessage<RoomUpgrade> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 3);
 
 /**
- * KeyRetirement revokes the control events under an earlier signing key of its origin, other than its own ancestors.
- * It needs room version 3. A server writes it by itself, in the name of one of its users who has any membership.
- *
- * @generated from message rollcall.v1.KeyRetirement
- */
-export type KeyRetirement = Message<"rollcall.v1.KeyRetirement"> & {
-  /**
-   * The `key_id` of those events. The directory must list that key before the one that signs this event.
-   *
-   * @generated from field: fixed32 key_id = 1;
-   */
-  keyId: number;
-};
-
-/**
- * Describes the message rollcall.v1.KeyRetirement.
- * Use `create(KeyRetirementSchema)` to create a new message.
- */
-export const KeyRetirementSchema: GenMessage<KeyRetirement> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 4);
-
-/**
  * PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
  * only `users` may be set.
  *
@@ -346,7 +318,7 @@ export type PowerLevels = Message<"rollcall.v1.PowerLevels"> & {
  * Use `create(PowerLevelsSchema)` to create a new message.
  */
 export const PowerLevelsSchema: GenMessage<PowerLevels> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 5);
+  messageDesc(file_rollcall_v1_event, 4);
 
 /**
  * JoinRules is m.room.join_rules.
@@ -365,7 +337,7 @@ export type JoinRules = Message<"rollcall.v1.JoinRules"> & {
  * Use `create(JoinRulesSchema)` to create a new message.
  */
 export const JoinRulesSchema: GenMessage<JoinRules> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 6);
+  messageDesc(file_rollcall_v1_event, 5);
 
 /**
  * RoomMember is m.room.member. A kick or an unban is a LEAVE sent by another user.
@@ -394,7 +366,7 @@ export type RoomMember = Message<"rollcall.v1.RoomMember"> & {
  * Use `create(RoomMemberSchema)` to create a new message.
  */
 export const RoomMemberSchema: GenMessage<RoomMember> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 7);
+  messageDesc(file_rollcall_v1_event, 6);
 
 /**
  * RoomName is m.room.name.
@@ -413,7 +385,7 @@ export type RoomName = Message<"rollcall.v1.RoomName"> & {
  * Use `create(RoomNameSchema)` to create a new message.
  */
 export const RoomNameSchema: GenMessage<RoomName> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 8);
+  messageDesc(file_rollcall_v1_event, 7);
 
 /**
  * CallRemoval is m.rtc.removal, a control event by which a moderator ends memberships on any
@@ -445,7 +417,7 @@ export type CallRemoval = Message<"rollcall.v1.CallRemoval"> & {
  * Use `create(CallRemovalSchema)` to create a new message.
  */
 export const CallRemovalSchema: GenMessage<CallRemoval> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 9);
+  messageDesc(file_rollcall_v1_event, 8);
 
 /**
  * CallEntry is an m.rtc.member join (revision 0) or update. The sender is the device's user.
@@ -514,7 +486,7 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
  * Use `create(CallEntrySchema)` to create a new message.
  */
 export const CallEntrySchema: GenMessage<CallEntry> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 10);
+  messageDesc(file_rollcall_v1_event, 9);
 
 /**
  * CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -544,7 +516,7 @@ export type CallLeave = Message<"rollcall.v1.CallLeave"> & {
  * Use `create(CallLeaveSchema)` to create a new message.
  */
 export const CallLeaveSchema: GenMessage<CallLeave> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 11);
+  messageDesc(file_rollcall_v1_event, 10);
 
 /**
  * Intent states a change that an event's content does not show without the state that it replaces.
