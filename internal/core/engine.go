@@ -326,6 +326,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.applyGraphUpdate(r)
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
-	isRepeating := e.repeatRevertedEvents(r)
-	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating
+	isRepeating, isDeferring := e.repeatRevertedEvents(r), e.advanceDeferredExclusions(r)
+	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating || isDeferring
 }

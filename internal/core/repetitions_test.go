@@ -187,3 +187,53 @@ func TestRevertedLockAdmitsNobodyWhileItsServerIsDown(t *testing.T) {
 		must(0, c.joinRoom("stranger", roomID))
 	})
 }
+
+// Version 3 would drop the newcomer's join, and so its invite. Version 2 keeps both, and c has written nothing since the kick.
+func TestKickIsNotRepeatedAfterItsTargetWasInvitedBack(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
+		f.keepRoomVersion2()
+		roomID := f.shareRoom(abc...)
+		must(0, b.joinRoom("guest", roomID))
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:c", 50))
+		time.Sleep(time.Second)
+		must(c.engine.SetJoinRule(ctx, roomID, "@u:c", pb.JoinRule_JOIN_RULE_PUBLIC))
+		c.applyMemberAction("u", roomID, "@guest:b", requests.ActionLeave)
+		time.Sleep(time.Second)
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		must(0, b.joinRoom("newcomer", roomID))
+		time.Sleep(3 * time.Second)
+		b.applyMemberAction("newcomer", roomID, "@guest:b", requests.ActionInvite)
+		must(0, b.joinRoom("guest", roomID))
+		time.Sleep(time.Second)
+		c.restart()
+		time.Sleep(10 * time.Second)
+		b.expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	})
+}
+
+// An expired membership may be continued only under the join event that it had.
+func TestRepeatedJoinContinuesTheUsersStayInTheRoom(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		f.keepRoomVersion2()
+		roomID := f.shareRoom("a", "b")
+		getJoinID := func(r *room) event.ID { _, id := roomState{r}.GetMember("@early:a"); return id }
+		f.cut("a", "b")
+		must(0, b.joinRoom("late", roomID))
+		must(0, a.joinRoom("early", roomID))
+		originalID := inspectRoom(a, roomID, getJoinID)
+		must(a.engine.SetJoinRule(context.Background(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		f.connect("a", "b")
+		time.Sleep(3 * time.Second)
+		if actual := inspectRoom(a, roomID, getJoinID); actual != originalID {
+			t.Errorf("the stay has the join %s after its repetition, expected %s", actual, originalID)
+		}
+		a.applyMemberAction("owner", roomID, "@early:a", requests.ActionLeave)
+		a.applyMemberAction("owner", roomID, "@early:a", requests.ActionInvite)
+		must(0, a.joinRoom("early", roomID))
+		if inspectRoom(a, roomID, getJoinID) == originalID {
+			t.Error("the stay after a kick has the join of the earlier one")
+		}
+	})
+}

@@ -35,6 +35,8 @@ type room struct {
 	isPublished bool
 	// hasFailedUpgrade is set if this server cannot write an upgrade, for example for lack of quota.
 	hasFailedUpgrade bool
+	// hasDeferredExclusion is set while roomState.GetExclusion spares a membership.
+	hasDeferredExclusion bool
 	// restoreSource is a peer that has returned or offered a lost control event of this server, until no further one is expected.
 	restoreSource *replication.Origin
 	usedAt        clock.Time

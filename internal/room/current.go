@@ -6,13 +6,31 @@ import "github.com/rollcall/rollcall/internal/event"
 // it, directly or through others.
 func (g *Graph) HasTakenEffect(id event.ID) bool {
 	index, isPresent := g.findNode(id)
-	if !isPresent {
-		return false
-	}
+	return isPresent && g.hasTakenEffect(index)
+}
+
+func (g *Graph) hasTakenEffect(index nodeIndex) bool {
 	source := *g.nodes.At(index)
 	current := g.keys.At(source.key).current
 	for source.kind == kindMember && current > index {
 		current = g.nodes.At(current).auth[authTarget]
 	}
 	return current == index
+}
+
+// HasDroppedJoin reports whether the last event of userID is a join that has lost, and no ban or kick has replaced it.
+func (g *Graph) HasDroppedJoin(userID string) bool {
+	key := *g.keys.At(g.findKey(userID))
+	current := g.nodes.At(key.current)
+	return current.getMembership() != membershipJoin && !g.canRevoke(key.current) && g.nodes.At(key.latest).getMembership() == membershipJoin
+}
+
+// FindOriginalJoin returns the last join of the joined user userID, up to the present one, that lacks skippedReason.
+func (g *Graph) FindOriginalJoin(userID, skippedReason string) event.ID {
+	index := g.findCurrent(userID)
+	for index != noNode && (g.nodes.At(index).getMembership() != membershipJoin || g.readText(index) == skippedReason) {
+		g.countStep()
+		index = g.nodes.At(index).previousOfKey
+	}
+	return g.nodes.At(index).id
 }

@@ -194,7 +194,9 @@ func (g *Graph) isReverted(index nodeIndex) bool {
 	default:
 		hasEffect = index == current
 	}
-	return !hasEffect && (current == noNode || g.descendsFrom(index, current) || g.getRestrictiveness(current) <= g.getRestrictiveness(index))
+	// A successor that was written to replace the event stands, even if version 3 would drop it.
+	isReplaced := source.kind == kindMember && g.hasTakenEffect(index) || source.kind != kindMember && current < g.lineages.Len() && g.descendsFrom(current, index)
+	return !hasEffect && !isReplaced && (current == noNode || g.descendsFrom(index, current) || g.getRestrictiveness(current) <= g.getRestrictiveness(index))
 }
 
 // findCurrentLevelEvent returns the event that sets the level of userID in the resolved state, or noNode.

@@ -1,0 +1,44 @@
+package core
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestDroppedJoinEndsAMembershipOnlyAfterTheWholeHeal(t *testing.T) {
+	for name, finalRule := range map[string]pb.JoinRule{"reversed lock": pb.JoinRule_JOIN_RULE_PUBLIC, "lasting lock": pb.JoinRule_JOIN_RULE_INVITE} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+				roomID := f.shareRoom("a", "b")
+				f.cut("a", "b")
+				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+				for range 2 * replication.MaxAnswerSize / largeRemovalSize { // The events arrive in several pages.
+					must(0, a.engine.update(func() error {
+						removal := &pb.CallRemoval{MembershipPrefixes: make([]uint64, limits.MaxCallSize)}
+						_, err := a.engine.commitEvent(a.engine.rooms[roomID], &pb.Event{Sender: "@owner:a", Content: &pb.Event_CallRemoval{CallRemoval: removal}})
+						return err
+					}))
+				}
+				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", finalRule))
+				b.join("guest", roomID)
+				time.Sleep(time.Second)
+				f.connect("a", "b")
+				time.Sleep(5 * time.Second)
+				var expected []string
+				if finalRule == pb.JoinRule_JOIN_RULE_PUBLIC {
+					expected = []string{"@guest:b"}
+				}
+				f.expectRoster(roomID, abc[:2], expected...)
+				if actual := inspectRoom(b, roomID, func(r *room) int { return r.Own.Entries.CountEntries() }); actual != len(expected) {
+					t.Errorf("server b has %d live memberships, expected %d", actual, len(expected))
+				}
+			})
+		})
+	}
+}
