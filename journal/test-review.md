@@ -32,7 +32,7 @@ Each test of a fixed or narrowed known issue has a regular successor with its as
 outage after a crash loop, the forked stay, the leaves beyond the quota, and the heal in version 2. Two differ for a reason:
 
 - The resume in a second frame needs the harness to say that the device has a membership.
-- The successor of `TestRetiredKeyCannotLiftABan` lets the server run after its rotation. The original case, in which it does not, remains open as `revoked-key-signs-events`.
+- `TestRetiredKeyCannotLiftABan` is a known issue again, in its original form, since [its fix was withdrawn](retired-key-signs-events.md).
 
 The ports of [the replaced authority](operator-replace-authority.md) and [the node without the key](nodes-node-without-current-key.md) have the checks of the testers' scripts, but the first restarts all servers at once and the
 second is simulated. So both scripts ran once more on real processes, with `--installed` and without the wait for that node. Both pass.
