@@ -54,7 +54,7 @@ func isReadableByMember(body *pb.Event, userID string) bool {
 	}
 }
 
-// ListRoomEvents returns a page of a room's whole history, for the operator.
+// ListRoomEvents returns a page of a room's whole history, for the operator. It is empty for a room that the server never entered.
 func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
 	findRoom := func() (*Room, error) {
 		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(request.RoomId)), s.host.CheckReady()); err != nil {
@@ -64,9 +64,17 @@ func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequ
 		if r == nil {
 			return nil, err
 		}
-		return r, cmp.Or(r.CheckCaughtUp(), r.CheckEntries())
+		if err := cmp.Or(r.CheckCaughtUp(), r.CheckEntries()); err != nil || r.IsUnentered() {
+			return nil, err
+		}
+		return r, nil
 	}
-	if err := s.readHistory(ctx, request, findRoom, func(*Room) { response = s.readEventPage(request) }); err != nil {
+	readPage := func(r *Room) {
+		if response = new(pb.ListEventsResponse); r != nil {
+			response = s.readEventPage(request)
+		}
+	}
+	if err := s.readHistory(ctx, request, findRoom, readPage); err != nil {
 		return nil, err
 	}
 	return response, nil

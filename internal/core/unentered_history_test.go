@@ -1,0 +1,33 @@
+package core
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestRoomOfAnInterruptedFirstEntryHasNoHistoryUntilAnEntrySucceeds(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		roomID := a.createRoom()
+		a.addInvites(roomID, 700, false)
+		expectEventCount := func(expected int) {
+			t.Helper()
+			page, err := b.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID})
+			if count := len(page.GetEvents()); err != nil || count != expected {
+				t.Errorf("ListRoomEvents returned %d events and the error %v, expected %d and nil", count, err, expected)
+			}
+		}
+		time.AfterFunc(2*linkDelay+linkDelay/2, func() { f.cut("a", "b") })
+		expectErrorCode(t, b.joinRoom("u", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "answered within")
+		f.connect("a", "b")
+		expectEventCount(0)
+		f.waitForUnloading("b")
+		expectEventCount(0)
+		must(0, b.joinRoom("u", roomID))
+		time.Sleep(time.Second)
+		expectEventCount(len(must(a.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID})).Events))
+	})
+}
