@@ -12,6 +12,9 @@ copy of the log and nothing newer, because a later run of the original sends the
 **A gap in that fix.** A model tester started a mirror while the copy waited for it, and the devices rejoined. A mirror calls its copy complete only after its own recovery, so the
 copy now gives it 7 s for that. A move beside a mirror that has lost its copy takes that much longer.
 
+**Another gap,** from a model tester's reading. Release 0.2 leaves the mark in place, so after a rollback a copy of its running server counted as one of a stopped server.
+The mark is now a digest of the server's own log, and holds only while that is unchanged (`TestCopyIsALossAfterARunThatIgnoredTheStopMark`).
+
 | Rejected | Why |
 | --- | --- |
 | Count every copy as intact once both mirrors show nothing newer | That undoes the detection, and a removed device gets keys again. |

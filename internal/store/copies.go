@@ -1,6 +1,9 @@
 package store
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,14 +19,29 @@ import (
 // file differs from its content.
 const IdentityFileName = "IDENTITY"
 
-// stoppedKey is present from MarkStopped until the next DetectCopy.
+// stoppedKey is present from MarkStopped until the next DetectCopy. Its value is the result of digestOwnLog, because
+// a run of release 0.2 adds records and leaves the key.
 const stoppedKey = "v/stopped"
 
 // MarkStopped records that the server's run has ended, so that the store has all its records. Close must follow.
 func (s *Store) MarkStopped() error {
+	digest, err := s.digestOwnLog()
+	if err != nil {
+		return err
+	}
 	batch := s.NewBatch()
-	batch.putRow([]byte(stoppedKey), nil)
+	batch.putRow([]byte(stoppedKey), digest)
 	return s.Apply(batch)
+}
+
+// digestOwnLog returns a hash that changes with each record of the server's own log.
+func (s *Store) digestOwnLog() ([]byte, error) {
+	logs, err := s.ListLogs()
+	hash := sha256.New()
+	for _, segment := range logs[OwnLog].Segments {
+		hash.Write(binary.BigEndian.AppendUint64(segment.Incarnation[:], segment.RecordCount))
+	}
+	return hash.Sum(nil), err
 }
 
 // DetectCopy reports whether the store's files have been copied since the last call, and must precede each run. The
@@ -32,17 +50,21 @@ func (s *Store) MarkStopped() error {
 // the mirrors. DetectCopy cannot detect a snapshot of a block device or a file system, nor anything on a file
 // system without birth times.
 func (s *Store) DetectCopy() (isCopy bool, err error) {
-	_, wasStopped, err := s.readMetadata(stoppedKey)
+	stoppedDigest, hasMark, err := s.readMetadata(stoppedKey)
+	if err != nil {
+		return false, err
+	}
+	digest, err := s.digestOwnLog()
 	if err != nil {
 		return false, err
 	}
 	return s.checkIdentity(func(isCopy bool) error {
-		if !isCopy && !wasStopped {
+		if !isCopy && !hasMark {
 			return nil
 		}
 		batch := s.NewBatch()
 		batch.deleteRow([]byte(stoppedKey))
-		if !wasStopped {
+		if isCopy && !bytes.Equal(stoppedDigest, digest) {
 			batch.RequireRestore()
 		} else if isCopy {
 			batch.putRow([]byte(needsRestoreKey), nil)

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
 )
 
 // startFromDirectory opens the store as a server does, and ends any restore.
@@ -94,5 +96,33 @@ func TestOnlyTheFirstStartFromACopyNeedsARestore(t *testing.T) {
 		if isCopy, needsRestore := startFromDirectory(t, directory); isCopy != (index == 0) || needsRestore != (index == 0) {
 			t.Errorf("start %d from %s: isCopy is %t and needsRestore is %t, expected both to be %t", index, directory, isCopy, needsRestore, index == 0)
 		}
+	}
+}
+
+// Release 0.2 does not call DetectCopy, so its run leaves the mark of an earlier stop.
+func TestCopyIsALossAfterARunThatIgnoredTheStopMark(t *testing.T) {
+	root := t.TempDir()
+	original, copied := filepath.Join(root, "original"), filepath.Join(root, "copied")
+	startFromDirectory(t, original)
+	if identity, _ := os.ReadFile(filepath.Join(original, IdentityFileName)); len(identity) == 0 {
+		t.Skipf("the file system of %s records no birth times", root)
+	}
+	s, err := Open(Options{Directory: original})
+	requireNoError(t, err)
+	batch := s.NewBatch()
+	batch.SetLogComplete(OwnLog, true)
+	requireNoError(t, errors.Join(s.Apply(batch), s.MarkStopped()))
+	batch = s.NewBatch()
+	batch.AppendLogRecords(OwnLog, &LogSegment{Incarnation: event.Incarnation{1}}, []byte("record"))
+	requireNoError(t, errors.Join(s.Apply(batch), s.Close()))
+	time.Sleep(20 * time.Millisecond) // File times advance with the kernel's tick.
+	requireNoError(t, os.CopyFS(copied, os.DirFS(original)))
+	startFromDirectory(t, copied)
+	s, err = Open(Options{Directory: copied})
+	requireNoError(t, err)
+	logs, err := s.ListLogs()
+	requireNoError(t, errors.Join(err, s.Close()))
+	if logs[OwnLog].IsComplete {
+		t.Error("the log's IsComplete is true, expected false")
 	}
 }
