@@ -12,7 +12,10 @@ who had not written it found that both are limits of a replacement for the mark,
 **Fix.** A node remembers the source address of each connection that it has sent a mark, until 30 s after its close (`gateway/member_addresses.go`). A connection from there without a mark counts as having that account's. Each
 address gets 2 such connections a second, with a burst of 8, and they are charged to the account too. So neither a proxy nor an account with many addresses gains much.
 
-**Cost.** One entry in memory for each such address.
+**A gap in that fix,** from a model tester's reading. With `max_devices_per_user = 1`, joiners at a member's address spent the account's whole budget, so its valid mark
+gave no priority. An account now has a second budget of the same size for connections without a mark (`TestJoinersAtAMembersAddressDoNotSpendTheBudgetOfItsMark`).
+
+**Cost.** An account can get twice as many connections with priority. One entry in memory for each such address.
 
 **Not fixed.** The device shares its address with many joiners, or has a new one, or dials a node that has not seen it since its start. The server then has no input that tells it from a joiner, and P2 forbids a longer lease.
 

@@ -108,7 +108,7 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	} else if l.options.ReportMarkedHandshake != nil {
 		l.options.ReportMarkedHandshake()
 	}
-	if hasPriority && l.marks.admitConnection(first.account, l.options.Clock.Now()) {
+	if hasPriority && l.marks.admitConnection(first.account, first.hasMark, l.options.Clock.Now()) {
 		// Operators read this counter to see that marks reach the server, so priority by address is excluded.
 		if first.hasMark {
 			l.metrics.markedConnections.Inc()

@@ -184,7 +184,7 @@ func TestClassIsSelectedByMark(t *testing.T) {
 	forgeMark := func(tcpHarness) string { return markPrefix + strings.Repeat("0", 32) }
 	exhaustMark := func(h tcpHarness) string {
 		account, _ := h.gateway.marks.verifyMark([]byte(h.issueMark()), time.Now())
-		h.gateway.marks.admitConnection(account, clock.System{}.Now().Add(time.Hour))
+		h.gateway.marks.admitConnection(account, true, clock.System{}.Now().Add(time.Hour))
 		return h.issueMark()
 	}
 	carriers := map[string]func(mark string) string{
@@ -272,5 +272,22 @@ func TestPriorityByAddressIsNotCountedAsAMarkedConnection(t *testing.T) {
 	}
 	if count := testutil.ToFloat64(h.gateway.metrics.markedConnections); count != 1 {
 		t.Errorf("markedConnections is %v, expected 1", count)
+	}
+}
+
+// P6: the account's whole budget equals that of one address.
+func TestJoinersAtAMembersAddressDoNotSpendTheBudgetOfItsMark(t *testing.T) {
+	t.Parallel()
+	h := startTCPHarness(t, 100, nil, func(options *Options) { options.Config.Limits.MaxDevicesPerUser = 1 })
+	h.gateway.memberAddresses.addConnection("127.0.0.1", h.gateway.marks.computeAccountDigest("@alice:a.example"))
+	for range 20 {
+		checkResponse(t, h.sendInput(formatHealthRequest("")))
+	}
+	const expected = int(markBurst / addressConnectionCost)
+	for range expected {
+		checkResponse(t, h.sendInput(formatHealthRequest(h.issueMark())))
+	}
+	if count := int(testutil.ToFloat64(h.gateway.metrics.markedConnections)); count != expected {
+		t.Errorf("markedConnections is %d, expected %d", count, expected)
 	}
 }

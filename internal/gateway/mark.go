@@ -36,6 +36,12 @@ const (
 // accountDigest is a keyed hash of a user ID. Two accounts whose digests collide share a budget.
 type accountDigest [markTimeOffset - markAccountOffset]byte
 
+// budgetKey selects one of an account's two budgets. Joiners at a member's address can spend only the one without hasMark.
+type budgetKey struct {
+	account accountDigest
+	hasMark bool
+}
+
 // markAuthority issues and checks resume marks, which give a connection priority before its TLS handshake. A mark is
 // markPrefix and one block of AES Key Wrap with Padding (RFC 5649) in hexadecimal, which fits a DNS label. Its
 // key survives a restart. Marks travel in clear and can be replayed, so each account has a budget of marked
@@ -47,7 +53,7 @@ type markAuthority struct {
 
 	mutex sync.Mutex
 	// budgets may omit a full budget.
-	budgets map[accountDigest]allowance
+	budgets map[budgetKey]allowance
 }
 
 func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
@@ -58,7 +64,7 @@ func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
 		cipher:         block,
 		accountKey:     kdf.Expand(&rootKey, []byte("rollcall.v1 resume mark account")),
 		connectionCost: limits.RedialInterval / 2 / time.Duration(settings.MaxDevicesPerUser),
-		budgets:        map[accountDigest]allowance{},
+		budgets:        map[budgetKey]allowance{},
 	}
 }
 
@@ -94,13 +100,14 @@ func (a *markAuthority) verifyMark(input []byte, wallTime time.Time) (account ac
 	return accountDigest(block[markAccountOffset:]), isAuthentic && wallTime.Sub(issuedAt).Abs() <= markLifetime
 }
 
-// admitConnection counts one marked connection of account, or reports false without counting.
-func (a *markAuthority) admitConnection(account accountDigest, now clock.Time) bool {
+// admitConnection counts one connection with priority for account, or reports false without counting.
+func (a *markAuthority) admitConnection(account accountDigest, hasMark bool, now clock.Time) bool {
+	key := budgetKey{account, hasMark}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	rest, overdraft := a.budgets[account].spend(now, a.connectionCost, markBurst)
+	rest, overdraft := a.budgets[key].spend(now, a.connectionCost, markBurst)
 	if overdraft == 0 {
-		a.budgets[account] = rest
+		a.budgets[key] = rest
 	}
 	return overdraft == 0
 }
@@ -108,5 +115,5 @@ func (a *markAuthority) admitConnection(account accountDigest, now clock.Time) b
 func (a *markAuthority) removeFullBudgets(now clock.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	maps.DeleteFunc(a.budgets, func(_ accountDigest, b allowance) bool { return b.fullAt <= now })
+	maps.DeleteFunc(a.budgets, func(_ budgetKey, b allowance) bool { return b.fullAt <= now })
 }

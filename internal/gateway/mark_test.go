@@ -59,7 +59,7 @@ func TestMarksOfOneAccountShareABudget(t *testing.T) {
 		marks.removeFullBudgets(now)
 		for index := range 1000 {
 			mark := marks.issueMark(userID, markIssueTime.Add(time.Duration(index)*time.Second))
-			if account, isValid := marks.verifyMark([]byte(mark), markIssueTime); isValid && marks.admitConnection(account, now) {
+			if account, isValid := marks.verifyMark([]byte(mark), markIssueTime); isValid && marks.admitConnection(account, true, now) {
 				admittedCount++
 			}
 		}
@@ -118,7 +118,7 @@ func BenchmarkMark(b *testing.B) {
 	hello := []byte(strings.Repeat("x", 1900) + marks.issueMark("@alice:a.example", markIssueTime))
 	for b.Loop() {
 		account, _ := marks.verifyMark(hello, markIssueTime)
-		marks.admitConnection(account, clock.Epoch)
+		marks.admitConnection(account, true, clock.Epoch)
 		encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: marks.issueMark("@alice:a.example", markIssueTime)}}})
 	}
 }

@@ -22,7 +22,7 @@ type memberAddressTable struct {
 }
 
 type memberAddress struct {
-	// account is that of the latest connection. Its budget is charged too, so that many addresses gain an account nothing.
+	// account is that of the latest connection. Its budget for unmarked connections is charged too, so that many addresses gain an account nothing.
 	account         accountDigest
 	connectionCount int
 	closedAt        clock.Time
