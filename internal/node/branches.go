@@ -18,25 +18,48 @@ func (l *raftLog) getCommittedEntry() *pb.LogPosition {
 	return &pb.LogPosition{Term: term, Index: l.state.CommitIndex}
 }
 
-// isOnOtherBranch reports whether the log of p, which may be nil, would win an election against this node's committed
-// entries although it lacks one of them. It is false for a node of version 0.2, which does not report its terms.
-func (n *Node) isOnOtherBranch(p *peer) bool {
-	committed := n.log.getCommittedEntry()
-	if p == nil || len(p.report.GetTermStarts()) == 0 || comparePositions(p.report.LastEntry, committed) < 0 {
+// outranksWithout reports whether the log would win an election against one that ends with committed, although it lacks that entry.
+func (l *raftLog) outranksWithout(committed *pb.LogPosition) bool {
+	if comparePositions(l.getLastEntry(), committed) < 0 {
 		return false
 	}
-	reported := &raftLog{state: &pb.NodeState{TermStarts: p.report.TermStarts, LastIndex: p.report.LastEntry.GetIndex()}}
-	term, err := reported.Term(committed.Index)
+	term, err := l.Term(committed.Index)
 	if errors.Is(err, raft.ErrCompacted) {
-		return p.getCompactedEntry().Term < committed.Term
+		return l.state.TermStarts[0].Term < committed.Term
 	}
 	return term != committed.Term
 }
 
-// getCompactedEntry returns the last entry that p, which may be nil, has compacted, or nil if that is unknown.
-func (p *peer) getCompactedEntry() *pb.LogPosition {
+// getReportedLog returns the positions of the log of p, which may be nil. It returns nil for a node of version 0.2.
+func (p *peer) getReportedLog() *raftLog {
 	if p == nil || len(p.report.GetTermStarts()) == 0 {
 		return nil
 	}
-	return p.report.TermStarts[0]
+	return &raftLog{state: &pb.NodeState{TermStarts: p.report.TermStarts, LastIndex: p.report.LastEntry.GetIndex(), CommitIndex: p.report.AppliedIndex}}
+}
+
+// isOnOtherBranch reports whether the log of p, which may be nil, outranks this node's committed entries without having them.
+func (n *Node) isOnOtherBranch(p *peer) bool {
+	reported := p.getReportedLog()
+	return reported != nil && reported.outranksWithout(n.log.getCommittedEntry())
+}
+
+// describeMissingLeader returns why a node that takes part has no leader.
+func (n *Node) describeMissingLeader() string {
+	for _, address := range n.listVoters() {
+		p := n.peers[address]
+		if reported := p.getReportedLog(); reported != nil && n.isInGroup(p) && (n.isOnOtherBranch(p) || n.log.outranksWithout(reported.getCommittedEntry())) {
+			return "node " + address + " has another branch of the log since a rollback, and no branch has a majority; " +
+				"start the missing nodes, or if their disks are lost, run `rollcall node detach` on the node that served last"
+		}
+	}
+	return "this node reaches no leader; a majority of the nodes must be up"
+}
+
+// getCompactedEntry returns the last entry that p, which may be nil, has compacted, or nil if that is unknown.
+func (p *peer) getCompactedEntry() *pb.LogPosition {
+	if reported := p.getReportedLog(); reported != nil {
+		return reported.state.TermStarts[0]
+	}
+	return nil
 }

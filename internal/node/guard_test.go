@@ -168,6 +168,23 @@ func TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority(t *testing.T) {
 	}
 }
 
+func TestNodesOfTwoBranchesWithoutAMajorityNameTheCause(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {
+		splitLog(g, late, followers[0], followers[1], []string{"lost"}, []string{"kept"})
+		followers[1].cutPower()
+		late.start()
+		time.Sleep(guardTimeout + maxElectionDuration)
+		for m, other := range map[*machine]*machine{late: followers[0], followers[0]: late} {
+			if reason := m.node.GetStatus().UnreadyReason; !strings.Contains(reason, other.address+" has another branch") {
+				g.t.Errorf("%s is unready because %q", m.name, reason)
+			}
+		}
+		followers[1].start()
+		g.waitUntilReady(g.machines...)
+		g.requireRows([]string{"kept"}, g.machines...)
+	})
+}
+
 // The late node has compacted the entries by which the others could recognize its branch.
 func TestLateNodeThatIsAheadOfAllOthersIsNotIntact(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {

@@ -117,7 +117,7 @@ func (n *Node) publishStatus() {
 	case status.IsLeader:
 		status.UnreadyReason = *n.leadership.unreadyReason.Load()
 	case leader == nil:
-		status.UnreadyReason = "this node reaches no leader; a majority of the nodes must be up"
+		status.UnreadyReason = n.describeMissingLeader()
 	case status.HasHealthyLeader && n.getProblem() != "":
 		status.UnreadyReason = n.getProblem()
 	default:
