@@ -1,6 +1,6 @@
 # Review of the tests that changed since version 0.2
 
-A model that had written none of them read each modified or deleted test, checker rule and model from f104dce to 442942a, and compared it with the promises. No scenario file has changed.
+A model that had written none of them read each modified or deleted test, checker rule and model from f104dce to 1f10c72, and compared it with the promises. No scenario file has changed.
 Its own changes below have had no such review.
 
 ## Weaker than before, and corrected
@@ -26,7 +26,9 @@ and the device that saw the leave disagrees with its server. That is the known i
 | The delays in an idle room, the refusals in a grace period and for an incomplete history, the browser's redials | Each asserts the exact new behaviour |
 | Fewer users in the test of the quota, more senders in that of the outbox | They avoid a new limit, and the assertions are unchanged |
 | One more round trip in `TestInterruptedCompactionsDoNotAccumulate` | It ensures that there is a compaction to interrupt |
-| The model's TTL | Each property is checked against its worse room version |
+| The model's TTL | P2 is checked with the longer TTL of version 3. In one run with that TTL, P4, P6 and `NO_GHOST` held too |
+| The moderation model may drop a leave whose join was revoked | That is the [second rule](../docs/rooms.md#concurrent-changes), and the user is not joined either way |
+| The tests of key retirement are deleted | The fix is withdrawn, and the original expected-failure test is back |
 
 Each test of a fixed or narrowed known issue has a regular successor with its assertions. Five whose setup had changed also pass in their original text, 3 of 3 runs each: the lost leave of a peer, the
 outage after a crash loop, the forked stay, the leaves beyond the quota, and the heal in version 2. Two differ for a reason:
@@ -39,5 +41,5 @@ second is simulated. So both scripts ran once more on real processes, with `--in
 
 ## Still weaker
 
-- Overlapping faults of nodes are judged [without the timed rules](checker-excuses.md#the-older-excuses).
+- During an overlap of faults of nodes, and for 20 s after it, [the timed rules do not apply](checker-excuses.md#the-older-excuses).
 - `TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead` runs only in version 2, since its events are not slow in version 3.
