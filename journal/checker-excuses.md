@@ -77,3 +77,13 @@ The scenarios of three old seeds are files in the simulation's `testdata`. Each 
 | 9900872 | `distant-peer-in-a-failover.json` | 7 |
 | 52700159 | `ban-lost-with-two-disks.json` | 10, by the checker's error above |
 | 52700177 | `failover-during-partial-renewals.json` | 8 |
+
+## Runs of new seeds
+
+| Schedules | Seeds | Failures |
+| --- | --- | --- |
+| Moderation | 1,000 from 61400000 | None |
+| Moderation with disk faults | 60 from 61600000 | None |
+| Nodes | 1,000 from 61400000 | 61400581, 61400657 and 61400957, all `blocked_device_removed` |
+| Short pauses | 100 from 61600000 | None |
+| Single disk and several disks | 150 of each from 61100000, and 300 of each from 61500000 | [61100135](revoked-first-join-not-told.md) and [61500020](joiner-backs-off-after-a-pause.md), both fixed. 61100009 is the known issue `wipe-before-the-first-copy`, and 61500094 is `rollback-past-a-join` |
