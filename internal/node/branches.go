@@ -44,11 +44,26 @@ func (n *Node) isOnOtherBranch(p *peer) bool {
 	return reported != nil && reported.outranksWithout(n.log.getCommittedEntry())
 }
 
+// outranksBranchOf reports whether this node's log outranks the committed entries of p, which may be nil, without having them.
+func (n *Node) outranksBranchOf(p *peer) bool {
+	reported := p.getReportedLog()
+	return reported != nil && p.groupID == n.log.state.GroupId && n.log.outranksWithout(reported.getCommittedEntry())
+}
+
+// recordOutrankedBranch runs for each report, and so before this node answers p with its term. That closes the gap in
+// terms by which keepOrphanedRecords would recognize the branch of p.
+func (n *Node) recordOutrankedBranch(p *peer) error {
+	if n.log.state.HasOutrankedBranch || !n.outranksBranchOf(p) {
+		return nil
+	}
+	n.log.state.HasOutrankedBranch = true
+	return n.saveLog(n.options.Store.NewBatch(), true)
+}
+
 // describeMissingLeader returns why a node that takes part has no leader.
 func (n *Node) describeMissingLeader() string {
 	for _, address := range n.listVoters() {
-		p := n.peers[address]
-		if reported := p.getReportedLog(); reported != nil && n.isInGroup(p) && (n.isOnOtherBranch(p) || n.log.outranksWithout(reported.getCommittedEntry())) {
+		if p := n.peers[address]; p != nil && n.isInGroup(p) && (n.isOnOtherBranch(p) || n.outranksBranchOf(p)) {
 			return "node " + address + " has another branch of the log since a rollback, and no branch has a majority; " +
 				"start the missing nodes, or if their disks are lost, run `rollcall node detach` on the node that served last"
 		}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/store"
 )
 
 // electAfterRollback commits rows on holders and forgetful, cuts off holders, and rolls forgetful back to files. It returns the
@@ -117,13 +119,16 @@ func TestFailedHandOverLeadsToElection(t *testing.T) {
 	})
 }
 
-func (m *machine) readNodeID() uint64 {
-	state, _, err := readState(m.store)
+func (m *machine) requireOrphanedRecord() {
+	m.group.t.Helper()
+	run, err := m.store.ReadOrphanedRun()
 	requireNoError(m.group.t, err)
-	return state.NodeId
+	if len(run.GetRecords()) != 1 {
+		m.group.t.Errorf("%s has kept %d records for a replay, expected 1", m.name, len(run.GetRecords()))
+	}
 }
 
-// splitLog commits lateRows on late and forgetful, and then rows on the rolled-back forgetful and lagging. The first branch
+// splitLog commits a record and lateRows on late and forgetful, and then rows on the rolled-back forgetful and lagging. The first branch
 // skips terms so often that it outranks the second. late stays down.
 func splitLog(g *testGroup, late, forgetful, lagging *machine, lateRows, rows []string) {
 	files := forgetful.copyDisk()
@@ -135,7 +140,11 @@ func splitLog(g *testGroup, late, forgetful, lagging *machine, lateRows, rows []
 		forgetful.start()
 		g.waitForLeader(guardTimeout+maxElectionDuration, late, forgetful)
 	}
-	findLeader(late, forgetful).commitRows(lateRows...)
+	leader := findLeader(late, forgetful)
+	batch := leader.getLeadership().Store.NewBatch()
+	batch.AppendLogRecords(store.OwnLog, &store.LogSegment{}, []byte("record"))
+	requireNoError(g.t, leader.getLeadership().Store.Apply(batch))
+	leader.commitRows(lateRows...)
 	time.Sleep(time.Second)
 	late.cutPower()
 	forgetful.restartWith(files)
@@ -148,7 +157,7 @@ func TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		for _, rowCounts := range [][2]int{{1, 1}, {1, 15}, {5, 1}, {1, 80}, {30, 80}} {
 			runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {
-				rows, previousID := createRows("kept", rowCounts[1]), late.readNodeID()
+				rows := createRows("kept", rowCounts[1])
 				splitLog(g, late, followers[0], followers[1], createRows("lost", rowCounts[0]), rows)
 				if isRestarted {
 					for _, m := range followers {
@@ -160,12 +169,27 @@ func TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority(t *testing.T) {
 				time.Sleep(2 * maxElectionDuration)
 				g.waitUntilReady(g.machines...)
 				g.requireRows(rows, g.machines...)
-				if late.readNodeID() == previousID {
-					g.t.Errorf("rowCounts %v: the node has not left the group, so it has kept no record for a replay", rowCounts)
-				}
+				late.requireOrphanedRecord()
 			})
 		}
 	}
+}
+
+// The majority adopts the late node's term, and compacts its log in the next one.
+func TestLateNodeThatCrashesAfterRevealingItsTermKeepsItsRecords(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {
+		splitLog(g, late, followers[0], followers[1], []string{"lost"}, nil)
+		late.start()
+		g.waitUntil(maxElectionDuration, "end of the leadership", func() bool { return findLeader(followers...) == nil })
+		late.cutPower()
+		rows := createRows("kept", 80)
+		time.Sleep(maxElectionDuration)
+		g.waitForLeader(maxElectionDuration, followers...).commitRows(rows...)
+		late.start()
+		g.waitUntilReady(g.machines...)
+		g.requireRows(rows, g.machines...)
+		late.requireOrphanedRecord()
+	})
 }
 
 func TestNodesOfTwoBranchesWithoutAMajorityNameTheCause(t *testing.T) {

@@ -46,7 +46,7 @@ func (n *Node) keepUnappliedEntries(batch *store.Batch) error {
 // election may have lost them. Each one skips terms, and half of minTermGap allows for those that its voters did not
 // know. Otherwise a compaction has removed the records.
 func (n *Node) keepOrphanedRecords() error {
-	if n.hasGroupState() && n.raft.BasicStatus().GetTerm() < n.group.Applied.Term+minTermGap/2 {
+	if n.hasGroupState() && !n.log.state.HasOutrankedBranch && n.raft.BasicStatus().GetTerm() < n.group.Applied.Term+minTermGap/2 {
 		return nil
 	}
 	return n.staged.SaveOrphanedRecords()

@@ -242,7 +242,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 		if report.IsLeader {
 			n.publishStatus()
 		}
-		return nil
+		return n.recordOutrankedBranch(p)
 	}
 	if n.raft == nil || message.GroupId != n.log.state.GroupId {
 		return nil

@@ -109,6 +109,7 @@ func (n *Node) installSnapshot(batch *store.Batch) error {
 		return err
 	}
 	n.log.reset(batch, n.group.Applied)
+	n.log.state.HasOutrankedBranch = false
 	n.options.Logger.Info("copied the store of the leader", "index", n.group.Applied.Index)
 	return nil
 }

@@ -460,10 +460,12 @@ type NodeState struct {
 	Vote        uint64 `protobuf:"fixed64,7,opt,name=vote,proto3" json:"vote,omitempty"`
 	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The first element is the last compacted entry. Each other one is the first entry of a later term.
-	TermStarts    []*LogPosition `protobuf:"bytes,9,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	LastIndex     uint64         `protobuf:"varint,10,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermStarts []*LogPosition `protobuf:"bytes,9,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	LastIndex  uint64         `protobuf:"varint,10,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The log has outranked another branch, which may have continued in this node's term.
+	HasOutrankedBranch bool `protobuf:"varint,11,opt,name=has_outranked_branch,json=hasOutrankedBranch,proto3" json:"has_outranked_branch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -564,6 +566,13 @@ func (x *NodeState) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *NodeState) GetHasOutrankedBranch() bool {
+	if x != nil {
+		return x.HasOutrankedBranch
+	}
+	return false
 }
 
 // GroupState is the part of the replicated state that describes the group.
@@ -914,7 +923,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x12!\n" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x129\n" +
 	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
-	"termStarts\"\xbe\x02\n" +
+	"termStarts\"\xf0\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -930,7 +939,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"termStarts\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\n" +
-	" \x01(\x04R\tlastIndex\"t\n" +
+	" \x01(\x04R\tlastIndex\x120\n" +
+	"\x14has_outranked_branch\x18\v \x01(\bR\x12hasOutrankedBranch\"t\n" +
 	"\n" +
 	"GroupState\x122\n" +
 	"\aapplied\x18\x01 \x01(\v2\x18.rollcall.v1.LogPositionR\aapplied\x122\n" +
