@@ -97,9 +97,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [`backup` and `restore` exited 0 with a damaged table or log](backup-of-a-damaged-database.md)
 - [One entry into a room with a long history stopped every other call on the link](bootstrap-blocks-events-lane.md)
 - [A bootstrap never left a source that had died](bootstrap-stuck-on-dead-source.md)
+- [What the checker excused, and what the schedules never drew](checker-excuses.md)
 - [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
+- [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
 - [Conflicting settings in two letter cases passed `config check`](config-letter-case.md)
+- [Copies of all nodes served without their mirrors](copied-nodes-serve-without-mirrors.md)
 - [Two copies of a server of several nodes both kept serving](copy-of-several-nodes.md)
 - [An acknowledged ban or demotion was dropped because somebody else joined](core-ban-dropped-by-join.md)
 - [`CompareRosters` called healthy servers silent](core-compare-idle-room.md)
@@ -117,13 +120,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A refused directory closed the link to the peer that ran it](directory-omission-flaps-links.md)
 - [A later directory that omitted a revocation was installed](directory-omits-a-revocation.md)
 - [A distant browser lost its membership in a restart](distant-browser.md)
+- [A distant device lost its membership beside a server of release 0.1](distant-device-beside-an-old-peer.md)
 - [A server with new mirrors served an empty database](empty-restore.md)
 - [An erasure deleted the user's later stays](erasure-clock.md)
 - [An erasure never reached a server that was added later](erasure-new-server.md)
-- [A stay that shares its sequence numbers cannot be erased alone (K17)](erasure-of-a-forked-stay.md)
+- [A stay that shares its sequence numbers could not be erased alone](erasure-of-a-forked-stay.md)
 - [A node kept erased data in its Raft log](erasure-raft-log.md)
 - [After a mirror was revoked, every erasure failed until a restart](erasure-revoked-mirror.md)
 - [A restore under an old release undid an erasure](erasure-rollback.md)
+- [A server outside a room exports a stay without its end](export-outside-a-room.md)
 - [An exported key outlived a leave by over 15 s](exported-key-validity.md)
 - [A new leader dropped members that only partial renewals covered](failover-drops-partially-renewed-member.md)
 - [A series of failovers kept silent devices](failover-series.md)
@@ -133,7 +138,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A join with the wrong user ID failed, and left a member](gosdk-failed-join-leaves-member.md)
 - [`rollcall join` stalled for 1 s for each active sender](gosdk-join-command-stalls.md)
 - [`rollcall join` omitted the leaves during its own rejoin](gosdk-join-misses-leaves.md)
+- [The Go SDK did not tell a media engine that its membership had ended](gosdk-no-key-event-at-the-end.md)
 - [The SDKs dialled a hung node again](gosdk-redial-paused-node.md)
+- [Overlapping requests kept the Go SDK on a cut-off node](gosdk-services-stay-on-busy-connection.md)
+- [Behind a load balancer, a Go watch needed 18 s to leave a hung node](gosdk-watch-waits-for-a-handshake.md)
+- [A heal of a room of version 2 dropped earlier joins and bans](heal-of-a-version-2-room.md)
+- [A history stayed unavailable after an interrupted first entry, and then was cut short](history-after-an-interrupted-entry.md)
 - [`WatchRosters` reported live members as removed](history-false-leave-in-watch.md)
 - [A listener that became a sender encrypted before anyone had its key](history-first-frames-after-update.md)
 - [A restored server never fetched the events of idle rooms](history-idle-rooms-not-restored.md)
@@ -142,21 +152,29 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A restart after a hung disk lost the bans of idle rooms](hung-disk-idle-room-never-synced.md)
 - [Members never returned after their server's disk had hung](hung-disk-members-never-return.md)
 - [Concurrent identity fetches muted a sender](identity-requests.md)
+- [`rollcall join` did not hang up when its output was closed](join-dies-on-a-closed-pipe.md)
 - [A device's earlier join replaced its later one](join-order-after-restart.md)
+- [A joiner of a paused server took its two pending dials for an overload](joiner-backs-off-after-a-pause.md)
 - [A member within the key rate limit muted another sender](key-flood.md)
 - [A leader loss delayed a distant peer's join beyond 5 s](known-K29.md)
 - [A heal dropped earlier joins and bans](known-K5.md)
 - [A compaction deleted the only current copy of the log](last-copy-released.md)
 - [Times that a node loss can still miss](late-after-a-node-loss.md)
 - [Two attempts at late keys and late joiners](late-keys-and-joiners.md)
+- [A late node in a nearby term dropped its writes without a replay](late-node-in-a-nearby-term.md)
 - [A node that returned late discarded an acknowledged write](late-node-records.md)
+- [A late node that crashed again lost its writes](late-node-that-crashes-again.md)
+- [A late node with a higher term stopped the server for good](late-node-with-a-higher-term.md)
 - [A late replay gave an erased user a new stay](late-replay-of-an-erased-join.md)
 - [A server that learned of its rollback late ended the lease of an offline device](late-rollback-ended-a-lease.md)
 - [An account's `Leave` messages had no rate limit](leave-flood.md)
 - [A lobby could join a call after its token had expired](lobby-joins-after-token-expiry.md)
 - [A late replay lost the request for a compaction](lost-compaction-request.md)
+- [A server that had lost a peer's leave listed the member again](lost-leave-of-a-peer.md)
+- [The counter of marked connections included those without a mark](marked-connections-metric.md)
 - [Two lost memberships, and one return, that stay](memberships-that-cannot-be-kept.md)
 - [A watch missed the leave of an absent member](missed-leave-of-an-absent-member.md)
+- [A move of a server ended its memberships](move-ends-memberships.md)
 - [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)
 - [A deposed leader gave final refusals from old state](nodes-deposed-leader-refusals.md)
 - [A dead node had a false lag](nodes-false-lag-of-a-dead-node.md)
@@ -172,10 +190,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [After two machines were replaced, a brief disk error removed the third node for good](nodes-removed-addresses-block-rejoin.md)
 - [A recovered server fetched only 256 streams of a room](offer-limit-leaves-history-missing.md)
 - [The old copy of a moved server removed live members](old-copy-events.md)
+- [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
 - [A node of release 0.2 joined a server with rooms of version 3](old-node-joins-upgraded-server.md)
 - [After `replace-authority`, a server that the thief had added broke rooms and links](operator-replace-authority.md)
 - [After `restore`, exports omitted peers' stays](operator-restore-idle-room.md)
 - [Recovery from a lost disk loaded every room, and their summaries closed the link](operator-restore-loads-all-rooms.md)
+- [An outage after a crash loop hid live members](outage-after-a-crash-loop.md)
 - [A returning server never accepted a newcomer's events](outsider-quota-splits-room.md)
 - [A record of over 15 MiB stopped mirroring](oversized-log-record.md)
 - [Cancel did not cancel a confirmed ban](page-cancel-after-confirmation.md)
@@ -191,25 +211,39 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [GetRoster omitted live members after a restart](partial-roster-reads.md)
 - [Nodes that were once stopped as a duplicate never served again](permanent-duplicate-proof.md)
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
+- [A follower preloaded a room that its store no longer listed](preload-after-import.md)
 - [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
 - [A restore and its keys queued behind a refill](refill-delays-restore.md)
 - [An automatic rejoin undid the end of a call, or a removal](rejoin-undoes-removal.md)
 - [The release of a full copy overtook its refused pushes](release-overtakes-push.md)
+- [A reload during a reload's join lost a removal](reload-chain-loses-removal.md)
+- [A reload restarted a call that was ended during it](reload-restarts-ended-call.md)
 - [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
+- [A repeated room join forbade a device's automatic rejoin](repeated-join-refuses-rejoin.md)
+- [Repeated short pauses of leaders delayed joins and keys](repeated-leader-pauses.md)
+- [Servers repeated revoked events, and forgot to repeat a lock](repetition-from-transient-state.md)
+- [A delayed join undid a ban that arrived together with its unban](replaced-kick-admits-delayed-join.md)
 - [A late mirror's records were never replayed after a compaction](replay-livelock.md)
+- [A lost removal that a device reported was undone by the automatic rejoin](reported-removal-undone-by-a-rejoin.md)
 - [A restore went back to an old directory](restore-drops-directory.md)
 - [A restore applied an old kick again](restore-reapplied-an-old-kick.md)
 - [A restore waited for a linked mirror whose copy predated the key](restore-with-an-unreadable-mirror.md)
 - [A pipelined `is_resume` skipped the connection count of the other nodes](resume-skips-connection-count.md)
 - [A clock that was ahead made retention delete stays early](retention-clock.md)
 - [Stays of a server whose clock was behind were deleted early](retention-origin-clock.md)
+- [A stolen key signs room events after its rotation](retired-key-signs-events.md)
+- [A lock that was already reversed ended a joiner's membership during a heal](reversed-lock-ejects-during-heal.md)
+- [A lock had no effect during a join storm, or while its server was down](reverted-lock-admits-users.md)
+- [A server whose first join arrived already revoked was never told](revoked-first-join-not-told.md)
 - [Rosters differed for 30 s after a revocation and a restart](revoked-members-after-restart.md)
 - [`EndCall` counted the expired members of a revoked server](revoked-members-counted.md)
 - [A rolled-back server served while its mirrors were sending](rollback-during-a-slow-fetch.md)
+- [A server went on serving after a peer had shown its rollback](rollback-shown-by-a-late-peer.md)
 - [A room was upgraded while one of its servers was stopped for a rollback](rollback-splits-upgraded-room.md)
 - [A room whose last members were on a revoked server could not be entered](room-of-a-revoked-server.md)
 - [Room version 3](room-version-3.md)
 - [Smaller leads in the SDKs](sdk-leads.md)
+- [A second removal undid that of another device](second-removal-readmits-device.md)
 - [A series of pauses or restarts kept a silent device, and expired live ones](silent-device-in-a-fault-loop.md)
 - [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
 - [A rolled-back server served before its slow mirrors had answered](slow-mirrors-after-rollback.md)
@@ -223,17 +257,28 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A restore ended with a mirror that was behind](stale-mirror-restore.md)
 - [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)
 - [A suspended user still wrote events](suspended-user-wrote-leaves.md)
+- [Review of the tests that changed since version 0.2](test-review.md)
 - [A thief's directory could block the new authority's edits](thief-blocks-directory-edits.md)
 - [Two token refusals 20 s apart ended a call](token-refusals-across-an-outage.md)
+- [In Node, a garbage collection disabled the timeout of `watchRosters`](ts-watch-hangs-after-gc.md)
+- [Two nodes on different branches of the log gave a false reason for their wait](two-branches-without-a-majority.md)
+- [A join that a crash left unanswered soon after a restore became a new membership](unanswered-join-after-a-restore.md)
 - [A rollback that no mirror could show revived a membership](undetected-rollback.md)
+- [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
+- [An offline device rejoins after a disk loss with a short outage](unproven-leases.md)
 - [The server believed what a Join claimed](unverified-join-claims.md)
 - [In a room of version 2, a lock was lost if its sender then left](version-2-lock-lost-after-leave.md)
+- [A partly upgraded server entered a room of version 3, and its old nodes exited](version-3-room-stops-old-nodes.md)
 - [`WatchRosters` sent keep-alives while its disk hung](watch-hides-a-hung-disk.md)
 - [The first `WatchRosters` response omitted remote members of a loading room](watch-omits-members-of-loading-room.md)
+- [Behind one DNS name, browsers never left a lost node](web-dns-name-no-failover.md)
 - [The TypeScript SDK waited 15 s on a first dial](web-known-K32.md)
 - [The page's policy blocked the probes of other nodes](web-known-page-csp-failover.md)
+- [Browsers lost their memberships when their server returned to release 0.2](web-probe-fails-after-rollback.md)
+- [Behind a load balancer, a browser's probes waited on a connection to the lost node](web-probe-reuses-hung-connection.md)
 - [Behind a proxy, Firefox reconnected too late after a restart](web-proxy-502-delays-reconnect.md)
 - [A frame could decrypt once in the WebRTC worker and once in `call.decrypt`](web-separate-replay-windows.md)
 - [The TypeScript SDK's requests and roster streams stayed on a silent node](web-services-stay-on-silent-node.md)
+- [Behind a load balancer, API clients stayed on a cut-off node](web-services-stay-on-unready-node.md)
 - [One slow snapshot disabled the TypeScript SDK's failover](web-slow-snapshot-delays-failover.md)
 - [The WebRTC worker kept its keys after a hang-up and close](worker-keys-after-close.md)
