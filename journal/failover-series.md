@@ -18,7 +18,9 @@ found that it calls for a wait, but not for a whole grace period. Two changes fo
 - After a series of 8.5 to 30 s the leader keeps the leases and begins a grace period. A lease still fires 27 s after its last keep-alive, once the edges have passed on theirs (`fireDueLeases`). The silent
   device of a series of 10 s had stayed for 37 s.
 
-**Their cost.** Up to 300 ms in such a takeover. After a series of over 15 s, a device that was on the node lost last may not have moved by then, and rejoins. The leader cannot tell it from a silent one, and a true roster wins.
+**Their cost.** Up to 300 ms in such a takeover. After a series of over 15 s, a device that was on the node lost last may not have moved by then, and rejoins. The leader cannot tell it from a silent one, and a true roster wins. That is a
+[known issue](../test/known-issues/failover-series-ends-memberships), which the simulation shows after series of 20 to 28 s. A longer wait would keep a silent device beyond 30 s instead.
+Keeping both promises needs edges that exchange keep-alives without a leader, which has not been tried.
 
 **Not fixed.** A device whose 30 s end within the series. A leave needs a commit, and by assumption no leader lives to make one. Such a device then gets the whole grace period, since an earlier leave could only break P6.
 

@@ -12,16 +12,15 @@ import (
 	"github.com/rollcall/rollcall/internal/node/link"
 )
 
-// verifyFailoverSeries isolates each leader before its first commit, for at least duration, beginning when a device has been
-// silent for silence.
-func (f *nodeFixture) verifyFailoverSeries(silence, duration time.Duration) {
-	getStayDuration := f.startVanishingDevice(1, "vanished")
+// runFailoverSeries waits for delay, and then isolates each leader before its first commit, for at least duration. It returns the
+// node that is still isolated.
+func (f *nodeFixture) runFailoverSeries(delay, duration time.Duration) *Server {
 	for _, node := range f.nodes {
 		for _, other := range f.nodes {
 			f.Network.SetConditions(node.Name, other.Name, memnet.Conditions{Latency: 20 * time.Millisecond})
 		}
 	}
-	time.Sleep(silence)
+	time.Sleep(delay)
 	isolated := f.nodes[0]
 	f.cutFromNodes(isolated)
 	for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(5 * time.Millisecond) {
@@ -34,6 +33,13 @@ func (f *nodeFixture) verifyFailoverSeries(silence, duration time.Duration) {
 			time.Sleep(500 * time.Millisecond) // The former leader learns that it no longer leads.
 		}
 	}
+	return isolated
+}
+
+// verifyFailoverSeries begins a series of duration when a device has been silent for silence.
+func (f *nodeFixture) verifyFailoverSeries(silence, duration time.Duration) {
+	getStayDuration := f.startVanishingDevice(1, "vanished")
+	f.runFailoverSeries(silence, duration)
 	f.requireStayWithinLimits("vanished", getStayDuration())
 	f.requireSameMembership(f.devices...)
 }
