@@ -29,11 +29,16 @@ const maxFirstDialBackoff = 60 * second;
 /** Once in this many dials each URL skips the probe, in case something blocks HTTP requests but not WebSockets. */
 const unprobedDialPeriod = 32;
 /**
- * When a dial replaces hung ones without a probe: after `duration`, and only among the first `dialCount`, because browsers
- * count each cancelled WebSocket as a failure. A silent connection keeps the lease meanwhile if its node is only slow.
+ * Only the first dials replace hung ones without a probe, because browsers count each cancelled WebSocket as a failure.
+ * A silent connection keeps the lease meanwhile if its node is only slow.
  */
-const replacementAfterSilence = { duration: 2.5 * second, dialCount: 16 };
-const replacementWithoutLease = { duration: maxUnqueuedDialDuration, dialCount: 4 };
+const replacingDialCount = { afterSilence: 17, withoutLease: 4 };
+/** P8: these dials after a silence can begin within 10 s of the fault, so they expect a handshake as fast as the last one. */
+const failoverDialCount = 7;
+const handshakeMargin = 0.5 * second;
+const minHandshakeTimeout = 2.5 * second;
+/** P6: covers four round trips of 1 s, for TCP, TLS 1.2 and the upgrade. */
+const maxHandshakeTimeout = 4.4 * second;
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
 export interface TransportOptions extends Pick<ServerOptions, "token"> {
@@ -75,6 +80,8 @@ interface Dial {
   readonly timeoutTimer: Timer;
   probe: "skipped" | "pending" | "answered";
   connection?: Connection;
+  /** When `connection` was created. Infinity until then, so the token function does not count as a handshake. */
+  handshakeStartedAt: number;
   token?: string;
 }
 
@@ -102,6 +109,8 @@ export class Transport implements ConnectionListener {
   #markSubdomain = "";
   /** The `nodeUrl` of the newest open connection. */
   #activeUrl = "";
+  /** How long the WebSocket of the newest open connection took to open. */
+  #handshakeDuration = 0;
   readonly #silence = new SilencePolicy();
   /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
   #needsEcho = false;
@@ -184,6 +193,7 @@ export class Transport implements ConnectionListener {
     this.#needsEcho = this.options.clock.getTime() - dial.startedAt >= keepAliveInterval;
     if (this.active) this.#silence.observeReplacement(this.options.clock.getTime());
     this.#activeUrl = dial.nodeUrl;
+    this.#handshakeDuration = this.options.clock.getTime() - dial.handshakeStartedAt;
     if (this.#standby) this.active?.close();
     else this.#standby = this.active;
     this.active = connection;
@@ -309,6 +319,7 @@ export class Transport implements ConnectionListener {
         this.#failDial(dial, new DialTimeoutError("the connection attempt timed out")),
       ),
       probe: "skipped",
+      handshakeStartedAt: Infinity,
     };
     const isReplacement = probeServer !== undefined && this.#cancelHungWebSockets(dial);
     this.#dials.add(dial);
@@ -325,6 +336,7 @@ export class Transport implements ConnectionListener {
       dial.token = await getToken(this.options);
       if (!this.#dials.has(dial)) return;
       const url = `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#markQuery}`;
+      dial.handshakeStartedAt = clock.getTime();
       dial.connection = new Connection(socketConstructor, url, clock, this);
     } catch (error) {
       if (!this.#dials.has(dial)) return;
@@ -341,12 +353,20 @@ export class Transport implements ConnectionListener {
     // A node that has closed the connection has closed the pooled ones too.
     if (this.#mayHaveLease && !this.active) return false;
     const earlier = [...this.#dials].filter(({ serverUrl }) => serverUrl === next.serverUrl);
-    const { duration, dialCount } = this.active ? replacementAfterSilence : replacementWithoutLease;
-    const maySucceed = ({ probe, startedAt }: Dial) =>
-      probe === "answered" || (probe === "skipped" && next.startedAt - startedAt <= duration);
+    const dialCount = this.active ? replacingDialCount.afterSilence : replacingDialCount.withoutLease;
+    const timeout = this.#getHandshakeTimeout(next.index);
+    const maySucceed = ({ probe, handshakeStartedAt }: Dial) =>
+      probe === "answered" || (probe === "skipped" && next.startedAt - handshakeStartedAt <= timeout);
     if (next.index >= dialCount || earlier.length === 0 || earlier.some(maySucceed)) return false;
     for (const dial of earlier) if (dial.probe === "skipped") this.#cancelDial(dial);
     return true;
+  }
+
+  /** Returns how long a WebSocket may connect before the dial with `index` replaces it. A script sees no progress. */
+  #getHandshakeTimeout(index: number): number {
+    if (!this.active) return maxUnqueuedDialDuration;
+    if (index >= failoverDialCount) return maxHandshakeTimeout;
+    return Math.min(Math.max(this.#handshakeDuration + handshakeMargin, minHandshakeTimeout), maxHandshakeTimeout);
   }
 
   async #runProbe(dial: Dial): Promise<void> {

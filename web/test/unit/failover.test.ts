@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
-import { second } from "../../src/clock.js";
+import { second, Timer } from "../../src/clock.js";
 import { ServerFrameSchema } from "../../src/generated/rollcall/v1/device_pb.js";
 import { ServerUrls } from "../../src/server-urls.js";
 import { SilencePolicy } from "../../src/silence.js";
@@ -167,3 +167,36 @@ test("a browser whose probes hang replaces its hung first dial", async () => {
     [true, false],
   );
 });
+
+/** Returns how long the redials after a silence need, if every probe hangs and each handshake takes `durations.redial`. */
+async function measureSlowRedial(durations: { first: number; redial: number; token: number }): Promise<number> {
+  let fetchToken = () => Promise.resolve("token");
+  const probeServer = () => new Promise<void>(() => undefined);
+  const { clock, sockets } = await startTransport({ probeServer, token: () => fetchToken() });
+  await clock.advance(durations.first);
+  sockets[0]?.dispatchEvent(new Event("open"));
+  sockets[0]?.deliver({ case: "welcome", value: {} });
+  fetchToken = () => new Promise((resolve) => new Timer(clock, () => resolve("token")).start(durations.token));
+  const createdAt: number[] = [];
+  for (let step = 0; step < 3_000; step++) {
+    await clock.advance(0.01 * second);
+    while (createdAt.length < sockets.length - 1) createdAt.push(clock.getTime());
+    const now = clock.getTime();
+    if (createdAt.some((time, index) => !sockets[index + 1]?.isClosed && now - time >= durations.redial)) {
+      return now - Math.min(...createdAt);
+    }
+  }
+  return Infinity;
+}
+
+for (const [name, first, redial, token, limit] of [
+  ["at a round trip of 0.99 s", 2.97, 2.97, 0, 3],
+  ["at a round trip of 0.99 s with TLS 1.2", 3.96, 3.96, 0, 4],
+  ["after a slow token function", 0.1, 1.5, 3, 1.6],
+  ["on a network that has become slow", 0.1, 3.96, 0, 9.5],
+] as const) {
+  test(`a browser whose probes hang completes a handshake ${name}`, async () => {
+    const duration = await measureSlowRedial({ first: first * second, redial: redial * second, token: token * second });
+    assert.ok(duration <= limit * second, `the redials took ${duration / second} s, expected at most ${limit} s`);
+  });
+}
