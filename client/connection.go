@@ -52,10 +52,12 @@ type connection struct {
 	raw    net.Conn
 	socket transport.WebSocket
 
-	// The owner's mutex guards these three. isReached is set once the TCP connection exists, and with it
+	// The owner's mutex guards these four. isReached is set once the TCP connection exists, and with it
 	// ipAddress if the host has several. hasAlternative is true if the server has another URL or IP address.
 	isReached, hasAlternative bool
 	ipAddress                 string
+	// replaceableAt is when a later dial may cancel this one, unless it is the oldest.
+	replaceableAt clock.Time
 	// isWelcomed is set once the server has sent a frame.
 	isWelcomed atomic.Bool
 	// unansweredAt is when the oldest keep-alive was queued that no received byte has followed, or zero.
@@ -112,9 +114,15 @@ func (c *connection) dial() error {
 func (c *connection) dialTCP(_ context.Context, network, address string) (net.Conn, error) {
 	var result transport.Attempt
 	if dial := c.owner.options.Dial; dial != nil {
+		c.owner.startConnectTimeout(c)
 		result.Socket, result.Err = dial(c.ctx, network, address)
 	} else {
-		result = c.owner.addresses.DialHost(c.ctx, address, c.history...)
+		ipAddresses, err := c.owner.addresses.ResolveHost(c.ctx, address, c.history)
+		if err != nil {
+			return nil, err
+		}
+		c.owner.startConnectTimeout(c)
+		result = c.owner.addresses.DialAddresses(c.ctx, ipAddresses)
 	}
 	if result.Err != nil {
 		return nil, result.Err

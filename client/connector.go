@@ -40,7 +40,7 @@ const (
 	// dialSpacing is the time between two dials that get no answer from the server's host. P6: a server accepts a
 	// connection at most this and 1.5 round trips after the device has a path to it.
 	dialSpacing = limits.RedialInterval / 2
-	// connectTimeout is the longest round trip of a connected device. No dial is replaced sooner.
+	// connectTimeout is the longest round trip of a connected device. No dial is replaced sooner after its TCP handshake has begun.
 	connectTimeout = time.Second
 	// firstDialSpacing replaces limits.HandshakeSpacing without a lease. An overloaded server ends a dial after 7 s.
 	// P5: a dial that a host has lost with its power is replaced in time.
@@ -197,9 +197,11 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	if now < c.dialAt {
 		return c.dialAt
 	}
-	for len(c.dials) > 1 && now >= c.dials[1].startedAt.Add(connectTimeout) {
-		c.cancelDial(c.dials[1])
-		c.lastErr = errSuperseded
+	for index, dialled := range c.dials {
+		if index > 0 && now >= dialled.replaceableAt {
+			c.cancelDial(dialled)
+			c.lastErr = errSuperseded
+		}
 	}
 	if len(c.dials) > 0 && now >= c.dials[0].startedAt.Add(handshakeTimeout) {
 		c.cancelDial(c.dials[0])
@@ -208,7 +210,7 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 		c.avoidNode(c.active)
 	}
 	urls := c.addresses.ListURLs(c.history...)
-	dialled := &connection{owner: c, serverURL: urls[0], history: c.history, hasAlternative: len(urls) > 1, startedAt: now, echo: clock.NewEcho(now)}
+	dialled := &connection{owner: c, serverURL: urls[0], history: c.history, hasAlternative: len(urls) > 1, startedAt: now, replaceableAt: never, echo: clock.NewEcho(now)}
 	c.avoidNode(dialled)
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
@@ -234,6 +236,13 @@ func (c *connector) getHandshakeSpacing(newest *connection) time.Duration {
 		return firstDialSpacing
 	}
 	return limits.HandshakeSpacing
+}
+
+// startConnectTimeout follows the token function and the DNS lookup of dialled, which may each take longer than connectTimeout.
+func (c *connector) startConnectTimeout(dialled *connection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	dialled.replaceableAt = c.clock.Now().Add(connectTimeout)
 }
 
 // recordTCPConnection cancels the dials that have none yet, each of which would cost another handshake.

@@ -81,3 +81,27 @@ func TestOutageBetweenTwoTokenRefusalsEndsNoCall(t *testing.T) {
 		t.Errorf("the call still runs after %v of refusals", limits.LeaseDelay)
 	}
 }
+
+// The first redial reaches a hung node, and stays the oldest dial. The later ones need over connectTimeout for their TCP connection.
+func TestRedialOutlastsASlowTokenFunction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const tokenDelay = 2 * connectTimeout
+		call := newOfflineCall(t)
+		defer call.Close()
+		addresses := recordHungDials(call)
+		call.client.options.Token = func(ctx context.Context) (string, error) {
+			select {
+			case <-time.After(tokenDelay):
+			case <-ctx.Done():
+			}
+			return "token", ctx.Err()
+		}
+		loseConnection(call, &pb.Welcome{NodeUrls: []string{"https://node2.test", "https://node3.test"}})
+		<-addresses
+		startedAt := time.Now()
+		<-addresses
+		if delay := time.Since(startedAt); delay > limits.HandshakeSpacing {
+			t.Errorf("the second TCP connection followed the first after %v, expected at most %v", delay, limits.HandshakeSpacing)
+		}
+	})
+}

@@ -162,13 +162,18 @@ type Attempt struct {
 	Err            error
 }
 
-// DialHost connects to the IP addresses of hostPort in their order, attemptDelay apart or as soon as one fails, and
-// returns the first connection. The standard dialer would always begin with the same address, and wait for it.
-func (b *AddressBook) DialHost(ctx context.Context, hostPort string, history ...string) (result Attempt) {
-	addresses, err := b.resolveHost(ctx, hostPort, history)
+// DialHost is ResolveHost followed by DialAddresses.
+func (b *AddressBook) DialHost(ctx context.Context, hostPort string) Attempt {
+	addresses, err := b.ResolveHost(ctx, hostPort, nil)
 	if err != nil {
 		return Attempt{Err: err}
 	}
+	return b.DialAddresses(ctx, addresses)
+}
+
+// DialAddresses connects to addresses in their order, attemptDelay apart or as soon as one fails, and
+// returns the first connection. The standard dialer would always begin with the same address, and wait for it.
+func (b *AddressBook) DialAddresses(ctx context.Context, addresses []string) (result Attempt) {
 	if len(addresses) == 1 {
 		result.Socket, result.Err = b.dial(ctx, "tcp", addresses[0])
 		return result
@@ -209,8 +214,8 @@ func hasAlternative(addresses []string, address string) bool {
 	return slices.ContainsFunc(addresses, func(other string) bool { return other != address && (other[0] == '[') == (address[0] == '[') })
 }
 
-// resolveHost returns the IP addresses of hostPort with its port, in their order.
-func (b *AddressBook) resolveHost(ctx context.Context, hostPort string, history History) ([]string, error) {
+// ResolveHost returns the IP addresses of hostPort with its port, in their order.
+func (b *AddressBook) ResolveHost(ctx context.Context, hostPort string, history History) ([]string, error) {
 	host, port, err := net.SplitHostPort(hostPort)
 	if err != nil {
 		return nil, err
