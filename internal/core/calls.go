@@ -176,31 +176,9 @@ func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 // roomState implements call.RoomState.
 type roomState struct{ *room }
 
-func (r roomState) GetCallEndDigest() uint64 { return r.getState().GetCallEndDigest() }
-
-// GetExclusion ends no membership for a dropped join while a peer's control events are being fetched, since they may reverse
-// the lock. The rosters hide it meanwhile.
-func (r roomState) GetExclusion(entry *roster.Entry) pb.LeaveReason {
-	reason := r.getExclusion(entry)
-	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && r.getState().HasDroppedJoin(entry.UserID) && r.isAwaitingControlBacklog() {
-		r.hasDeferredExclusion = true
-		r.engine.markTimed(r.room)
-		return r.GetModeration(entry.UserID, entry.ID)
-	}
-	return reason
-}
-
-func (r *room) isAwaitingControlBacklog() bool { return r.HasControlBacklog() || r.control.HasWork() }
-
-// advanceDeferredExclusions reports whether the room still defers one.
-func (e *Engine) advanceDeferredExclusions(r *room) bool {
-	if r.hasDeferredExclusion && !r.isAwaitingControlBacklog() {
-		r.hasDeferredExclusion = false
-		e.calls.RecheckRoom(r.call)
-	}
-	return r.hasDeferredExclusion
-}
-func (r roomState) FindDenial(userID string) *pb.Denial { return r.findRoomDenial(userID) }
+func (r roomState) GetCallEndDigest() uint64                        { return r.getState().GetCallEndDigest() }
+func (r roomState) GetExclusion(entry *roster.Entry) pb.LeaveReason { return r.getExclusion(entry) }
+func (r roomState) FindDenial(userID string) *pb.Denial             { return r.findRoomDenial(userID) }
 func (r roomState) MayJoin(userID string) bool {
 	return !r.IsResident() || r.authorizeJoin(userID) == nil
 }
@@ -222,9 +200,13 @@ func (r roomState) FindControlEvent(id event.ID) (isAttached, hasTakenEffect boo
 func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
 	member := r.getState().GetMemberEvent(userID)
 	if member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && member.Reason == repetitionReason {
-		member.ID = r.getState().FindOriginalJoin(userID, repetitionReason) // The user's stay in the room goes on.
+		member.ID = r.FindLastJoin(userID) // The user's stay in the room goes on.
 	}
 	return member.Membership, member.ID
+}
+
+func (r roomState) FindLastJoin(userID string) event.ID {
+	return r.getState().FindOriginalJoin(userID, repetitionReason)
 }
 
 func (r roomState) GetModeration(userID string, id event.MembershipID) pb.LeaveReason {

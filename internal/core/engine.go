@@ -326,6 +326,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.applyGraphUpdate(r)
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
-	isRepeating, isDeferring := e.repeatRevertedEvents(r), e.advanceDeferredExclusions(r)
-	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating || isDeferring
+	isRepeating, isHealing := e.repeatRevertedEvents(r), e.advanceHeal(r)
+	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating || isHealing
 }

@@ -97,6 +97,7 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 		}
 		isJoined, wasJoined := change.Current == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 		if isJoined == wasJoined {
+			mayExclude = mayExclude || change.Type == roomgraph.TypeMember && r.hasDeferredDecision()
 			continue
 		}
 		home := e.ensureOrigin(r, event.GetServerName(change.UserID))
@@ -111,8 +112,7 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 		e.admitEligible(home)
 	}
 	if mayExclude {
-		r.Roster.HideExcluded()
-		e.calls.RecheckRoom(r.call)
+		e.applyExclusions(r)
 	}
 	if mayAdmitAny || wasParticipant != r.Own.IsParticipant {
 		for _, o := range r.Origins {

@@ -376,6 +376,8 @@ type testDevice struct {
 	unconfirmedMs  uint32
 	session        gateway.Session
 	stopKeepAlives context.CancelFunc
+	// previousPublicKey is set for an automatic rejoin.
+	previousPublicKey []byte
 
 	mu      sync.Mutex
 	members map[uint32]string
@@ -398,6 +400,7 @@ func (s *testServer) join(user, roomID string) *testDevice {
 
 func (d *testDevice) newJoin(isResume bool) *pb.ClientMessage {
 	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs}
+	join.IsRejoin, join.PreviousPublicKey = d.previousPublicKey != nil, d.previousPublicKey
 	return &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: join}}
 }
 

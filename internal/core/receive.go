@@ -125,7 +125,9 @@ func (e *Engine) applyRoomInput(from *sender, r *room, input inbound.Input) {
 	case inbound.Events:
 		if r != nil {
 			body.Events = e.omitEventsForOlderNodes(r, body.Events)
-			e.applyPeerEvents(r, e.ensureOrigin(r, from.Name), body, from.lane)
+			source := e.ensureOrigin(r, from.Name)
+			e.observeBacklog(r, source, body.Events)
+			e.applyPeerEvents(r, source, body, from.lane)
 		}
 	case inbound.ProofLinks:
 		if r != nil && r.isCreated() {

@@ -27,6 +27,8 @@ type room struct {
 
 	// catchUp is nil unless a load or a replay may have left a ban unapplied.
 	catchUp *roomCatchUp
+	// heal is nil unless a backlog of control events is arriving.
+	heal *roomHeal
 	// rosterCatchUpStartedAt is zero unless the room has just been loaded or entered, and its roster may be incomplete.
 	rosterCatchUpStartedAt clock.Time
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
@@ -35,8 +37,6 @@ type room struct {
 	isPublished bool
 	// hasFailedUpgrade is set if this server cannot write an upgrade, for example for lack of quota.
 	hasFailedUpgrade bool
-	// hasDeferredExclusion is set while roomState.GetExclusion spares a membership.
-	hasDeferredExclusion bool
 	// restoreSource is a peer that has returned or offered a lost control event of this server, until no further one is expected.
 	restoreSource *replication.Origin
 	usedAt        clock.Time
@@ -73,6 +73,9 @@ func (e *Engine) markAllDirty() {
 // its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
 func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
 	if r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		if r.deferDroppedJoin(entry) {
+			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+		}
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
 	reason := r.control.GetExclusion(entry.UserID, entry.ID)

@@ -14,6 +14,9 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if r.hasPendingReplay() {
 		return nil, newBusyError(r.ID)
 	}
+	if r.deferRoomJoin(userID) {
+		return nil, newBusyError(r.ID)
+	}
 	if r.control.HasWaitingExclusion(userID) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
 	}

@@ -25,9 +25,14 @@ func (g *Graph) HasDroppedJoin(userID string) bool {
 	return current.getMembership() != membershipJoin && !g.canRevoke(key.current) && g.nodes.At(key.latest).getMembership() == membershipJoin
 }
 
-// FindOriginalJoin returns the last join of the joined user userID, up to the present one, that lacks skippedReason.
+// FindOriginalJoin returns the last join of userID that lacks skippedReason, or the zero ID. For a joined user it ignores
+// those after the present one.
 func (g *Graph) FindOriginalJoin(userID, skippedReason string) event.ID {
-	index := g.findCurrent(userID)
+	key := *g.keys.At(g.findKey(userID))
+	index := key.latest
+	if g.nodes.At(key.current).getMembership() == membershipJoin {
+		index = key.current
+	}
 	for index != noNode && (g.nodes.At(index).getMembership() != membershipJoin || g.readText(index) == skippedReason) {
 		g.countStep()
 		index = g.nodes.At(index).previousOfKey

@@ -128,6 +128,8 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 		// After a restart, a join with an earlier decision replaced j before this resume could tell the server of
 		// its later one. Reporting an expired lease makes the device rejoin, which reverses that.
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
+	case reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && m.isRemovalUndone(r, j):
+		return cmp.Or(m.findLaterDecision(r, j, j.id), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
 	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED:
 		return reason
 	case reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || j.message.IsResume:

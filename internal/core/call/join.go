@@ -138,11 +138,16 @@ func (m *Machine) HandleBootstrap(j *Join, r *Room, err error) {
 	}
 }
 
-// reportEnded reports whether the membership of j has ended, and if so tells the device why. r may be nil.
+// reportEnded reports whether the membership of j has ended, and if so tells the device why, or parks j during a heal.
+// r may be nil.
 func (m *Machine) reportEnded(r *Room, j *Join) bool {
 	reason := m.findEndReason(r, j)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 		return false
+	}
+	if r.deferRefusal(reason) {
+		m.parkJoin(j)
+		return true
 	}
 	m.reportMembershipEnded(j.session, r, j.message.PublicKey, reason)
 	m.setState(j, joinEnded)
@@ -177,6 +182,9 @@ func (m *Machine) checkAdmission(j *Join) error {
 	// disk.
 	if j.message.IsRejoin {
 		if relation, _ := r.state.GetMember(s.userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
+			if r.state.DeferDecision() {
+				return ErrBusy
+			}
 			return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.ID).WithDenial(r.state.FindDenial(s.userID))
 		}
 	}

@@ -109,6 +109,12 @@ func (m *Machine) recordExpiry(expired *membership) {
 	r, entry := expired.room, expired.entry
 	deviceKey, expiry := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
 	expiry.DeviceKey = deviceKey[:]
+	if len(expiry.RoomJoinEventId) == 0 {
+		// During a heal, a membership can outlive its user's join of the room.
+		if joinID := r.state.FindLastJoin(entry.UserID); joinID != (event.ID{}) {
+			expiry.RoomJoinEventId = joinID[:]
+		}
+	}
 	if predecessor := expired.predecessor; predecessor != nil {
 		prefixes := listContinuedPrefixes(predecessor)
 		expiry.PredecessorPrefixes = prefixes[max(len(prefixes)-maxPredecessorCount, 0):]

@@ -26,6 +26,8 @@ type membership struct {
 	isNew bool
 	// isEnding is set once a Commit of its leave has been requested.
 	isEnding bool
+	// isRemovalProvisional is set if that leave is a provisional removal (heal.go).
+	isRemovalProvisional bool
 	// isUnresumed is set while the disk may have lost the membership's leave (resume.go).
 	isUnresumed bool
 	// isAwaitingLogStatus is set while the membership is in Machine.awaitingLogStatus.
@@ -90,7 +92,12 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 		delete(m.membershipsOf, userID)
 	}
 	if s := removed.session; s != nil {
+		previous := s.join
 		m.endJoin(s)
+		if removed.isRemovalProvisional {
+			m.parkRemovedSession(s, previous, removed)
+			return
+		}
 		m.reportMembershipEnded(s, removed.room, removed.entry.Content.PublicKey, reason)
 	}
 }
@@ -113,7 +120,8 @@ func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
 		m.retainPredecessors(ended)
 	}
 	ended.isEnding = true
-	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+	ended.isRemovalProvisional = reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && m.isRemovalProvisional(ended)
+	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || ended.isRemovalProvisional {
 		m.recordExpiry(ended)
 	}
 	content := ended.entry.Content
@@ -183,6 +191,9 @@ func (m *Machine) HasAllMemberships() bool {
 
 // CountMemberships returns the number of this server's live entries.
 func (m *Machine) CountMemberships() int { return len(m.memberships) }
+
+// HasUser reports whether a user has a membership in any room.
+func (m *Machine) HasUser(userID string) bool { return len(m.membershipsOf[userID]) > 0 }
 
 // ListUsers returns the users who have a membership.
 func (m *Machine) ListUsers() iter.Seq[string] { return maps.Keys(m.membershipsOf) }

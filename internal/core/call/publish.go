@@ -33,7 +33,7 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 		if change.IsRemoval() {
 			removal := &pb.Removal{Reason: change.LeaveReason, ConfirmedAtUs: int64(change.ConfirmedAt)}
 			if change.Entry.Origin == r.own && !m.HasMembership(change.Entry.ID) {
-				removal.DepartureProof = m.host.ComputeDepartureProof(change.Entry.ID.GetPrefix(), change.LeaveReason)
+				removal.DepartureProof = m.host.ComputeDepartureProof(change.Entry.ID.GetPrefix(), m.getProvenReason(r, change))
 			}
 			update.Removals = append(update.Removals, &pb.RoomRemoval{MembershipId: change.Entry.ID[:], Removal: removal})
 		} else {

@@ -20,6 +20,10 @@ type RoomState interface {
 	// membership of a joined user. Both return UNSPECIFIED otherwise.
 	GetExclusion(*roster.Entry) pb.LeaveReason
 	GetModeration(userID string, id event.MembershipID) pb.LeaveReason
+	// DeferDecision reports whether the state may be an intermediate one of a heal. ResumeJoins then follows within a bounded time.
+	DeferDecision() bool
+	// FindLastJoin returns the user's last join of the room, even if the resolved state has dropped or replaced it.
+	FindLastJoin(userID string) event.ID
 	// FindDenial returns why a user is outside the room, or nil.
 	FindDenial(userID string) *pb.Denial
 	// MayJoin is false only if a current copy of the room refuses the user.

@@ -84,6 +84,8 @@ func (*transcript) GetCallEndDigest() uint64                                { re
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
+func (*transcript) DeferDecision() bool                                     { return false }
+func (*transcript) FindLastJoin(string) event.ID                            { return event.ID{} }
 func (*transcript) MayJoin(string) bool                                     { return true }
 func (s *transcript) CheckIdle() error                                      { return s.busyError }
 func (*transcript) IsResolving() bool                                       { return false }

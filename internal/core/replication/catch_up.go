@@ -30,11 +30,6 @@ func (r *Room) MayLackControlEvents(elapsed time.Duration) bool {
 	})
 }
 
-// HasControlBacklog reports whether control events are being fetched from any peer.
-func (r *Room) HasControlBacklog() bool {
-	return slices.ContainsFunc(r.ListRemoteOrigins(), (*Origin).hasControlBacklog)
-}
-
 // hasControlBacklog reports whether control events are being fetched from the peer.
 func (o *Origin) hasControlBacklog() bool {
 	isControl := func(offer historyOffer) bool {

@@ -1,0 +1,112 @@
+package core
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The control events that a server has missed arrive over many turns, and a state between them can exclude a user whom
+// the last one does not. So until this server has the whole backlog, it refuses no join for good, and keeps the devices of
+// a user whose join a lock or a demotion has dropped. A kick or ban applies at once (P4), but provisionally; see package call.
+
+const (
+	// maxDeferral bounds the wait of a decision, whatever peers send.
+	maxDeferral = replication.MaxCatchUpDuration
+	// maxCurrentConfirmationAge is the greatest age of an origin's confirmation at which its push is no backlog.
+	maxCurrentConfirmationAge = limits.RenewalInterval * 3 / 2
+	// maxRenewalDelay is the greatest age at which a renewal arrives from a connected server.
+	maxRenewalDelay = time.Second
+)
+
+// roomHeal is the time in which a room receives a backlog of control events.
+type roomHeal struct {
+	// awaitedRenewals has, for each peer that sent a part, the time of the first renewal that follows all that it had queued.
+	awaitedRenewals map[*replication.Peer]clock.Time
+	// lastEventAt is the arrival of the last part. deferredAt is zero until the first deferral.
+	lastEventAt, deferredAt clock.Time
+}
+
+// observeBacklog must be called before the events that sender has delivered are applied.
+func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*event.Event) {
+	for _, received := range events {
+		if received.Stream.Class != event.ClassControl || received.Body.Sequence <= r.GetWatermark(received.Stream).Complete {
+			continue
+		}
+		if received.Stream.Origin != sender.Peer.Name || e.now.Sub(sender.Entries.GetConfirmedAt()) > maxCurrentConfirmationAge {
+			e.extendHeal(r, sender.Peer)
+		}
+	}
+}
+
+func (e *Engine) extendHeal(r *room, sender *replication.Peer) {
+	if r.heal == nil {
+		r.heal = &roomHeal{awaitedRenewals: make(map[*replication.Peer]clock.Time)}
+		e.markTimed(r)
+	}
+	r.heal.lastEventAt = e.now
+	r.heal.awaitedRenewals[sender] = max(sender.ConfirmedAt+1, e.now.Add(-maxRenewalDelay))
+}
+
+// DeferDecision reports whether a heal is in progress, and then starts maxDeferral.
+func (r *room) DeferDecision() bool {
+	if r.heal != nil {
+		r.heal.deferredAt = cmp.Or(r.heal.deferredAt, r.engine.now)
+	}
+	return r.heal != nil
+}
+
+// hasDeferredDecision reports whether the heal may keep an entry whose user is not joined.
+func (r *room) hasDeferredDecision() bool { return r.heal != nil && r.heal.deferredAt != 0 }
+
+// deferDroppedJoin reports whether entry, whose user is not joined, stays in the roster until the heal is over.
+func (r *room) deferDroppedJoin(entry *roster.Entry) bool {
+	return r.heal != nil && entry.Origin == r.Own.Entries && entry.IsShown() && r.getState().HasDroppedJoin(entry.UserID) &&
+		r.control.GetExclusion(entry.UserID, entry.ID) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && r.DeferDecision()
+}
+
+// deferRoomJoin reports whether the state of a heal would refuse userID.
+func (r *room) deferRoomJoin(userID string) bool {
+	if r.heal == nil {
+		return false
+	}
+	isJoined := r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	return (r.control.HasWaitingExclusion(userID) || !isJoined && r.authorizeJoin(userID) != nil) && r.DeferDecision()
+}
+
+// advanceHeal reports whether the heal goes on.
+func (e *Engine) advanceHeal(r *room) bool {
+	heal := r.heal
+	if heal == nil {
+		return false
+	}
+	if e.now.Sub(cmp.Or(heal.deferredAt, heal.lastEventAt)) < maxDeferral && r.mayLackBacklog() {
+		return true
+	}
+	r.heal = nil
+	if heal.deferredAt != 0 {
+		e.applyExclusions(r)
+		e.resumeWaiting(r.ID)
+	}
+	return false
+}
+
+func (r *room) mayLackBacklog() bool {
+	for sender, awaitedAt := range r.heal.awaitedRenewals {
+		if sender.ConfirmedAt < awaitedAt {
+			return true
+		}
+	}
+	return r.IsFetchingControlEvents() || r.control.HasWork() || r.control.HasWaitingModeration()
+}
+
+func (e *Engine) applyExclusions(r *room) {
+	r.Roster.HideExcluded()
+	e.calls.RecheckRoom(r.call)
+}

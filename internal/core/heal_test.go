@@ -1,0 +1,171 @@
+package core
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/federation"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// backlogDuration is how long a backlog of sendInvites takes to arrive over a delayed link.
+const backlogDuration = 3 * time.Second
+
+// sendInvites writes several turns' worth of control events on a.
+func (f *testFederation) sendInvites(roomID string) {
+	const inviteCount = 150
+	for index := range inviteCount {
+		f.servers["a"].applyMemberAction("owner", roomID, fmt.Sprintf("@u%d:a", index), requests.ActionInvite)
+		time.Sleep(backlogDuration / inviteCount)
+	}
+}
+
+// stallLinks makes b and a hear nothing from each other for delay. What they send meanwhile is not lost.
+func (f *testFederation) stallLinks(delay time.Duration) {
+	f.cut("b", "c")
+	f.cut("a", "c")
+	for _, link := range []*testLink{f.getLink("a", "b"), f.getLink("b", "a")} {
+		link.configure(func() { link.extraDelay = delay })
+	}
+}
+
+func TestReversedRestrictionEndsNoDeviceDuringAHeal(t *testing.T) {
+	ctx := context.Background()
+	setJoinRule := func(rule pb.JoinRule) func(*testServer, string) {
+		return func(a *testServer, roomID string) { must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", rule)) }
+	}
+	setLevel := func(level int64) func(*testServer, string) {
+		return func(a *testServer, roomID string) {
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@bob:b", level))
+		}
+	}
+	applyAction := func(action requests.MemberAction) func(*testServer, string) {
+		return func(a *testServer, roomID string) { a.applyMemberAction("owner", roomID, "@guest:b", action) }
+	}
+	for name, scenario := range map[string]struct {
+		support                    federation.RoomSupport
+		prepare, restrict, reverse func(*testServer, string)
+		// needsInvite makes bob invite the guest during the cut.
+		needsInvite bool
+	}{
+		"lock":     {federation.SupportFull, setLevel(50), setJoinRule(pb.JoinRule_JOIN_RULE_INVITE), setJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC), false},
+		"kick":     {federation.SupportFull, applyAction(requests.ActionInvite), applyAction(requests.ActionLeave), applyAction(requests.ActionInvite), false},
+		"ban":      {federation.SupportNone, setLevel(50), applyAction(requests.ActionBan), applyAction(requests.ActionUnban), false},
+		"demotion": {federation.SupportFull, setJoinRule(pb.JoinRule_JOIN_RULE_INVITE), setLevel(-1), setLevel(50), true},
+	} {
+		for _, isStalled := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, stalled %t", name, isStalled), func(t *testing.T) {
+				runFederation(t, abc, func(f *testFederation) {
+					a, b := f.servers["a"], f.servers["b"]
+					roomID := f.startModeratedRoom(scenario.support)
+					scenario.prepare(a, roomID)
+					bob := b.join("bob", roomID)
+					time.Sleep(time.Second)
+					if isStalled {
+						f.stallLinks(2 * backlogDuration)
+					} else {
+						b.isolate()
+					}
+					scenario.restrict(a, roomID)
+					f.sendInvites(roomID)
+					scenario.reverse(a, roomID)
+					if scenario.needsInvite {
+						b.applyMemberAction("bob", roomID, "@guest:b", requests.ActionInvite)
+					}
+					guest := b.join("guest", roomID)
+					time.Sleep(time.Second)
+					if isStalled {
+						f.stallLinks(0)
+					} else {
+						f.connect("a", "b")
+					}
+					time.Sleep(15 * time.Second)
+					a.expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+					if (name == "kick" || name == "ban") && guest.getView().endReason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+						guest = guest.rejoinAfterEnd()
+						time.Sleep(time.Second)
+					}
+					f.expectRoster(roomID, []string{"a", "b"}, "@bob:b", "@guest:b")
+					if reason := guest.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+						t.Errorf("the guest's device ended with %v", reason)
+					}
+					f.expectSameView(bob, guest)
+				})
+			})
+		}
+	}
+}
+
+func TestJoinDuringAHealWaitsForAnUnlock(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+		roomID := f.startModeratedRoom(federation.SupportFull)
+		f.stallLinks(2 * backlogDuration)
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		f.sendInvites(roomID)
+		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_PUBLIC))
+		f.stallLinks(0)
+		time.Sleep(backlogDuration + time.Second)
+		f.expectJoinRule(roomID, []string{"b"}, pb.JoinRule_JOIN_RULE_INVITE)
+		b.join("guest", roomID)
+		if err := b.joinRoom("visitor", roomID); err != nil {
+			t.Errorf("JoinRoom after the unlock: %v", err)
+		}
+		time.Sleep(2 * time.Second)
+		f.expectRoster(roomID, []string{"a", "b"}, "@guest:b")
+	})
+}
+
+func TestRestrictionThatStandsEndsADeviceDuringAnEndlessHeal(t *testing.T) {
+	for name, hidingLimit := range map[string]time.Duration{"ban": 0, "lock and ban": 0, "lock": maxDeferral + 2*tickInterval} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				const delay = 4 * time.Second
+				a, b := f.servers["a"], f.servers["b"]
+				roomID := f.startModeratedRoom(federation.SupportFull)
+				bob := b.join("bob", roomID)
+				f.stallLinks(delay) // No renewal of a is ever recent again.
+				guest := b.join("guest", roomID)
+				time.Sleep(time.Second)
+				if name != "ban" {
+					must(a.engine.SetJoinRule(context.Background(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+				}
+				if name != "lock" {
+					time.Sleep(time.Second)
+					a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
+				}
+				var invites sync.WaitGroup
+				defer invites.Wait()
+				invites.Go(func() {
+					for index := range 20 {
+						a.applyMemberAction("owner", roomID, fmt.Sprintf("@u%d:a", index), requests.ActionInvite)
+						time.Sleep(time.Second)
+					}
+				})
+				time.Sleep(delay + linkDelay + hidingLimit)
+				if userIDs := bob.getView().userIDs; slices.Contains(userIDs, "@guest:b") {
+					t.Errorf("%v after the event arrived, the roster is %v", hidingLimit, userIDs)
+				}
+				time.Sleep(maxDeferral + 2*tickInterval - hidingLimit)
+				if reason := guest.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+					t.Errorf("the guest's end reason is %v, expected REMOVED_FROM_ROOM", reason)
+				}
+			})
+		})
+	}
+}
+
+// rejoinAfterEnd returns the automatic rejoin of d.
+func (d *testDevice) rejoinAfterEnd() *testDevice {
+	next := &testDevice{server: d.server, userID: d.userID, roomID: d.roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+	rand.Read(next.publicKey)
+	next.previousPublicKey = d.publicKey
+	next.connect(false)
+	return next
+}
