@@ -18,9 +18,14 @@ found that it calls for a wait, but not for a whole grace period. Two changes fo
 - After a series of 8.5 to 30 s the leader keeps the leases and begins a grace period. A lease still fires 27 s after its last keep-alive, once the edges have passed on theirs (`fireDueLeases`). The silent
   device of a series of 10 s had stayed for 37 s.
 
-**Their cost.** Up to 300 ms in such a takeover. After a series of over 15 s, a device that was on the node lost last may not have moved by then, and rejoins. The leader cannot tell it from a silent one, and a true roster wins. That is a
-[known issue](../test/known-issues/failover-series-ends-memberships), which the simulation shows after series of 20 to 28 s. A longer wait would keep a silent device beyond 30 s instead.
-Keeping both promises needs edges that exchange keep-alives without a leader, which has not been tried.
+**Their cost.** Up to 300 ms in such a takeover.
+
+**That second change ended live memberships.** A model tester noted it, and the simulation showed it after series of 20 to 28 s. Only the node that was lost last had its devices' keep-alives, and their
+27 s ended before they had moved. It also failed `TestSeriesOfFailoversLongerThanALeaseEndsOnlyASilentMembership` in 1 of 108 runs. A longer wait would keep a silent device beyond 30 s, so the
+leader needs the missing input: while its replica is 5 to 30 s old, each node fetches the keep-alives that the others have received, twice a second (`server/keep_alives.go`). That costs a
+connection and a copy of the leases for each fetch, and a new node protocol, which a node of release 0.2 refuses. Test: `TestLongSeriesOfFailoversEndsNoLiveMembership`.
+
+**Still open** is [a device that reconnects during the series](../test/known-issues/failover-series-ends-memberships) to the node that is lost last. An edge that verifies resumes itself has not been tried.
 
 **Not fixed.** A device whose 30 s end within the series. A leave needs a commit, and by assumption no leader lives to make one. Such a device then gets the whole grace period, since an earlier leave could only break P6.
 

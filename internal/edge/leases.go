@@ -38,12 +38,27 @@ type leaseReplica struct {
 type replicatedLease struct {
 	// keepAliveAt is the clock.Time of Lease.keep_alive_at_us, and sentKeepAliveAt the latest that this edge has written to the device.
 	keepAliveAt, sentKeepAliveAt atomic.Int64
+	// receivedKeepAliveAt is the clock.Time of the latest that any edge is known to have received, which no core may have applied.
+	receivedKeepAliveAt atomic.Int64
 	// outbox is nil unless the membership has one on this edge.
 	outbox atomic.Pointer[outbox]
 }
 
 func (l *replicatedLease) isLagging() bool {
 	return clock.Time(l.keepAliveAt.Load()).Sub(clock.Time(l.sentKeepAliveAt.Load())) > maxLeaseLag
+}
+
+func (l *replicatedLease) recordKeepAlive(writtenAtUs int64) {
+	for known := l.receivedKeepAliveAt.Load(); known < writtenAtUs; known = l.receivedKeepAliveAt.Load() {
+		l.receivedKeepAliveAt.CompareAndSwap(known, writtenAtUs)
+	}
+}
+
+// recordKeepAlive takes the room's mutex.
+func (o *outbox) recordKeepAlive(writtenAt clock.Time) {
+	o.room.mutex.Lock()
+	defer o.room.mutex.Unlock()
+	o.lease.recordKeepAlive(int64(writtenAt))
 }
 
 // takeKeepAliveTime returns the keep_alive_at_us of a snapshot or a delta. It needs the room's mutex.
@@ -123,29 +138,46 @@ func (e *Edge) applyLeases(update *pb.LeaseUpdate, isComplete bool, convertTime 
 }
 
 // DescribeLeases returns the complete replica, from which a new leader on this node continues. It returns nil if the
-// replica is older than maxAge.
+// replica is older than maxAge. Beyond limits.MaxHandoverAge, it includes the keep-alives that no core has applied.
 func (e *Edge) DescribeLeases(maxAge time.Duration) *pb.LeaseUpdate {
-	described := e.leases.describeLeases()
+	described := e.leases.describeLeases(e.GetLeaseReplicaAge() > limits.MaxHandoverAge)
 	if e.options.Clock.Now().Sub(clock.Time(described.GetAsOfUs())) > maxAge {
 		return nil
 	}
 	return described
 }
 
+// GetLeaseReplicaAge returns the time since a core made the last update of the replica.
+func (e *Edge) GetLeaseReplicaAge() time.Duration {
+	return e.options.Clock.Now().Sub(clock.Time(e.leases.sealedAt.Load()))
+}
+
+// MergeKeepAlives records the keep-alives in another edge's result of DescribeLeases, which may be nil.
+func (e *Edge) MergeKeepAlives(described *pb.LeaseUpdate) {
+	for _, listed := range described.GetLeases() {
+		e.leases.findLease(event.MembershipID(listed.MembershipId)).recordKeepAlive(listed.KeepAliveAtUs)
+	}
+}
+
 // ConvertLeases returns another edge's result of DescribeLeases on the clock of convertTime.
 func ConvertLeases(described *pb.LeaseUpdate, convertTime func(clock.Time) clock.Time) *pb.LeaseUpdate {
 	var replica leaseReplica
 	replica.applyUpdate(described, true, convertTime)
-	return replica.describeLeases()
+	return replica.describeLeases(false)
 }
 
 // describeLeases returns nil before the first update.
-func (r *leaseReplica) describeLeases() *pb.LeaseUpdate {
+func (r *leaseReplica) describeLeases(includesReceived bool) *pb.LeaseUpdate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	described := proto.CloneOf(r.timeline)
 	for id, listed := range r.byID {
-		described.Leases = append(described.Leases, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: listed.keepAliveAt.Load()})
+		keepAliveAt := listed.keepAliveAt.Load()
+		// Zero is a membership that has not resumed, which only a core may change.
+		if includesReceived && keepAliveAt != 0 {
+			keepAliveAt = max(keepAliveAt, listed.receivedKeepAliveAt.Load())
+		}
+		described.Leases = append(described.Leases, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: keepAliveAt})
 	}
 	return described
 }

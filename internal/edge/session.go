@@ -184,6 +184,9 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.keepAliveAt, s.needsConfirmations = max(s.keepAliveAt, writtenAt), true
+	if s.outbox != nil {
+		s.outbox.recordKeepAlive(writtenAt)
+	}
 	link := s.ensureLink()
 	if link != nil {
 		link.sendKeepAlive(s.number, writtenAt)

@@ -9,11 +9,11 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A connection of link.PurposeLeases is a stream on which the accepting node answers the first message with one CoreBatch.
+// A connection of link.PurposeLeases or link.PurposeKeepAlives is a stream on which the accepting node answers the first message with one CoreBatch.
 
 // ServeLeases answers FetchLeases with the result of describeLeases, which may be nil, until ctx ends.
-func ServeLeases(ctx context.Context, options Options, describeLeases func() *pb.LeaseUpdate) {
-	options.Links.HandleConnections(ctx, link.PurposeLeases, func(accepted net.Conn) {
+func ServeLeases(ctx context.Context, options Options, purpose link.Purpose, describeLeases func() *pb.LeaseUpdate) {
+	options.Links.HandleConnections(ctx, purpose, func(accepted net.Conn) {
 		s, stop := startStream(ctx, accepted, options.Clock, 0, nil)
 		defer stop()
 		_, _, err := s.readMessage()
@@ -28,9 +28,9 @@ func ServeLeases(ctx context.Context, options Options, describeLeases func() *pb
 }
 
 // FetchLeases returns the leases that the node at address offers, on this node's clock, or nil if it has none.
-func FetchLeases(ctx context.Context, options Options, address string) (*pb.LeaseUpdate, error) {
+func FetchLeases(ctx context.Context, options Options, purpose link.Purpose, address string) (*pb.LeaseUpdate, error) {
 	openedAt := options.Clock.Now()
-	dialed, err := options.Links.Dial(ctx, address, link.PurposeLeases)
+	dialed, err := options.Links.Dial(ctx, address, purpose)
 	if err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/edgelink"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -64,7 +65,7 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 		if other.Address != s.Config.Nodes.Address {
 			fetchCount++
 			go func() {
-				fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), other.Address)
+				fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), link.PurposeLeases, other.Address)
 				if err != nil {
 					s.Logger.Debug("cannot fetch the leases of another node", "node", other.Address, "error", err)
 				}

@@ -132,7 +132,11 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	group.Go(func() error { return s.serveTerms(ctx, local, opened) })
 	group.Go(func() error { s.returnOrphanedRecords(ctx, opened); return nil })
 	group.Go(func() error { s.serveOrphanedRuns(ctx); return nil })
-	group.Go(func() error { edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), s.describeLeases); return nil })
+	group.Go(func() error {
+		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeLeases, s.describeLeases)
+		return nil
+	})
+	group.Go(func() error { s.exchangeKeepAlives(ctx, local); return nil })
 	group.Go(func() error { s.predialPeers(ctx, func() bool { return local.GetStatus().IsLeaderSilent }); return nil })
 	group.Go(func() error { s.probeCore(ctx); return nil })
 	group.Go(func() error { s.watchSigningKey(ctx); return nil })

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -57,6 +58,41 @@ func TestSeriesOfFailoversExtendsNoLease(t *testing.T) {
 // P2, P6: every lease is overdue when the series ends.
 func TestSeriesOfFailoversLongerThanALeaseEndsOnlyASilentMembership(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(time.Second, limits.LeaseDelay+4*time.Second) })
+}
+
+// verifyLiveDevicesInLongSeries powers off the node that a series of failovers isolates last. With hasMoves, every
+// device must move to another node early in the series.
+func verifyLiveDevicesInLongSeries(t *testing.T, hasMoves bool) {
+	// Election timeouts are random, so a single series can end before or after the leases are due.
+	for _, duration := range []time.Duration{22 * time.Second, 23 * time.Second, 24 * time.Second, 25 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				// Each node gets keep-alives at every phase of their interval.
+				const deviceCount = 24
+				var members []*device
+				for index := range deviceCount {
+					members = append(members, f.joinNode(index%len(f.nodes), fmt.Sprint("member", index)))
+					time.Sleep(limits.KeepAliveInterval / deviceCount)
+				}
+				for index, member := range members {
+					if hasMoves {
+						f.Network.Cut(member.hostName, f.nodes[index%len(f.nodes)].Name)
+					}
+				}
+				f.runFailoverSeries(0, duration).CutPower()
+				for index, member := range members {
+					f.Network.Heal(member.hostName, f.nodes[index%len(f.nodes)].Name)
+				}
+				time.Sleep(limits.LeaseDelay)
+				f.requireSameMembership(members...)
+			})
+		})
+	}
+}
+
+// P6, P8: no leader replicates the keep-alives that the nodes receive.
+func TestLongSeriesOfFailoversEndsNoLiveMembership(t *testing.T) {
+	verifyLiveDevicesInLongSeries(t, false)
 }
 
 // edgeRefusingConnection fails the TLS hello of each connection on which an edge could link to a leader.

@@ -41,9 +41,11 @@ const (
 	PurposeOrphans Purpose = "rollcall-node-orphans/1"
 	// PurposeLeases passes an edge's replica of the leases to a new leader.
 	PurposeLeases Purpose = "rollcall-node-leases/1"
+	// PurposeKeepAlives passes the same between nodes that have no leader, also from one that was cut off.
+	PurposeKeepAlives Purpose = "rollcall-node-keep-alives/1"
 )
 
-var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, purposeSpare}
+var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, PurposeKeepAlives, purposeSpare}
 
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/edgelink"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/node"
+	"github.com/rollcall/rollcall/internal/node/link"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// keepAliveFetchInterval is shorter than an election, so each node is reached between two losses of a leader.
+	keepAliveFetchInterval = 500 * time.Millisecond
+	keepAliveFetchTimeout  = 2 * time.Second
+)
+
+// describeKeepAlives returns nil unless this node's replica of the leases is as old as in a series of failovers.
+func (s *server) describeKeepAlives() *pb.LeaseUpdate {
+	if !s.needsKeepAlives() {
+		return nil
+	}
+	return s.edge.DescribeLeases(limits.MaxSilence)
+}
+
+func (s *server) needsKeepAlives() bool {
+	age := s.edge.GetLeaseReplicaAge()
+	return age > limits.MaxHandoverAge && age <= limits.MaxSilence
+}
+
+// exchangeKeepAlives copies the other nodes' keep-alives while no leader replicates them, until ctx ends. The leader that ends
+// a series of failovers can then tell a silent device (P2) from a live one whose node has just been lost (P6).
+func (s *server) exchangeKeepAlives(ctx context.Context, local *node.Node) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives, s.describeKeepAlives)
+	})
+	for s.Clock.Sleep(ctx, keepAliveFetchInterval) == nil {
+		if !s.needsKeepAlives() {
+			continue
+		}
+		for _, other := range local.GetStatus().Nodes {
+			if other.Address != s.Config.Nodes.Address {
+				tasks.Go(func() { s.fetchKeepAlives(ctx, other.Address) })
+			}
+		}
+	}
+}
+
+func (s *server) fetchKeepAlives(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, keepAliveFetchTimeout)
+	defer cancel()
+	fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives, address)
+	if err != nil {
+		s.Logger.Debug("cannot fetch the keep-alives of another node", "node", address, "error", err)
+	}
+	s.edge.MergeKeepAlives(fetched)
+}
