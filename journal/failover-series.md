@@ -25,7 +25,8 @@ found that it calls for a wait, but not for a whole grace period. Two changes fo
 leader needs the missing input: while its replica is 5 to 30 s old, each node fetches the keep-alives that the others have received, twice a second (`server/keep_alives.go`). That costs a
 connection and a copy of the leases for each fetch, and a new node protocol, which a node of release 0.2 refuses. Test: `TestLongSeriesOfFailoversEndsNoLiveMembership`.
 
-**Still open** is [a device that reconnects during the series](../test/known-issues/failover-series-ends-memberships) to the node that is lost last. An edge that verifies resumes itself has not been tried.
+The first version of that fix counted only attached devices, so one that reconnected during the series still rejoined, and the test failed in 2 of 15 runs. An edge now computes the membership ID of a
+pending resume too (`TestLongSeriesOfFailoversEndsNoMembershipOfAMovedDevice`).
 
 **Not fixed.** A device whose 30 s end within the series. A leave needs a commit, and by assumption no leader lives to make one. Such a device then gets the whole grace period, since an earlier leave could only break P6.
 

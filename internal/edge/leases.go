@@ -54,11 +54,16 @@ func (l *replicatedLease) recordKeepAlive(writtenAtUs int64) {
 	}
 }
 
-// recordKeepAlive takes the room's mutex.
-func (o *outbox) recordKeepAlive(writtenAt clock.Time) {
-	o.room.mutex.Lock()
-	defer o.room.mutex.Unlock()
-	o.lease.recordKeepAlive(int64(writtenAt))
+// recordKeepAlive records writtenAt in the lease of the membership that s has or is resuming. The ID includes the
+// authenticated user and device, so a resume can name no other lease. The caller must hold s.mutex.
+func (s *session) recordKeepAlive(writtenAt clock.Time) {
+	if join := s.join.GetJoin(); s.isResuming && len(join.PublicKey) == event.PublicKeySize && event.ValidateRoomID(join.RoomId) == nil {
+		s.edge.leases.findLease(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey)).recordKeepAlive(int64(writtenAt))
+	} else if own := s.outbox; own != nil {
+		own.room.mutex.Lock()
+		defer own.room.mutex.Unlock()
+		own.lease.recordKeepAlive(int64(writtenAt))
+	}
 }
 
 // takeKeepAliveTime returns the keep_alive_at_us of a snapshot or a delta. It needs the room's mutex.

@@ -184,9 +184,7 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.keepAliveAt, s.needsConfirmations = max(s.keepAliveAt, writtenAt), true
-	if s.outbox != nil {
-		s.outbox.recordKeepAlive(writtenAt)
-	}
+	s.recordKeepAlive(writtenAt)
 	link := s.ensureLink()
 	if link != nil {
 		link.sendKeepAlive(s.number, writtenAt)
@@ -227,6 +225,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		s.understandsPace = request.GetJoin().GetRosterVersion() != nil
 		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
 		s.setJoining(true)
+		s.recordKeepAlive(writtenAt)
 		// A core that has not attached the session yet sends no Detachment.
 		if s.isReattaching && s.outbox != nil {
 			s.outbox.room.detachSession(s, s.outbox)

@@ -95,6 +95,11 @@ func TestLongSeriesOfFailoversEndsNoLiveMembership(t *testing.T) {
 	verifyLiveDevicesInLongSeries(t, false)
 }
 
+// P6, P8: only the node that is lost last has seen the devices since they moved to it.
+func TestLongSeriesOfFailoversEndsNoMembershipOfAMovedDevice(t *testing.T) {
+	verifyLiveDevicesInLongSeries(t, true)
+}
+
 // edgeRefusingConnection fails the TLS hello of each connection on which an edge could link to a leader.
 type edgeRefusingConnection struct{ spareRefusingConnection }
 

@@ -18,8 +18,3 @@ func TestDeviceWithoutAResumeMarkKeepsItsMembershipAtTheAddressOfJoiners(t *test
 func TestLongSeriesOfFailoversExtendsNoLease(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(limits.LeaseDelay-3*time.Second, 15*time.Second) })
 }
-
-// P6, P8: only the node that is lost last has seen the devices since they moved to it.
-func TestLongSeriesOfFailoversEndsNoMembershipOfAMovedDevice(t *testing.T) {
-	verifyLiveDevicesInLongSeries(t, true)
-}
