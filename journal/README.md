@@ -58,6 +58,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [local-federations](local-federations.md) | The demo's and the tests' server processes |
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |
 | | [earlier-measurements](earlier-measurements.md) | Figures of version 0.1 and before |
+| | [cost-of-the-fixes](cost-of-the-fixes.md) | The correctness fixes against release 0.2 |
 | | [server-speed](server-speed.md) | Queues, timers and wake-ups in the server |
 | | [thread-wake-ups](thread-wake-ups.md) | Threads that follow the load, and cheaper messages |
 | | [idle-connections](idle-connections.md) | A few workers read all idle connections |
@@ -139,6 +140,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [`rollcall join` stalled for 1 s for each active sender](gosdk-join-command-stalls.md)
 - [`rollcall join` omitted the leaves during its own rejoin](gosdk-join-misses-leaves.md)
 - [The Go SDK did not tell a media engine that its membership had ended](gosdk-no-key-event-at-the-end.md)
+- [A slow token function or DNS lookup kept a Go device on a hung node for 15 s](gosdk-redial-counts-token-and-lookup.md)
 - [The SDKs dialled a hung node again](gosdk-redial-paused-node.md)
 - [Overlapping requests kept the Go SDK on a cut-off node](gosdk-services-stay-on-busy-connection.md)
 - [Behind a load balancer, a Go watch needed 18 s to leave a hung node](gosdk-watch-waits-for-a-handshake.md)
@@ -277,6 +279,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Browsers lost their memberships when their server returned to release 0.2](web-probe-fails-after-rollback.md)
 - [Behind a load balancer, a browser's probes waited on a connection to the lost node](web-probe-reuses-hung-connection.md)
 - [Behind a proxy, Firefox reconnected too late after a restart](web-proxy-502-delays-reconnect.md)
+- [A browser with a long round trip cancelled each redial just before it opened](web-redial-cancels-slow-handshake.md)
 - [A frame could decrypt once in the WebRTC worker and once in `call.decrypt`](web-separate-replay-windows.md)
 - [The TypeScript SDK's requests and roster streams stayed on a silent node](web-services-stay-on-silent-node.md)
 - [Behind a load balancer, API clients stayed on a cut-off node](web-services-stay-on-unready-node.md)

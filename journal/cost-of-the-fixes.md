@@ -1,0 +1,23 @@
+# What the fixes since release 0.2 cost in speed
+
+**Method.** `rollcall-bench run` with the scenarios `join-storm` and `leave-storm`, on one shared machine with 32 AMD EPYC cores. Release 0.2 (f104dce) and the fixed code ran
+alternately, three times each. No run had a violation, and nothing was tuned.
+
+| `join-storm`, seed 9301 | f104dce | 30c709e |
+| --- | --- | --- |
+| Join to decrypt, p50 | 86.0, 81.9, 80.9 ms | 81.4, 81.4, 81.4 ms |
+| Join to decrypt, p99 | 692, 432, 428 ms | 416, 426, 420 ms |
+| Server CPU | 4.84, 4.21, 4.03 cores | 4.06, 4.17, 4.26 cores |
+| Time spent waiting for a core | 179, 7, 6 s | 1, 2, 15 s |
+
+| `leave-storm`, seed 9302 | f104dce | 27b2bb1 |
+| --- | --- | --- |
+| Leave to lockout, p50 | 7.41, 7.73, 7.70 s | 7.90, 7.67, 7.70 s |
+| Leave to lockout, p99 | 12.19, 12.58, 12.19 s | 12.85, 12.19, 12.19 s |
+| Server CPU | 1.62, 2.15, 1.56 cores | 2.60, 1.63, 1.76 cores |
+| Time spent waiting for a core | 409, 890, 1 s | 1,118, 74, 35 s |
+
+**Result.** No difference exceeds the variation between runs, which follows the time spent waiting for a core. Three runs on a shared machine cannot rule out a cost of
+about a tenth in CPU time.
+
+Most fixes cost availability instead: a server that cannot know the right answer waits or refuses. Each bug's file has that cost.
