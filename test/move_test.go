@@ -24,10 +24,7 @@ func TestOnlyAMoveOfAStoppedServerKeepsItsMemberships(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			server := launchFederation(t, 3).Servers[0]
-			data, copied := server.Config.DataDirectory, server.Config.DataDirectory+".copy"
-			if readFile(t, filepath.Join(data, store.IdentityFileName)) == "" {
-				t.Skipf("the file system of %s records no birth times", data)
-			}
+			skipWithoutBirthTimes(t, server)
 			roomID := newServerShell(t, server).runCommand("room", "create", "--public", "--as", "owner")
 			call, err := newDevice(t, server, "alice", "laptop").Join(newStepContext(t), roomID, client.JoinOptions{})
 			requireSuccess(t, err)
@@ -39,19 +36,14 @@ func TestOnlyAMoveOfAStoppedServerKeepsItsMemberships(t *testing.T) {
 			} else {
 				requireSuccess(t, server.Stop())
 			}
-			requireSuccess(t, os.CopyFS(copied, os.DirFS(data)))
+			requireSuccess(t, copyData(server.Config.DataDirectory))
 			if move.restartsOriginal {
 				runUntilMirrored(t, server)
 			}
-			requireSuccess(t, errors.Join(os.RemoveAll(data), os.Rename(copied, data)))
+			requireSuccess(t, replaceWithCopy(server.Config.DataDirectory))
 			time.Sleep(limits.LeaseDelay)
 			requireSuccess(t, server.Restart(newStepContext(t)))
-			waitUntil(t, stepTimeout, func() error {
-				if call.GetState().Phase != client.Joined {
-					return errors.New("the device has neither resumed nor rejoined")
-				}
-				return nil
-			})
+			waitUntilJoined(t, call)
 			if isKept := call.GetMembershipID() == membershipID; isKept != move.keepsMembership {
 				t.Errorf("isKept is %t for the device's membership, expected %t", isKept, move.keepsMembership)
 			}
@@ -62,13 +54,21 @@ func TestOnlyAMoveOfAStoppedServerKeepsItsMemberships(t *testing.T) {
 // P1, P4: the copies are older than a mirrored suspension.
 func TestCopiesOfAllNodesWaitForTheirMirrors(t *testing.T) {
 	t.Parallel()
+	checkCopiedNodesWaitForMirror(t, false)
+}
+
+// P1, P4: the original has the longest log, but was down during the suspension.
+func TestStaleOriginalThatCopiesElectWaitsForItsMirrors(t *testing.T) {
+	t.Parallel()
+	checkCopiedNodesWaitForMirror(t, true)
+}
+
+func checkCopiedNodesWaitForMirror(t *testing.T, hasStaleOriginal bool) {
 	options := make([]cluster.ServerOptions, 2)
 	options[0].OtherNodes = make([]cluster.NodeOptions, 2)
 	servers := launchWithOptions(t, cluster.Options{Servers: options}).Servers
 	nodes, mirror, operator := servers[0].Nodes, servers[1], newServerShell(t, servers[0])
-	if readFile(t, filepath.Join(nodes[0].Config.DataDirectory, store.IdentityFileName)) == "" {
-		t.Skipf("the file system of %s records no birth times", nodes[0].Config.DataDirectory)
-	}
+	skipWithoutBirthTimes(t, nodes[0])
 	restartNodes := func(change func(data string) error) {
 		for _, node := range nodes {
 			node.Kill()
@@ -77,18 +77,21 @@ func TestCopiesOfAllNodesWaitForTheirMirrors(t *testing.T) {
 			requireSuccess(t, errors.Join(change(node.Config.DataDirectory), node.Start()))
 		}
 	}
-	waitForMirror := func() {
-		waitUntil(t, stepTimeout, func() error {
-			output, err := operator.tryCommand("status")
-			return errors.Join(err, checkContains(strings.Join(strings.Fields(output), " "), mirror.Name+" true 0"))
-		})
+	waitForMirror(t, nodes[0], mirror)
+	restartNodes(copyData)
+	if hasStaleOriginal {
+		requireSuccess(t, nodes[2].WaitUntilReady(newStepContext(t))) // It has an entry of the new term.
+		nodes[2].Kill()
 	}
-	waitForMirror()
-	restartNodes(func(data string) error { return os.CopyFS(data+".copy", os.DirFS(data)) })
 	operator.waitForSuccess("user", "suspend", servers[0].FormatUserID("suspended"))
-	waitForMirror()
+	waitForMirror(t, nodes[0], mirror)
 	mirror.Kill()
-	restartNodes(func(data string) error { return errors.Join(os.RemoveAll(data), os.Rename(data+".copy", data)) })
+	restartNodes(func(data string) error {
+		if hasStaleOriginal && data == nodes[2].Config.DataDirectory {
+			return nil
+		}
+		return replaceWithCopy(data)
+	})
 	waitUntil(t, stepTimeout, func() error {
 		_, err := operator.tryCommand("status")
 		return checkContains(fmt.Sprint(err), "accept-loss "+mirror.Name)
@@ -102,7 +105,7 @@ func TestCopiesOfAllNodesWaitForTheirMirrors(t *testing.T) {
 	t.Log("A plain restart no longer waits for the mirror.")
 	time.Sleep(2 * time.Second) // Each node clears its mark, and a commit syncs that.
 	operator.waitForSuccess("room", "create", "--as", "owner")
-	waitForMirror()
+	waitForMirror(t, nodes[0], mirror)
 	mirror.Kill()
 	restartNodes(func(string) error { return nil })
 	requireSuccess(t, nodes[0].WaitUntilReady(newStepContext(t)))
@@ -112,4 +115,33 @@ func runUntilMirrored(t *testing.T, server *cluster.Server) {
 	requireSuccess(t, server.Restart(newStepContext(t)))
 	newServerShell(t, server).runCommand("user", "suspend", "@suspended:"+server.Config.ServerName)
 	requireSuccess(t, server.Stop())
+}
+
+func skipWithoutBirthTimes(t *testing.T, server *cluster.Server) {
+	if data := server.Config.DataDirectory; readFile(t, filepath.Join(data, store.IdentityFileName)) == "" {
+		t.Skipf("the file system of %s records no birth times", data)
+	}
+}
+
+func copyData(data string) error { return os.CopyFS(data+".copy", os.DirFS(data)) }
+
+func replaceWithCopy(data string) error {
+	return errors.Join(os.RemoveAll(data), os.Rename(data+".copy", data))
+}
+
+// waitForMirror waits until mirror has the whole log of owner.
+func waitForMirror(t *testing.T, owner, mirror *cluster.Server) {
+	waitUntil(t, stepTimeout, func() error {
+		output, err := newServerShell(t, owner).tryCommand("status")
+		return errors.Join(err, checkContains(strings.Join(strings.Fields(output), " "), mirror.Name+" true 0"))
+	})
+}
+
+func waitUntilJoined(t *testing.T, call *client.Call) {
+	waitUntil(t, stepTimeout, func() error {
+		if call.GetState().Phase != client.Joined {
+			return errors.New("the device has neither resumed nor rejoined")
+		}
+		return nil
+	})
 }

@@ -37,8 +37,8 @@ type guard struct {
 	// unverified leader.
 	isVerified    bool
 	verifiedIndex uint64
-	// hasClearedCopy is set once the node has first been verified, after which a copied disk no longer counts as old.
-	hasClearedCopy bool
+	// hasCopyMark follows Store.HasNodeCopyMark (copies.go). It is cleared when the node is verified.
+	hasCopyMark bool
 }
 
 const (
@@ -157,8 +157,8 @@ func (n *Node) advanceGuard() error {
 	if g.verifiedIndex != 0 && n.group.Applied.Index >= g.verifiedIndex && n.leadership == nil {
 		g.isVerified, g.verifiedIndex = true, 0
 	}
-	if g.isVerified && !g.hasClearedCopy {
-		g.hasClearedCopy = true
+	if g.isVerified && g.hasCopyMark {
+		g.hasCopyMark = false
 		return n.options.Store.ClearNodeCopy()
 	}
 	return nil

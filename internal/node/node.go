@@ -129,6 +129,10 @@ func New(options Options) (*Node, error) {
 	if err := n.loadState(); err != nil {
 		return nil, err
 	}
+	var err error
+	if n.guard.hasCopyMark, err = options.Store.HasNodeCopyMark(); err != nil {
+		return nil, err
+	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
 	n.SetProblem("")

@@ -37,12 +37,13 @@ type peer struct {
 	streamID, offeredStreamID uint64
 
 	// accepted is the latest admitted stream from the peer. The fields up to reportedAt are from its latest report.
-	accepted   *acceptedStream
-	report     *pb.NodeReport
-	groupID    uint64
-	isVerified bool
-	reportedAt clock.Time
-	heardAt    clock.Time
+	accepted    *acceptedStream
+	report      *pb.NodeReport
+	groupID     uint64
+	isVerified  bool
+	hasCopyMark bool
+	reportedAt  clock.Time
+	heardAt     clock.Time
 	// answeredAt is the latest Raft message.
 	answeredAt clock.Time
 	// hasDiskNotice is set if the latest message, at diskNoticeAt, said that the peer waits for its disk.
@@ -151,7 +152,7 @@ func (n *Node) writeMessages(ctx context.Context, cancel context.CancelFunc, p *
 }
 
 func (n *Node) newMessage() *pb.NodeMessage {
-	return &pb.NodeMessage{Address: n.options.Address, GroupId: n.log.state.GroupId, IsVerified: n.guard.isVerified}
+	return &pb.NodeMessage{Address: n.options.Address, GroupId: n.log.state.GroupId, IsVerified: n.guard.isVerified, HasCopyMark: n.guard.hasCopyMark}
 }
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
@@ -238,7 +239,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 	n.recordLeaderPause(p)
 	p.heardAt = n.now
 	if report := message.GetReport(); report != nil {
-		p.report, p.groupID, p.isVerified, p.reportedAt = report, message.GroupId, message.IsVerified, n.now
+		p.report, p.groupID, p.isVerified, p.hasCopyMark, p.reportedAt = report, message.GroupId, message.IsVerified, message.HasCopyMark, n.now
 		if report.IsLeader {
 			n.publishStatus()
 		}
@@ -258,6 +259,9 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 		n.guard.lastLeaderContactAt, n.guard.hasHeardLeader = n.now, true
 		if !message.IsVerified {
 			n.guard.clearVerification()
+			if err := n.inheritCopyMark(message); err != nil {
+				return err
+			}
 		}
 		if n.contradictsLeader(decoded, message.Acknowledged) {
 			return n.leaveGroup()
@@ -273,6 +277,11 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 	}
 	if decoded.GetType() == raftpb.MsgVoteResp && !decoded.GetReject() && !message.IsVerified && n.raft.BasicStatus().RaftState == raft.StateCandidate {
 		n.guard.clearVerification()
+		if !n.coversUnmarkedMajority() {
+			if err := n.inheritCopyMark(message); err != nil {
+				return err
+			}
+		}
 	}
 	if decoded.GetType() != raftpb.MsgSnap {
 		n.stepRaft(decoded)

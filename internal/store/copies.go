@@ -80,16 +80,27 @@ func (s *Store) DetectNodeCopy() (isCopy bool, err error) {
 		if !isCopy {
 			return nil
 		}
-		batch := s.NewBatch()
-		batch.putRow([]byte(nodeCopyKey), nil)
-		return s.applyAndSync(batch)
+		return s.MarkNodeCopy()
 	})
+}
+
+// MarkNodeCopy durably sets the mark of DetectNodeCopy.
+func (s *Store) MarkNodeCopy() error {
+	batch := s.NewBatch()
+	batch.putRow([]byte(nodeCopyKey), nil)
+	return s.applyAndSync(batch)
+}
+
+// HasNodeCopyMark reports whether the node has the mark of DetectNodeCopy.
+func (s *Store) HasNodeCopyMark() (bool, error) {
+	_, hasMark, err := s.readMetadata(nodeCopyKey)
+	return hasMark, err
 }
 
 // RestoreNodeCopy durably sets NeedsRestore if the node has the mark of DetectNodeCopy. s is the store of a leader that
 // no verified majority has elected.
 func (s *Store) RestoreNodeCopy() error {
-	if _, isCopy, err := s.readMetadata(nodeCopyKey); !isCopy {
+	if hasMark, err := s.HasNodeCopyMark(); !hasMark {
 		return err
 	}
 	batch := s.NewBatch()
@@ -99,7 +110,7 @@ func (s *Store) RestoreNodeCopy() error {
 
 // ClearNodeCopy removes the mark of DetectNodeCopy, once the node has every acknowledged write.
 func (s *Store) ClearNodeCopy() error {
-	if _, isCopy, err := s.readMetadata(nodeCopyKey); !isCopy {
+	if hasMark, err := s.HasNodeCopyMark(); !hasMark {
 		return err
 	}
 	batch := s.NewBatch()

@@ -44,8 +44,10 @@ type NodeMessage struct {
 	StreamId uint64 `protobuf:"fixed64,21,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// With a report: the stream_id of streams from the recipient, which only the node that answers at `address` knows.
 	EchoedStreamIds []uint64 `protobuf:"fixed64,22,rep,packed,name=echoed_stream_ids,json=echoedStreamIds,proto3" json:"echoed_stream_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's disk is a copy, or its log depends on the vote of such a node, and it has not been verified since.
+	HasCopyMark   bool `protobuf:"varint,23,opt,name=has_copy_mark,json=hasCopyMark,proto3" json:"has_copy_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
@@ -170,6 +172,13 @@ func (x *NodeMessage) GetEchoedStreamIds() []uint64 {
 		return x.EchoedStreamIds
 	}
 	return nil
+}
+
+func (x *NodeMessage) GetHasCopyMark() bool {
+	if x != nil {
+		return x.HasCopyMark
+	}
+	return false
 }
 
 type isNodeMessage_Body interface {
@@ -881,7 +890,7 @@ var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\"\xcb\x03\n" +
+	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\"\xef\x03\n" +
 	"\vNodeMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x121\n" +
@@ -894,7 +903,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vis_verified\x18\b \x01(\bR\n" +
 	"isVerified\x12\x1b\n" +
 	"\tstream_id\x18\x15 \x01(\x06R\bstreamId\x12*\n" +
-	"\x11echoed_stream_ids\x18\x16 \x03(\x06R\x0fechoedStreamIdsB\x06\n" +
+	"\x11echoed_stream_ids\x18\x16 \x03(\x06R\x0fechoedStreamIds\x12\"\n" +
+	"\rhas_copy_mark\x18\x17 \x01(\bR\vhasCopyMarkB\x06\n" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +

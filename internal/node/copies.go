@@ -1,0 +1,35 @@
+package node
+
+import pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+
+// A node whose disk is a copy has a mark in its store until it is verified, and a leader with that mark waits for every
+// mirror (Store.RestoreNodeCopy). Such a node may have forgotten committed entries, so it can elect an original that lacks
+// them. The mark therefore spreads as the loss of verification does: from a voter to its candidate, and from a leader to its
+// followers.
+
+// inheritCopyMark marks this node if the unverified sender of message is marked. The mark is durable before the log has an
+// entry of the new term, which would outrank the forgotten entries in every later election.
+func (n *Node) inheritCopyMark(message *pb.NodeMessage) error {
+	if !message.HasCopyMark || n.guard.hasCopyMark {
+		return nil
+	}
+	n.options.Logger.Warn("the election depends on a copied data directory, so the leader waits for every mirror", "node", message.Address)
+	n.guard.hasCopyMark = true
+	return n.options.Store.MarkNodeCopy()
+}
+
+// coversUnmarkedMajority reports whether a majority of the voters have no mark, and no log that is ahead of this node's. One of
+// them has each committed entry that a copy has forgotten.
+func (n *Node) coversUnmarkedMajority() bool {
+	coveredCount := 0
+	for _, member := range n.group.Members {
+		switch p := n.findPeerByID(member.NodeId); {
+		case !member.IsVoter:
+		case member.NodeId == n.log.state.NodeId:
+			coveredCount += countTrue(!n.guard.hasCopyMark)
+		case p != nil && n.isInGroup(p) && !n.isOnOtherBranch(p):
+			coveredCount += countTrue(!p.hasCopyMark && comparePositions(p.report.LastEntry, n.log.getLastEntry()) <= 0)
+		}
+	}
+	return coveredCount > len(n.listVoters())/2
+}
