@@ -51,6 +51,34 @@ func TestOnlyAMoveOfAStoppedServerKeepsItsMemberships(t *testing.T) {
 	}
 }
 
+// P6: each server is the only mirror of the other.
+func TestServersThatAreMovedTogetherKeepTheirMemberships(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 2).Servers
+	skipWithoutBirthTimes(t, servers[0])
+	roomID := newServerShell(t, servers[0]).runCommand("room", "create", "--public", "--as", "owner")
+	membershipIDs := map[*client.Call]client.MembershipID{}
+	for _, server := range servers {
+		call, err := newDevice(t, server, "alice", "laptop").Join(newStepContext(t), roomID, client.JoinOptions{})
+		requireSuccess(t, err)
+		defer call.Close()
+		membershipIDs[call] = call.GetMembershipID()
+	}
+	waitForMirror(t, servers[0], servers[1])
+	waitForMirror(t, servers[1], servers[0])
+	for _, server := range servers {
+		requireSuccess(t, errors.Join(server.Stop(), copyData(server.Config.DataDirectory), replaceWithCopy(server.Config.DataDirectory)))
+	}
+	time.Sleep(limits.LeaseDelay)
+	requireSuccess(t, errors.Join(servers[0].Start(), servers[1].Start()))
+	for call, expected := range membershipIDs {
+		waitUntilJoined(t, call)
+		if actual := call.GetMembershipID(); actual != expected {
+			t.Errorf("the membership ID is %v after the move, expected %v", actual, expected)
+		}
+	}
+}
+
 // P1, P4: the copies are older than a mirrored suspension.
 func TestCopiesOfAllNodesWaitForTheirMirrors(t *testing.T) {
 	t.Parallel()

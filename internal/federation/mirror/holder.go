@@ -226,7 +226,7 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 		if state.announced == nil && held != nil {
 			state.wasComplete, state.wasConfirmed = held.isComplete, held.isConfirmed
 		}
-		isComplete := state.wasConfirmed || state.wasComplete && m.isRecovered()
+		isComplete := state.wasConfirmed || state.wasComplete && m.hasCheckedDisk()
 		if state.announced == nil || *state.announced != isComplete {
 			state.announced = &isComplete
 			inventory := &pb.MirrorInventory{IsComplete: isComplete}

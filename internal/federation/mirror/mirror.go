@@ -128,6 +128,8 @@ type Mirror struct {
 	hasHeardAllHolders bool
 	// heard has the copies, by peer, whose records are all in the store. It outlives the link.
 	heard map[string]heardCopy
+	// heardAllAt is when a restore had first heard every holder, or zero.
+	heardAllAt clock.Time
 	// abandoned and allowsEmptyDatabase are the arguments of AcceptLoss.
 	abandoned           map[string]bool
 	allowsEmptyDatabase bool

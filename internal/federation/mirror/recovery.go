@@ -132,8 +132,6 @@ type recovery struct {
 	// progressedAt is when a fetch last brought a new record, or else when fetching became possible.
 	progressedAt  clock.Time
 	replayedCount uint64
-	// heardAllAt is when a restore had first heard every holder, or zero.
-	heardAllAt clock.Time
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {

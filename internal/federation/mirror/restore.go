@@ -86,13 +86,20 @@ func (m *Mirror) hasIncompleteCopy() bool {
 }
 
 // isAwaitingCompleteCopies reports whether a moved store that has heard every holder should still wait before
-// recordPossibleLoss. A mirror that has just started calls its copy complete only after its own recovery. The caller must
+// recordPossibleLoss. A mirror that has just started calls its copy complete only after hasCheckedDisk. The caller must
 // hold r.mutex.
 func (r *recovery) isAwaitingCompleteCopies() bool {
 	now := r.options.Clock.Now()
-	r.heardAllAt = cmp.Or(r.heardAllAt, now)
+	if r.heardAllAt == 0 {
+		r.heardAllAt = now
+		r.syncSignal.raise()
+	}
 	return !r.hasLostRecords && len(r.abandoned) == 0 && r.hasIncompleteCopy() && now.Sub(r.heardAllAt) < inventoryTimeout
 }
+
+// hasCheckedDisk reports whether recovery has had every answer that could show this server's disk to be old. It excludes the
+// wait of isAwaitingCompleteCopies, or two moved servers would wait for each other. The caller must hold m.mutex.
+func (m *Mirror) hasCheckedDisk() bool { return m.isRecovered() || m.heardAllAt != 0 }
 
 // listSilentHolders returns the unheard holders that are not serving their copies, or have taken over timeout for a
 // chunk. The caller must hold m.mutex.

@@ -292,7 +292,7 @@ type MirrorInventory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Segments []*MirrorSegment       `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
 	// The owner filled this copy before this link, and the writer has no reason to think that it lost
-	// records since. False while the writer is itself recovering.
+	// records since. False while the writer waits for the copies of its own log.
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The `directory_version` of the last complete push, or zero.
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
