@@ -97,3 +97,46 @@ func TestMajorityOfOriginalsDoesNotInheritTheMarkOfACopy(t *testing.T) {
 		g.requireCopyMarks(false, originals...)
 	})
 }
+
+// The followers commit a row in a later term, and return as copies from the term of the paused leader.
+func TestCopiesDoNotConfirmAPausedLeader(t *testing.T) {
+	for copyCount, pauseDuration := range map[int]time.Duration{1: guardTimeout, 2: time.Second} {
+		runWithGroup(t, 3, func(g *testGroup, paused *machine, followers []*machine) {
+			paused.commitRows("shared")
+			g.requireRows([]string{"shared"}, g.machines...)
+			copies := []*vfs.MemFS{followers[0].createMarkedCopy(), followers[1].createMarkedCopy()}
+			deposed := paused.getLeadership()
+			paused.host.Pause()
+			g.waitForLeader(maxElectionDuration, followers...).commitRows("forgotten")
+			for _, m := range followers {
+				m.cutPower()
+			}
+			g.areMirrorsDown.Store(true)
+			for index, m := range followers[:copyCount] {
+				m.restartWith(copies[index])
+			}
+			time.Sleep(pauseDuration)
+			paused.host.Resume()
+			if err := deposed.Confirm(); !errors.Is(err, ErrDeposed) {
+				g.t.Fatalf("with %d copies, Confirm returned %v, expected ErrDeposed", copyCount, err)
+			}
+			time.Sleep(time.Second)
+			g.requireCopyMarks(true, g.waitForLeader(guardTimeout+maxElectionDuration, g.machines...))
+		})
+	}
+}
+
+func TestCopiesOfAMinorityDeposeNoLeader(t *testing.T) {
+	runWithGroup(t, 5, func(g *testGroup, leader *machine, followers []*machine) {
+		leadership := leader.getLeadership()
+		for _, m := range followers[:2] {
+			// The report of the other copy precedes that of the third original.
+			g.network.SetConditions(m.name, followers[2].name, memnet.Conditions{Latency: 100 * time.Millisecond})
+			m.restartWith(m.createMarkedCopy())
+		}
+		g.waitUntilReady(g.machines...)
+		time.Sleep(time.Second)
+		requireNoError(g.t, leadership.Confirm())
+		g.requireCopyMarks(false, g.machines...)
+	})
+}

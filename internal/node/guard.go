@@ -74,11 +74,11 @@ func (n *Node) countReports(addresses []string) (reportCount, majority int) {
 // hasEnoughReports reports whether step 1 of the guard is complete. The stored member list may have been rolled
 // back too, so it also needs a majority of the configured addresses.
 func (n *Node) hasEnoughReports() bool {
+	reportCount, majority := n.countReports(n.options.Addresses)
 	if n.hasGuardTimedOut() || n.hasRestartTimedOut() {
-		reportCount, majority := n.countReports(n.options.Addresses)
 		return reportCount+1 >= majority
 	}
-	return n.hearsMajorityOfOthers()
+	return n.hearsMajorityOfOthers() && (!n.mayLackLatestTerm() || reportCount == len(n.options.Addresses)-1)
 }
 
 func (n *Node) hearsMajorityOfOthers() bool {
@@ -122,7 +122,7 @@ func (n *Node) rejoinGroup() error {
 	}
 	// One of such a majority has each committed entry, unless this node is on another branch.
 	n.guard.isFloorVerified = verifiedCount > len(voters)/2 && comparePositions(n.guard.floor, n.log.getCommittedEntry()) >= 0
-	if n.hasGroupState() && !n.hearsMajorityOfOthers() && !n.hearsLeader() {
+	if n.hasGroupState() && !n.hearsMajorityOfOthers() && !n.hearsLeader() || n.mayLackLatestTerm() {
 		// The silent nodes may know later terms, so skip far ahead. If a term were reused, Raft would treat two
 		// different entries with the same term and index as equal.
 		term = max(term, n.log.state.Term) + minTermGap + drawID()%termGapRange
