@@ -1,18 +1,32 @@
 package test
 
 import (
+	"crypto/ed25519"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/directory"
 )
 
 var authorityPattern = regexp.MustCompile(`authority = ['"](.*)['"]`)
 
 func TestRoomOfAThiefsServerSurvivesANewAuthority(t *testing.T) {
 	t.Parallel()
+	runAuthorityTheft(t, 0)
+}
+
+// The key that signed the events of the thief's server is then only in the replacement's archive.
+func TestRoomSurvivesANewAuthorityAfterAThiefHasFilledTheDirectory(t *testing.T) {
+	t.Parallel()
+	runAuthorityTheft(t, directory.MaxRetiredKeyCount)
+}
+
+// runAuthorityTheft has the thief add a server, and then rotate the key of an honest one rotationCount times.
+func runAuthorityTheft(t *testing.T, rotationCount int) {
 	north, south := startTwoOperators(t, executable)
 	authority, thief := north.authority, shell{t: t, directory: t.TempDir()}
 	oldKey := authorityPattern.FindStringSubmatch(readFile(t, authority.resolvePath("directory.toml")))[1]
@@ -48,6 +62,12 @@ func TestRoomOfAThiefsServerSurvivesANewAuthority(t *testing.T) {
 	for _, o := range []*operator{north, witness} {
 		o.waitForOutput("@eve:added.test", "user", "export", "@eve:added.test")
 	}
+	for range rotationCount {
+		key, _, err := ed25519.GenerateKey(nil)
+		requireSuccess(t, err)
+		thief.runCommand("directory", "rotate-key", "witness.test", directory.FormatPublicKey(key))
+	}
+	north.runCommand("directory", "publish", "--file", thief.resolvePath("directory.toml"))
 	for _, o := range []*operator{added, north, witness, uninvolved} {
 		requireSuccess(t, o.process.Stop())
 	}
@@ -70,6 +90,20 @@ func TestRoomOfAThiefsServerSurvivesANewAuthority(t *testing.T) {
 	for _, o := range servers {
 		o.waitUntilReady()
 	}
+
+	t.Log("The new authority edits the directory. A server that gets the edit over a link restarts with it.")
+	key, _, err := ed25519.GenerateKey(nil)
+	requireSuccess(t, err)
+	authority.runCommand("directory", "add", "later.test", "127.0.0.1:1", directory.FormatPublicKey(key))
+	authority.runCommand("directory", "revoke", "later.test")
+	north.runCommand("directory", "publish", "--file", authority.resolvePath("directory.toml"))
+	key, _, err = ed25519.GenerateKey(nil)
+	requireSuccess(t, err)
+	authority.runCommand("directory", "rotate-key", "witness.test", directory.FormatPublicKey(key)) // Never published.
+	uninvolved.waitForOutput("later.test", "directory", "show", "--file", uninvolved.resolvePath("data/directory.toml"))
+	requireSuccess(t, uninvolved.process.Stop())
+	requireSuccess(t, uninvolved.process.Start())
+	uninvolved.waitUntilReady()
 
 	uninvolved.runCommand("room", "join", roomID, "--as", "dave")
 	call := startMonitoredCall(t, roomID)

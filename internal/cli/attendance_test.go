@@ -19,8 +19,8 @@ var (
 	testSigningKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 )
 
-func lookupTestKey(origin string, _ uint32) (ed25519.PublicKey, bool) {
-	return testSigningKey.Public().(ed25519.PublicKey), origin == "a.test"
+func lookupTestKey(origin string, _ uint32) []ed25519.PublicKey {
+	return map[string][]ed25519.PublicKey{"a.test": {testSigningKey.Public().(ed25519.PublicKey)}}[origin]
 }
 
 // signStream returns a join, an update and a leave of one device, and then a join of a second

@@ -51,7 +51,7 @@ func (f authorityFlags) editDirectory(console *Console, edit directoryEdit) erro
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Replace(f.File, next.Encode(), 0o644); err != nil {
+	if err := atomicfile.Replace(f.File, next.EncodeFile(), 0o644); err != nil {
 		return err
 	}
 	console.printLine("Wrote version %d to %s. It takes effect with `rollcall directory publish`.", next.GetVersion(), f.File)
@@ -188,8 +188,11 @@ func (c *directoryReplaceAuthorityCommand) Run(console *Console) error {
 	if err := keypem.CreateFile(c.AuthorityKey, authority); err != nil {
 		return err
 	}
-	if err := atomicfile.Replace(c.File, replaced.Encode(), 0o644); err != nil {
+	if err := atomicfile.Replace(c.File, replaced.EncodeFile(), 0o644); err != nil {
 		return err
+	}
+	if count := replaced.CountArchivedKeys(); count > 0 {
+		console.printNotice("The file has an archive of %d keys, which release 0.2 and earlier cannot read. Such servers must upgrade first.", count)
 	}
 	console.printNotice("Created %s and signed %s with it. Each operator installs that file, sets directory_authority to this key, and restarts:", c.AuthorityKey, c.File)
 	console.printLine("%s", directory.FormatPublicKey(replaced.GetAuthority()))
@@ -206,6 +209,9 @@ func (c *directoryShowCommand) Run(console *Console) error {
 	table := terminal.NewTable(console.Stdout)
 	table.AddRow("version", shown.GetVersion())
 	table.AddRow("authority", directory.FormatPublicKey(shown.GetAuthority()))
+	if count := shown.CountArchivedKeys(); count > 0 {
+		table.AddRow("archived keys", count)
+	}
 	table.AddRow()
 	table.AddRow("SERVER", "ADDRESS", "CURRENT KEY", "RETIRED KEYS", "STATE")
 	for _, server := range shown.ListServers() {

@@ -105,5 +105,5 @@ func fetchDirectory(ctx context.Context, admin adminClient) (*directory.Director
 	if err != nil {
 		return nil, err
 	}
-	return directory.ParseSelfSigned(response.Directory)
+	return directory.ParseFile(response.Directory, nil)
 }

@@ -27,7 +27,7 @@ func (c *historyCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	record := newAttendanceRecord(c.Room, trusted.LookupKey)
+	record := newAttendanceRecord(c.Room, trusted.LookupKeys)
 	isRestricted, hasDeletedEvents := false, false
 	for request := (&pb.ListEventsRequest{RoomId: c.Room}); ; {
 		page, err := rooms.ListEvents(ctx, request)

@@ -89,7 +89,7 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console) error {
 				return err
 			}
 			if records[decoded.RoomID] == nil {
-				records[decoded.RoomID] = newAttendanceRecord(decoded.RoomID, installed.LookupKey)
+				records[decoded.RoomID] = newAttendanceRecord(decoded.RoomID, installed.LookupKeys)
 			}
 			if err := records[decoded.RoomID].addEvent(signed); err != nil {
 				return err

@@ -21,11 +21,13 @@ import (
 
 // Limits of one directory.
 const (
-	MaxFileSize        = 1 << 20
-	MaxServerCount     = limits.MaxServerCount
-	MaxRetiredKeyCount = 100
-	MaxAddressSize     = 260
-	MaxAddressCount    = 8
+	MaxFileSize = 1 << 20
+	// maxArchivedFileSize replaces MaxFileSize for a local file, which may have an archive.
+	maxArchivedFileSize = 1 << 30
+	MaxServerCount      = limits.MaxServerCount
+	MaxRetiredKeyCount  = 100
+	MaxAddressSize      = 260
+	MaxAddressCount     = 8
 )
 
 var (
@@ -65,7 +67,10 @@ type Directory struct {
 	authority ed25519.PublicKey
 	servers   []Server // sorted by name
 	signature []byte
-	encoded   []byte // the canonical file
+	encoded   []byte // the canonical file, without the archive
+	// archiveDigest is "" if there is no archive. archive is nil in a result of Parse or ParseSelfSigned.
+	archiveDigest string
+	archive       keyArchive
 	// omission is set if servers has keys or revocations of earlier versions that the file lacks.
 	omission error
 }
@@ -76,7 +81,7 @@ func (d *Directory) GetVersion() uint64 { return d.version }
 // GetAuthority returns the public key that signed the directory.
 func (d *Directory) GetAuthority() ed25519.PublicKey { return d.authority }
 
-// Encode returns the signed file in its canonical form. The caller must not change it.
+// Encode returns the signed file in its canonical form, as links carry it: without the archive. The caller must not change it.
 func (d *Directory) Encode() []byte { return d.encoded }
 
 // ListServers returns every server, revoked ones included, sorted by name.
@@ -103,21 +108,17 @@ func (d *Directory) GetActiveServer(name string) (Server, error) {
 	return server, nil
 }
 
-// LookupKey is an event.KeyLookup. It includes retired keys and the keys of revoked servers.
-func (d *Directory) LookupKey(origin string, keyID uint32) (ed25519.PublicKey, bool) {
-	server, ok := d.GetServer(origin)
-	if !ok {
-		return nil, false
-	}
-	if event.ComputeKeyID(server.CurrentKey) == keyID {
-		return server.CurrentKey, true
-	}
-	for _, key := range server.RetiredKeys {
-		if event.ComputeKeyID(key) == keyID {
-			return key, true
+// LookupKeys is an event.KeyLookup. It includes retired and archived keys, and those of revoked servers.
+func (d *Directory) LookupKeys(origin string, keyID uint32) (matches []ed25519.PublicKey) {
+	server, _ := d.GetServer(origin)
+	for _, keys := range [...][]ed25519.PublicKey{{server.CurrentKey}, server.RetiredKeys, d.archive[origin]} {
+		for _, key := range keys {
+			if key != nil && event.ComputeKeyID(key) == keyID {
+				matches = append(matches, key)
+			}
 		}
 	}
-	return nil, false
+	return matches
 }
 
 // AuthenticateServer returns nil if key is the current key of the unrevoked server name.

@@ -59,11 +59,11 @@ func TestOldKeysVerifyEventsButNotLinks(t *testing.T) {
 	}{{"a", "a2", nil}, {"a", "a", ErrKeyNotCurrent}, {"b", "b", ErrRevoked}, {"c", "c", ErrUnknownServer}} {
 		key := derivePublicKey(test.key)
 		expectError(t, example.AuthenticateServer(test.server, key), test.expected, test.server)
-		if found, _ := example.LookupKey(test.server, event.ComputeKeyID(key)); key.Equal(found) != (test.server != "c") {
-			t.Errorf("LookupKey(%q, %q) returned %x", test.server, test.key, found)
+		if found := isKeyFound(example, test.server, key); found != (test.server != "c") {
+			t.Errorf("isKeyFound(%q, %q) returned %t", test.server, test.key, found)
 		}
 	}
-	if _, ok := example.LookupKey("b", event.ComputeKeyID(derivePublicKey("a"))); ok {
+	if len(example.LookupKeys("b", event.ComputeKeyID(derivePublicKey("a")))) > 0 {
 		t.Error("the key of a verifies events of b")
 	}
 }
@@ -188,7 +188,7 @@ func TestHolderInstallsOnlyNewerVersionsAndPersistsThem(t *testing.T) {
 	expectError(t, holder.Install(append([]byte("\n"), second.Encode()...)), nil, "")
 	expectError(t, holder.Install(first.Encode()), ErrOutdated, "older")
 	expectError(t, holder.Install(mustEdit(first.AddServer(authority, newServer("c"))).Encode()), ErrOutdated, "other content")
-	expectError(t, holder.Install(mustEdit(sign(deriveKey("other"), 9, nil)).Encode()), ErrBadSignature, "signed by")
+	expectError(t, holder.Install(mustEdit(sign(deriveKey("other"), 9, nil, nil)).Encode()), ErrBadSignature, "signed by")
 }
 
 func TestEditsKeepEveryKeyAndRoundTrip(t *testing.T) {
@@ -213,7 +213,7 @@ func TestEditsKeepEveryKeyAndRoundTrip(t *testing.T) {
 		}
 		parsed := mustEdit(Parse(current.Encode(), derivePublicKey("authority")))
 		for label, name := range owners {
-			if key, _ := parsed.LookupKey(name, event.ComputeKeyID(derivePublicKey(label))); !key.Equal(derivePublicKey(label)) {
+			if !isKeyFound(parsed, name, derivePublicKey(label)) {
 				t.Fatalf("server %q lost %s", name, label)
 			}
 		}

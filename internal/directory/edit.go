@@ -12,11 +12,14 @@ const maxInheritedVersion = 1 << 62
 
 // Create returns version 1 of a directory that lists servers.
 func Create(authority ed25519.PrivateKey, servers ...Server) (*Directory, error) {
-	return sign(authority, 1, slices.Clone(servers))
+	return sign(authority, 1, slices.Clone(servers), nil)
 }
 
 // AddServer returns the next version, which also lists server.
 func (d *Directory) AddServer(authority ed25519.PrivateKey, server Server) (*Directory, error) {
+	if _, isListed := d.findIndex(server.Name); !isListed && len(d.archive[server.Name]) > 0 {
+		return nil, fmt.Errorf("%w: the archive has keys of %q, so a new server needs another name", ErrRevoked, server.Name)
+	}
 	return d.signSuccessor(authority, append(d.ListServers(), server))
 }
 
@@ -28,6 +31,9 @@ func (d *Directory) ChangeAddress(authority ed25519.PrivateKey, name, address st
 // RotateKey returns the next version, in which key is current for the server name and its previous
 // key is retired. The server must hold the private half before that version is published.
 func (d *Directory) RotateKey(authority ed25519.PrivateKey, name string, key ed25519.PublicKey) (*Directory, error) {
+	if d.archive.hasKey(name, key) {
+		return nil, fmt.Errorf("%w: key %s of server %q is in the archive; generate another key", ErrMalformed, FormatPublicKey(key), name)
+	}
 	return d.editServer(authority, name, func(server *Server) {
 		server.RetiredKeys = append(slices.Clip(server.RetiredKeys), server.CurrentKey)
 		server.CurrentKey = key
@@ -42,15 +48,41 @@ func (d *Directory) RevokeServer(authority ed25519.PrivateKey, name string) (*Di
 // ReplaceAuthority returns d under another authority, with the keys of the untrusted directories that servers have installed.
 // It has the greatest version of them all. Servers exchange only newer versions, so their links stay up while they change
 // to it one by one. A version above maxInheritedVersion is a thief's, and is ignored.
+// The keys go to the archive unless they can be listed within half of each limit.
 func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey, untrusted ...*Directory) (*Directory, error) {
-	version, servers := uint64(0), d.ListServers()
-	for _, installed := range append([]*Directory{d}, untrusted...) {
-		servers = addForVerification(servers, installed)
-		if installed.version <= maxInheritedVersion {
-			version = max(version, installed.version)
+	version, sources := uint64(0), append([]*Directory{d}, untrusted...)
+	for _, source := range sources {
+		if source.version <= maxInheritedVersion {
+			version = max(version, source.version)
 		}
 	}
-	return sign(authority, cmp.Or(version, maxInheritedVersion), servers)
+	listing := d
+	for _, installed := range untrusted {
+		merged, err := sign(authority, 1, addForVerification(listing.ListServers(), installed), nil)
+		if err != nil || !merged.isWithinHalfLimits() {
+			listing = d
+			break
+		}
+		listing = merged
+	}
+	archive := keyArchive{}
+	for _, source := range sources {
+		archive.addMissingKeys(source.archive, listing)
+		archive.addMissingKeys(indexServerKeys(source.servers), listing)
+	}
+	replaced, err := sign(authority, cmp.Or(version, maxInheritedVersion), listing.ListServers(), archive)
+	if err != nil {
+		return nil, err
+	}
+	if size := len(replaced.EncodeFile()); size > maxArchivedFileSize-MaxFileSize {
+		return nil, fmt.Errorf("%w: the file has %d bytes with its archive, limit is %d", ErrMalformed, size, maxArchivedFileSize-MaxFileSize)
+	}
+	return replaced, nil
+}
+
+func (d *Directory) isWithinHalfLimits() bool {
+	return len(d.encoded) <= MaxFileSize/2 && len(d.servers) <= MaxServerCount/2 &&
+		!slices.ContainsFunc(d.servers, func(server Server) bool { return len(server.RetiredKeys) > MaxRetiredKeyCount/2 })
 }
 
 func (d *Directory) editServer(authority ed25519.PrivateKey, name string, edit func(*Server)) (*Directory, error) {
@@ -68,13 +100,17 @@ func (d *Directory) signSuccessor(authority ed25519.PrivateKey, servers []Server
 		return nil, fmt.Errorf("%w: the authority key has the public key %s, but the directory's authority is %s",
 			ErrBadSignature, FormatPublicKey(publicKey), FormatPublicKey(d.authority))
 	}
-	return sign(authority, d.version+1, servers)
+	if d.archiveDigest != "" && d.archive == nil {
+		return nil, fmt.Errorf("%w: version %d was parsed without its archive", ErrMalformed, d.version)
+	}
+	return sign(authority, d.version+1, servers, d.archive)
 }
 
-func sign(authority ed25519.PrivateKey, version uint64, servers []Server) (*Directory, error) {
+func sign(authority ed25519.PrivateKey, version uint64, servers []Server, archive keyArchive) (*Directory, error) {
 	directory, err := newUnsigned(version, authority.Public().(ed25519.PublicKey), servers)
 	if err != nil {
 		return nil, err
 	}
+	directory.archive, directory.archiveDigest = archive, archive.computeDigest()
 	return directory.attachSignature(ed25519.Sign(authority, directory.encodeStatement()))
 }

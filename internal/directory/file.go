@@ -22,16 +22,17 @@ const (
 
 // The fields of fileContent and fileServer.
 var (
-	topLevelFields = []string{"format", "version", "authority", "signature"}
+	topLevelFields = []string{"format", "version", "authority", "archive_digest", "signature"}
 	serverFields   = []string{"name", "address", "other_addresses", "current_key", "retired_keys", "revoked"}
 )
 
 type fileContent struct {
-	Format    uint64       `toml:"format"`
-	Version   uint64       `toml:"version"`
-	Authority string       `toml:"authority"`
-	Signature string       `toml:"signature"`
-	Servers   []fileServer `toml:"server,omitempty"`
+	Format        uint64       `toml:"format"`
+	Version       uint64       `toml:"version"`
+	Authority     string       `toml:"authority"`
+	ArchiveDigest string       `toml:"archive_digest,omitempty"`
+	Signature     string       `toml:"signature"`
+	Servers       []fileServer `toml:"server,omitempty"`
 }
 
 type fileServer struct {
@@ -88,6 +89,10 @@ func ParseSelfSigned(content []byte) (*Directory, error) {
 	directory, err := newUnsigned(file.Version, authority, servers)
 	if err != nil {
 		return nil, err
+	}
+	directory.archiveDigest = strings.TrimSpace(file.ArchiveDigest)
+	if strings.Trim(directory.archiveDigest, "0123456789abcdef") != "" {
+		return nil, fmt.Errorf("%w: archive_digest %.80q must be hexadecimal", ErrMalformed, file.ArchiveDigest)
 	}
 	signature, err := base64.StdEncoding.DecodeString(strings.TrimSpace(file.Signature))
 	if err != nil || !ed25519.Verify(authority, directory.encodeStatement(), signature) {
@@ -195,16 +200,20 @@ func (d *Directory) encodeStatement() []byte {
 		}
 		statement = append(statement, '\n')
 	}
+	if d.archiveDigest != "" { // The line of a server has at least four fields.
+		statement = fmt.Appendf(statement, "archive %s\n", d.archiveDigest)
+	}
 	return statement
 }
 
 // attachSignature completes an unsigned directory.
 func (d *Directory) attachSignature(signature []byte) (*Directory, error) {
 	file := fileContent{
-		Format:    formatVersion,
-		Version:   d.version,
-		Authority: FormatPublicKey(d.authority),
-		Signature: base64.StdEncoding.EncodeToString(signature),
+		Format:        formatVersion,
+		Version:       d.version,
+		Authority:     FormatPublicKey(d.authority),
+		ArchiveDigest: d.archiveDigest,
+		Signature:     base64.StdEncoding.EncodeToString(signature),
 	}
 	for _, server := range d.servers {
 		entry := fileServer{Name: server.Name, Address: server.Address, OtherAddresses: server.OtherAddresses, CurrentKey: FormatPublicKey(server.CurrentKey), IsRevoked: server.IsRevoked}

@@ -35,6 +35,7 @@ func (h *Holder) Install(content []byte) error { return h.install(content, true)
 func (h *Holder) Publish(content []byte) error { return h.install(content, false) }
 
 func (h *Holder) install(content []byte, allowsOmission bool) error {
+	content, _, _ = bytes.Cut(content, []byte(archiveHeader)) // The current directory has the archive.
 	if bytes.Equal(content, h.Get().encoded) {
 		return nil
 	}
@@ -51,7 +52,10 @@ func (h *Holder) install(content []byte, allowsOmission bool) error {
 		return fmt.Errorf("%w: version %d is already installed with other content", ErrOutdated, next.version)
 	case next.version < current.version:
 		return fmt.Errorf("%w: version %d is older than the installed version %d", ErrOutdated, next.version, current.version)
+	case next.archiveDigest != current.archiveDigest:
+		return fmt.Errorf("%w: version %d changes archive_digest, which only a new authority may do", ErrMalformed, next.version)
 	}
+	next.archive = h.Get().archive
 	next = next.retainOmitted(h.Get())
 	if next.omission != nil && !allowsOmission {
 		return next.omission
@@ -93,7 +97,7 @@ func (h *Holder) saveCurrent() {
 	if h.persist == nil {
 		return
 	}
-	err := h.persist(h.Get().encoded)
+	err := h.persist(h.Get().EncodeFile())
 	if err != nil {
 		err = fmt.Errorf("directory version %d is in use but not saved: %w", h.Get().version, err)
 	}

@@ -87,25 +87,26 @@ func (l Location) Write(content []byte) error {
 
 // WriteCopy stores installed in DataDirectory, unless it is there, so that no later File can omit a part of it.
 func (l Location) WriteCopy(installed *Directory) error {
-	if stored, err := os.ReadFile(l.getFallbackFile()); err == nil && bytes.Equal(stored, installed.encoded) {
+	content := installed.EncodeFile()
+	if stored, err := os.ReadFile(l.getFallbackFile()); err == nil && bytes.Equal(stored, content) {
 		return nil
 	}
-	if err := l.saveOmitted(installed.encoded); err != nil {
+	if err := l.saveOmitted(content); err != nil {
 		return err
 	}
-	return atomicfile.Replace(l.getFallbackFile(), installed.encoded, 0o644)
+	return atomicfile.Replace(l.getFallbackFile(), content, 0o644)
 }
 
 // saveOmitted copies each file that content will replace, if it has a key or a revocation that content lacks.
 func (l Location) saveOmitted(content []byte) error {
-	next, err := ParseSelfSigned(content)
+	next, err := ParseFile(content, nil)
 	if err != nil {
 		return err
 	}
 	for _, path := range []string{l.File, l.getFallbackFile()} {
 		if replaced, err := ReadFile(path, next.authority); err == nil && next.checkSuccession(replaced) != nil {
 			name := fmt.Sprintf("%s%020d.toml", retainedFilePrefix, replaced.version)
-			if err := atomicfile.Replace(filepath.Join(l.DataDirectory, name), replaced.encoded, 0o644); err != nil {
+			if err := atomicfile.Replace(filepath.Join(l.DataDirectory, name), replaced.EncodeFile(), 0o644); err != nil {
 				return err
 			}
 		}
@@ -113,17 +114,13 @@ func (l Location) saveOmitted(content []byte) error {
 	return nil
 }
 
-// ReadFile parses the directory file at path. A nil authority accepts the one that the file names.
-func ReadFile(path string, authority []byte) (parsed *Directory, err error) {
-	content, err := textfile.Read(path)
+// ReadFile parses the directory file at path, with its archive. A nil authority accepts the one that the file names.
+func ReadFile(path string, authority []byte) (*Directory, error) {
+	content, err := textfile.ReadWithLimit(path, maxArchivedFileSize)
 	if err != nil {
 		return nil, fmt.Errorf("read the directory: %w", err)
 	}
-	if authority == nil {
-		parsed, err = ParseSelfSigned(content)
-	} else {
-		parsed, err = Parse(content, authority)
-	}
+	parsed, err := ParseFile(content, authority)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/rollcall/rollcall/internal/event"
 )
 
 func TestPeersDirectoryIsInstalledWithWhatItOmits(t *testing.T) {
@@ -31,7 +29,7 @@ func TestPeersDirectoryIsInstalledWithWhatItOmits(t *testing.T) {
 		}
 		for _, d := range []*Directory{holder.Get(), mustEdit(location.Read(base.GetAuthority()))} {
 			for name, key := range map[string]ed25519.PublicKey{"a.test": rotatedKey, "b.test": peersKey, "c.test": newServer("c.test").CurrentKey, "n.test": newServer("n.test").CurrentKey} {
-				_, isOldKeyListed := d.LookupKey(name, event.ComputeKeyID(newServer(name).CurrentKey))
+				isOldKeyListed := isKeyFound(d, name, newServer(name).CurrentKey)
 				if err := d.AuthenticateServer(name, key); err != nil || !isOldKeyListed {
 					t.Errorf("version %d, server %s: the current key gives %v, and the first key has listed %v", d.GetVersion(), name, err, isOldKeyListed)
 				}
@@ -54,7 +52,7 @@ func TestPeersDirectoryIsInstalledWithWhatItOmits(t *testing.T) {
 func TestNewAuthorityCanEditAfterAThiefsGreatestVersion(t *testing.T) {
 	stolen, replacement := deriveKey("authority"), deriveKey("replacement")
 	trusted := mustEdit(Create(stolen, newServer("a.test")))
-	forged := mustEdit(sign(stolen, math.MaxInt64, trusted.ListServers()))
+	forged := mustEdit(sign(stolen, math.MaxInt64, trusted.ListServers(), nil))
 	for _, base := range []*Directory{trusted, forged} {
 		if _, err := mustEdit(base.ReplaceAuthority(replacement, forged)).RevokeServer(replacement, "a.test"); err != nil {
 			t.Errorf("an edit of the replacement of version %d gave %v", base.GetVersion(), err)

@@ -28,8 +28,9 @@ func (d *Directory) checkSuccession(earlier *Directory) error {
 	for _, previous := range earlier.servers {
 		server, isListed := d.GetServer(previous.Name)
 		var omitted string
-		switch missingKeys := server.listMissingKeys(previous); {
-		case !isListed:
+		isArchived := func(key ed25519.PublicKey) bool { return d.archive.hasKey(previous.Name, key) }
+		switch missingKeys := slices.DeleteFunc(server.listMissingKeys(previous), isArchived); {
+		case !isListed && len(missingKeys) > 0:
 			omitted = "the entry"
 		case len(missingKeys) > 0:
 			omitted = "the key " + FormatPublicKey(missingKeys[0])
@@ -39,6 +40,12 @@ func (d *Directory) checkSuccession(earlier *Directory) error {
 			continue
 		}
 		return fmt.Errorf("%w, but version %d omits %s of server %q, which the installed version %d has", ErrOmission, d.version, omitted, previous.Name, earlier.version)
+	}
+	for name, keys := range earlier.archive {
+		server, _ := d.GetServer(name)
+		if slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return !server.hasKey(key) && !d.archive.hasKey(name, key) }) {
+			return fmt.Errorf("%w, but version %d omits an archived key of server %q, which the installed version %d has", ErrOmission, d.version, name, earlier.version)
+		}
 	}
 	return nil
 }

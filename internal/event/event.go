@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -52,8 +53,9 @@ type Event struct {
 	Signed       *pb.SignedEvent
 }
 
-// KeyLookup returns the public key of origin that has keyID, whether it is current or retired.
-type KeyLookup func(origin string, keyID uint32) (ed25519.PublicKey, bool)
+// KeyLookup returns the public keys of origin that have keyID, whether current or retired. There are several only if
+// they come from different directories.
+type KeyLookup func(origin string, keyID uint32) []ed25519.PublicKey
 
 // ComputeKeyID returns the identifier of publicKey in events.
 func ComputeKeyID(publicKey ed25519.PublicKey) uint32 { return binary.BigEndian.Uint32(publicKey) }
@@ -87,11 +89,13 @@ func Verify(signed *pb.SignedEvent, lookup KeyLookup) (*Event, error) {
 
 // VerifySignature checks that a key of the event's origin signed it.
 func (e *Event) VerifySignature(lookup KeyLookup) error {
-	key, ok := lookup(e.Stream.Origin, e.Body.KeyId)
-	if !ok {
+	keys := lookup(e.Stream.Origin, e.Body.KeyId)
+	if len(keys) == 0 {
 		return fmt.Errorf("%w: the directory has no key %08x of server %q", ErrBadSignature, e.Body.KeyId, e.Stream.Origin)
 	}
-	if !VerifyStatement(key, encodeStatement(e.ID), e.Signed.GetSignature()) {
+	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool {
+		return VerifyStatement(key, encodeStatement(e.ID), e.Signed.GetSignature())
+	}) {
 		return fmt.Errorf("%w: event %s of server %q", ErrBadSignature, e.ID, e.Stream.Origin)
 	}
 	return nil

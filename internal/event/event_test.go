@@ -13,8 +13,8 @@ import (
 
 var testKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
-func lookupTestKey(origin string, _ uint32) (ed25519.PublicKey, bool) {
-	return testKey.Public().(ed25519.PublicKey), origin == "a"
+func lookupTestKey(origin string, _ uint32) []ed25519.PublicKey {
+	return map[string][]ed25519.PublicKey{"a": {testKey.Public().(ed25519.PublicKey)}}[origin]
 }
 
 func newJoinBody() *pb.Event {

@@ -2,6 +2,7 @@ package federation
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -105,8 +106,8 @@ func (n *Network) readHello(c *connection, maxSize int64) error {
 // isOwedDirectory reports whether the peer's directory is older than current, which lists its key.
 // The key may be retired or revoked: this is how its owner finds out.
 func (c *connection) isOwedDirectory(current *directory.Directory) bool {
-	key, _ := current.LookupKey(c.peerHello.ServerName, event.ComputeKeyID(c.peerKey))
-	return c.peerDirectoryVersion < current.GetVersion() && key.Equal(c.peerKey)
+	keys := current.LookupKeys(c.peerHello.ServerName, event.ComputeKeyID(c.peerKey))
+	return c.peerDirectoryVersion < current.GetVersion() && slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return key.Equal(c.peerKey) })
 }
 
 func createDirectoryMessage(current *directory.Directory) *pb.LinkDirectory {

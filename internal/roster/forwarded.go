@@ -35,8 +35,9 @@ func SignRenewal(origin string, incarnation event.Incarnation, uptime time.Durat
 
 // VerifyRenewal reports whether renewal is well formed and its origin signed it.
 func VerifyRenewal(renewal *pb.SignedRenewal, lookup event.KeyLookup) bool {
-	key, ok := lookup(renewal.GetOrigin(), renewal.GetKeyId())
-	return ok && isWellFormed(renewal) && event.VerifyStatement(key, encodeRenewalStatement(renewal), renewal.Signature)
+	return isWellFormed(renewal) && slices.ContainsFunc(lookup(renewal.Origin, renewal.KeyId), func(key ed25519.PublicKey) bool {
+		return event.VerifyStatement(key, encodeRenewalStatement(renewal), renewal.Signature)
+	})
 }
 
 func isWellFormed(renewal *pb.SignedRenewal) bool {

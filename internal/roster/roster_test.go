@@ -133,7 +133,7 @@ func TestOldDateOfOneForwarderDoesNotCapTheOthers(t *testing.T) {
 
 func TestLedgerCreditsEachNumberOnce(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	lookup := func(string, uint32) (ed25519.PublicKey, bool) { return key.Public().(ed25519.PublicKey), true }
+	lookup := func(string, uint32) []ed25519.PublicKey { return []ed25519.PublicKey{key.Public().(ed25519.PublicKey)} }
 	first, later := SignRenewal("a", event.Incarnation{1}, 100*time.Second, key), SignRenewal("a", event.Incarnation{1}, 160*time.Second, key)
 	var ledger Ledger
 	ledger.RecordFirstHand(first, clock.Epoch)

@@ -118,7 +118,7 @@ func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest,
 	}
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
 	// A read-only directory_file lacks the later versions, which may list the mirrors or revoke a server.
-	err = current.store.Backup(output, store.Attachment{Name: directory.FallbackFileName, Content: s.Directory.Get().Encode()})
+	err = current.store.Backup(output, store.Attachment{Name: directory.FallbackFileName, Content: s.Directory.Get().EncodeFile()})
 	if isDiskFull(err) {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "the server's data_directory has no space for the backup: %v", err)
 	}

@@ -17,7 +17,7 @@ func (s adminService) GetDirectory(ctx context.Context, _ *pb.GetDirectoryReques
 	if err != nil {
 		return nil, err
 	}
-	return &pb.GetDirectoryResponse{Directory: current.Encode()}, nil
+	return &pb.GetDirectoryResponse{Directory: current.EncodeFile()}, nil
 }
 
 func (s adminService) PublishDirectory(ctx context.Context, request *pb.PublishDirectoryRequest) (*pb.PublishDirectoryResponse, error) {

@@ -136,7 +136,7 @@ func (r *receiver) verifyEvents(signed []*pb.SignedEvent) ([]*event.Event, error
 		return nil, err
 	}
 	events := make([]*event.Event, len(signed))
-	roomID, lookupKey := r.current.Message.RoomId, r.Directory.Get().LookupKey
+	roomID, lookupKey := r.current.Message.RoomId, r.Directory.Get().LookupKeys
 	verifyChunk := func(start int) (err error) {
 		for index := start; index < min(start+eventChunkSize, len(signed)); index++ {
 			events[index], err = event.Verify(signed[index], lookupKey)

@@ -151,7 +151,7 @@ func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 		}
 		isRepeated[forwarded.SignedRenewal.GetOrigin()] = true
 		err = cmp.Or(err, r.waitForQuota(1))
-		return err != nil || !roster.VerifyRenewal(forwarded.SignedRenewal, r.Directory.Get().LookupKey)
+		return err != nil || !roster.VerifyRenewal(forwarded.SignedRenewal, r.Directory.Get().LookupKeys)
 	})
 	if err != nil {
 		return err

@@ -17,18 +17,21 @@ import (
 const MaxSize = 16 << 20
 
 // Read returns the content of the file at path, as Decode converts it.
-func Read(path string) ([]byte, error) {
+func Read(path string) ([]byte, error) { return ReadWithLimit(path, MaxSize) }
+
+// ReadWithLimit is Read for a file of up to maxSize bytes.
+func ReadWithLimit(path string, maxSize int) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, MaxSize+1))
+	content, err := io.ReadAll(io.LimitReader(file, int64(maxSize)+1))
 	if err != nil {
 		return nil, err
 	}
-	if len(content) > MaxSize {
-		return nil, fmt.Errorf("%s: the file is larger than %d bytes", path, MaxSize)
+	if len(content) > maxSize {
+		return nil, fmt.Errorf("%s: the file is larger than %d bytes", path, maxSize)
 	}
 	text, err := Decode(content)
 	if err != nil {
