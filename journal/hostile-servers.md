@@ -11,8 +11,25 @@ The other two stay. A server that lacks the parents of a ban must decide by what
 sender, then the ban looks exactly like one that a demoted or invented moderator has forged. Applying it lets any former moderator's server remove any member at will, and waiting delays an honest
 ban. Only trust in one server's word for the room's state tells them apart, and no server has that role. The delay needs a server whose user has or had authority over the moderator.
 
-Two narrower rules were examined, and neither was built. A proof could name the event that revokes the demotion, but without their parents the receiver cannot see that the two are concurrent. Or a waiting ban could apply
-if any user of its origin may issue it, which gives that server no new power. That helps only a moderator on a higher moderator's server, and ends the target's memberships for an honest ban that a demotion then revokes.
+### The attempt
+
+One narrower rule was built, and not kept: in a room of version 3, a waiting ban from the creator's server applied if the creator could have issued it. That gives the server no new power. It took ten lines in
+`PermitsExclusion`. The known issue's test then passed, and so did the regular tests of `internal/core`, `internal/room` and `internal/graph`. Two further cases, on in-process engines, decided against it:
+
+| Case | Without the rule | With it |
+| --- | --- | --- |
+| The same attack on a moderator of a third server, by a demotion or by a kick | The ban waits | The ban waits |
+| An administrator on `b` demotes a moderator of the creator's server. That moderator concurrently bans a user of `b`, with a parent that `b` lacks | `b` ignores the revoked ban | `b` excludes its user |
+
+The second case needs only a fork and a slow fetch, and no malicious server. Extending the rule to any user of the ban's origin changes neither row. The known issue's test now has the third server too.
+
+### Why the event that revokes the demotion does not help
+
+Let `m` kick the moderator of `c`, and let the creator's ban `X` of `m`'s user have a parent of `m` that `b` lacks. In one run that parent is concurrent with the kick, so `X` revokes the kick and `c`'s ban is
+valid. In the other it descends from the kick, which stands, and `c` has forged its ban. `b` sees the same events in both, except for hashes that it cannot open, so it must apply the ban in both or in neither.
+
+Power levels repeat the other users' levels, so a demotion `X` could show that it has not seen a demotion by `m`. But `m` chooses its event, and would kick. What is left is a statement by a server that outranks `m`, which may be down,
+or an `X` that lists the events of `m` that it has seen. That changes the format of events, and neither shortens a long chain of promotions.
 
 ## Splitting a room with a second server (K19)
 

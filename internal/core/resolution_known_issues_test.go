@@ -34,25 +34,31 @@ func TestLockOfAnEarlierReleaseSurvivesAFork(t *testing.T) {
 // Server m shows b a demotion of the moderator, which the creator's demotion of @u:m revokes. That event and the ban
 // have a parent of m that b lacks. blockFetches stands for the minutes for which m can delay it.
 func TestBanAppliesDespiteARevokedDemotionOfItsSender(t *testing.T) {
-	runFederation(t, abm, func(f *testFederation) {
-		a, b, m, ctx := f.servers["a"], f.servers["b"], f.servers["m"], context.Background()
-		roomID, _ := f.startCall(abm)
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 100))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 50))
-		time.Sleep(time.Second)
-		f.muteServer("m")
-		f.blockFetches("b", "a")
-		f.blockFetches("a", "b")
-		heads, demotion := a.listHeads(roomID), inspectRoom(a, roomID, func(r *room) *pb.Event { return r.getState().BuildLevelChange("@u:a", 0) })
-		demotion.Sender = "@u:m"
-		must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signJoins(1, heads...)...))
-		must(0, f.injectEvents("m", "b", roomID, m.newForger(roomID).signEvent(demotion, heads...)))
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 0))
-		a.applyMemberAction("u", roomID, "@u:b", requests.ActionBan)
-		if time.Sleep(15 * time.Second); !b.isExcluded(roomID, "@u:b") {
-			t.Error("the ban does not apply on server b after 15 s")
-		}
-	})
+	serverNames := []string{"a", "b", "c", "m"}
+	for _, moderatorServer := range []string{"a", "c"} {
+		runFederation(t, serverNames, func(f *testFederation) {
+			a, b, m, ctx, moderator := f.servers["a"], f.servers["b"], f.servers["m"], context.Background(), "@u:"+moderatorServer
+			roomID, _ := f.startCall(serverNames)
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 100))
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", moderator, 50))
+			time.Sleep(time.Second)
+			f.muteServer("m")
+			for _, name := range []string{"a", "c"} {
+				f.blockFetches("b", name)
+				f.blockFetches(name, "b")
+			}
+			heads, demotion := a.listHeads(roomID), inspectRoom(a, roomID, func(r *room) *pb.Event { return r.getState().BuildLevelChange(moderator, 0) })
+			demotion.Sender = "@u:m"
+			must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signJoins(1, heads...)...))
+			must(0, f.injectEvents("m", "b", roomID, m.newForger(roomID).signEvent(demotion, heads...)))
+			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:m", 0))
+			time.Sleep(5 * time.Second)
+			f.servers[moderatorServer].applyMemberAction("u", roomID, "@u:b", requests.ActionBan)
+			if time.Sleep(15 * time.Second); !b.isExcluded(roomID, "@u:b") {
+				t.Errorf("the ban does not apply on server b after 15 s, with the moderator %s", moderator)
+			}
+		})
+	}
 }
 
 func TestTwoColludersCannotSplitARoom(t *testing.T) {
