@@ -37,5 +37,8 @@ func (g *Graph) FindOriginalJoin(userID, skippedReason string) event.ID {
 		g.countStep()
 		index = g.nodes.At(index).previousOfKey
 	}
+	if index == noNode {
+		return event.ID{}
+	}
 	return g.nodes.At(index).id
 }

@@ -109,7 +109,10 @@ func (m *Machine) recordExpiry(expired *membership) {
 	r, entry := expired.room, expired.entry
 	deviceKey, expiry := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
 	expiry.DeviceKey = deviceKey[:]
-	if len(expiry.RoomJoinEventId) == 0 {
+	if !expired.isNew && m.recovery.HasLostEvents() && m.mayAttachLostJoin(r) {
+		// The graph may have only an earlier join, and the membership's own would then count as a later decision.
+		expiry.RoomJoinEventId = nil
+	} else if len(expiry.RoomJoinEventId) == 0 {
 		// During a heal, a membership can outlive its user's join of the room.
 		if joinID := r.state.FindLastJoin(entry.UserID); joinID != (event.ID{}) {
 			expiry.RoomJoinEventId = joinID[:]
