@@ -69,11 +69,13 @@ type Options struct {
 	ServerName  string
 	Incarnation event.Incarnation
 	// StartedAt is when devices could first reach the server. Their grace period counts from it.
-	StartedAt     clock.Time
-	GetSigningKey func() ed25519.PrivateKey
-	Directory     *directory.Holder
-	Store         *store.Store
-	Mirror        Mirror
+	StartedAt clock.Time
+	// MajorityStartedAt is that of recovery.Options.
+	MajorityStartedAt clock.Time
+	GetSigningKey     func() ed25519.PrivateKey
+	Directory         *directory.Holder
+	Store             *store.Store
+	Mirror            Mirror
 	// HasOtherNodes is set if another node takes over when this one stalls.
 	HasOtherNodes bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil. The store must then have every event of the earlier runs.
@@ -159,7 +161,7 @@ func New(options Options) (*Engine, error) {
 		options:      options,
 		stopped:      make(chan struct{}),
 		now:          options.Clock.Now(),
-		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
+		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, MajorityStartedAt: options.MajorityStartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
 		rooms:        make(map[string]*room),
 		timedRooms:   make(map[*room]struct{}),
 		joiningRooms: make(map[*room]struct{}),

@@ -31,15 +31,24 @@ func (h *majorityHistory) recordContact(now clock.Time) {
 	h.heardAt = now
 }
 
-// getMaxHandoverAge returns the greatest age of the leases from which a new leader continues. Beyond
-// limits.MaxHandoverAge the server must have been up throughout, since an outage begins a grace period (P6).
-func (h *majorityHistory) getMaxHandoverAge(now clock.Time) time.Duration {
+// getStartTime returns since when this node has heard a majority, or zero if it does not.
+func (h *majorityHistory) getStartTime(now clock.Time) clock.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if now.Sub(h.heardAt) >= limits.MaxLeaderStall {
+		return 0
+	}
+	return h.startedAt
+}
+
+// getMaxHandoverAge returns the greatest age of the leases from which a new leader continues. Beyond
+// limits.MaxHandoverAge the server must have been up throughout, since an outage begins a grace period (P6).
+func (h *majorityHistory) getMaxHandoverAge(now clock.Time) time.Duration {
+	startedAt := h.getStartTime(now)
+	if startedAt == 0 {
 		return limits.MaxHandoverAge
 	}
-	return min(max(now.Sub(h.startedAt), limits.MaxHandoverAge), limits.MaxSilence)
+	return min(max(now.Sub(startedAt), limits.MaxHandoverAge), limits.MaxSilence)
 }
 
 // describeLeases returns this node's replica of the leases, or nil if no leader may continue from it.

@@ -255,23 +255,28 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 			getPublishedRoom = s.edge.DescribeRoom
 		}
 	}
+	var majorityStartedAt clock.Time
+	if r.leadership != nil {
+		majorityStartedAt = s.nodes.majority.getStartTime(s.Clock.Now())
+	}
 	bounds := s.Config.Limits
 	r.engine, err = core.New(core.Options{
-		ServerName:       s.Config.ServerName,
-		Incarnation:      incarnation,
-		StartedAt:        startedAt,
-		GetSigningKey:    s.getSigningKey,
-		Directory:        s.Directory,
-		Store:            r.store,
-		Mirror:           r.mirror,
-		GraphTuning:      s.GraphTuning,
-		HasOtherNodes:    r.leadership != nil,
-		InheritedLeases:  inheritedLeases,
-		GetPublishedRoom: getPublishedRoom,
-		Preloaded:        r.preloaded,
-		GetRoomSupport:   r.network.GetRoomSupport,
-		HasOlderNode:     s.hasReportedOlderNode,
-		RequireLink:      r.network.Require,
+		ServerName:        s.Config.ServerName,
+		Incarnation:       incarnation,
+		StartedAt:         startedAt,
+		MajorityStartedAt: majorityStartedAt,
+		GetSigningKey:     s.getSigningKey,
+		Directory:         s.Directory,
+		Store:             r.store,
+		Mirror:            r.mirror,
+		GraphTuning:       s.GraphTuning,
+		HasOtherNodes:     r.leadership != nil,
+		InheritedLeases:   inheritedLeases,
+		GetPublishedRoom:  getPublishedRoom,
+		Preloaded:         r.preloaded,
+		GetRoomSupport:    r.network.GetRoomSupport,
+		HasOlderNode:      s.hasReportedOlderNode,
+		RequireLink:       r.network.Require,
 		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
 			MaxDevicesPerUser: bounds.MaxDevicesPerUser, MaxRoomsPerUser: bounds.MaxRoomsPerUser,

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"time"
+
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -8,6 +10,9 @@ import (
 
 // In the grace period after a start or a stall, no lease fires (P6). That extends nobody's stay (P2): on every
 // server, an absent membership's TTL counts from the last full renewal, and package call limits a series of periods.
+
+// maxPendingResumeDelay is how long a new leader needs to get the resumes that the nodes have kept for it.
+const maxPendingResumeDelay = 500 * time.Millisecond
 
 func (m *Machine) startGrace(now clock.Time) {
 	m.graceStartedAt, m.graceEndsAt, m.graceCredit = now, max(m.graceEndsAt, now.Add(limits.GracePeriod)), 0
@@ -61,6 +66,16 @@ func (m *Machine) HasEntryExpired(now clock.Time, absence roster.Absence) bool {
 	return renewedAt != 0 && now >= renewedAt.Add(limits.EntryTTL)
 }
 
+// getResumeDeadline returns when devices have had limits.GracePeriod to resume. Nodes accept resumes while they wait for a leader,
+// so that time begins with the return of their majority, like the allowance of P2 and P3.
+func (m *Machine) getResumeDeadline() clock.Time {
+	leaderDelay := m.graceStartedAt.Sub(m.majorityStartedAt)
+	if m.majorityStartedAt == 0 || leaderDelay < 0 || leaderDelay >= limits.ConvergenceTimeout {
+		leaderDelay = 0 // The period has another cause.
+	}
+	return m.graceStartedAt.Add(max(limits.GracePeriod-leaderDelay, maxPendingResumeDelay))
+}
+
 // GetAudience returns who is shown this server's own absent entries. The API lists them exactly as other
 // servers do. An unresumed one may have left, so it needs canListUnresumed too.
 // The devices, which were cut off with them, keep them for one grace period in any case.
@@ -69,7 +84,7 @@ func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, canListUnr
 	switch {
 	case isUnexpired && (absence == roster.Overdue || canListUnresumed):
 		return roster.AudienceAll
-	case isUnexpired || now < m.graceStartedAt.Add(limits.GracePeriod):
+	case isUnexpired || now < m.getResumeDeadline():
 		return roster.AudienceDevices
 	default:
 		return roster.AudienceNone

@@ -77,6 +77,8 @@ type Ready struct {
 type Options struct {
 	// StartedAt is when devices could first reach the server.
 	StartedAt clock.Time
+	// MajorityStartedAt is since when a majority of the nodes has been up, or zero if that is unknown or there is one node.
+	MajorityStartedAt clock.Time
 	// Inherited is set after a failover, which continues the previous leader's recovery. The store then has every event of the earlier runs.
 	Inherited *Timeline
 }
@@ -105,6 +107,8 @@ type Machine struct {
 	// returnedAt is the last full renewal of the earlier runs, and renewedAt that of this run. Zero means unknown.
 	returnedAt, renewedAt       clock.Time
 	graceStartedAt, graceEndsAt clock.Time
+	// majorityStartedAt is Options.MajorityStartedAt until the first stall, and then zero.
+	majorityStartedAt clock.Time
 	// resumedAt is the last Resumed.
 	resumedAt clock.Time
 	// graceCredit delays the end of an inherited grace period. It is not passed on, so failovers do not add up.
@@ -120,7 +124,7 @@ func New(options Options) *Machine {
 		m := &Machine{
 			startedAt: inherited.StartedAt, isInherited: true, returnedAt: inherited.RenewedAt,
 			graceStartedAt: inherited.GraceStartedAt, graceEndsAt: inherited.GraceEndsAt, graceCredit: limits.LossCredit,
-			isGraceAfterFailovers: inherited.IsGraceAfterFailovers,
+			isGraceAfterFailovers: inherited.IsGraceAfterFailovers, majorityStartedAt: options.MajorityStartedAt,
 		}
 		if inherited.AsOf != 0 && options.StartedAt.Sub(inherited.AsOf) > limits.MaxFailoverSeriesDuration {
 			m.startGrace(options.StartedAt)
@@ -128,7 +132,7 @@ func New(options Options) *Machine {
 		}
 		return m
 	}
-	m := &Machine{startedAt: options.StartedAt}
+	m := &Machine{startedAt: options.StartedAt, majorityStartedAt: options.MajorityStartedAt}
 	m.startGrace(options.StartedAt)
 	return m
 }
@@ -157,6 +161,7 @@ func (m *Machine) Step(now clock.Time, input Input) {
 	case Renewed:
 		m.recordRenewal(now, input.IsFull)
 	case Stalled:
+		m.majorityStartedAt = 0
 		m.startGrace(now)
 		if input.Duration >= limits.LinkTimeout && m.HasReplayed() {
 			m.startCatchUp(now)
