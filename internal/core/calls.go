@@ -177,6 +177,7 @@ func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 type roomState struct{ *room }
 
 func (r roomState) GetCallEndDigest() uint64                        { return r.getState().GetCallEndDigest() }
+func (r roomState) HasCallEndSince(digest uint64) bool              { return r.getState().HasCallEndSince(digest) }
 func (r roomState) GetExclusion(entry *roster.Entry) pb.LeaveReason { return r.getExclusion(entry) }
 func (r roomState) FindDenial(userID string) *pb.Denial             { return r.findRoomDenial(userID) }
 func (r roomState) MayJoin(userID string) bool {

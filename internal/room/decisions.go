@@ -2,6 +2,7 @@ package room
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -28,10 +29,45 @@ func (g *Graph) GetMemberEvent(userID string) MemberEvent {
 // only on the resolved state.
 func (g *Graph) GetCallEndDigest() uint64 { return g.callEndDigest }
 
+// maxComparedDigestCount bounds the work of HasCallEndSince, which reports an end if it finds no match.
+const maxComparedDigestCount = 1024
+
+// HasCallEndSince reports whether the resolved state has an end of the call that it lacked when GetCallEndDigest returned
+// digest. The digest also changes when an end is revoked, so each moderator's later events count as alternatives.
+func (g *Graph) HasCallEndSince(digest uint64) bool {
+	if digest == g.callEndDigest {
+		return false
+	}
+	candidates := []uint64{g.callEndDigest}
+	for _, sender := range g.removalSenders {
+		key, previous := g.getRemovalKey(sender, ""), candidates
+		for index := key.latest; index > key.current && len(candidates) < maxComparedDigestCount; index = g.nodes.At(index).previousOfKey {
+			difference := g.getIDPrefix(index) ^ g.getIDPrefix(key.current)
+			for _, candidate := range previous {
+				candidates = append(candidates, candidate^difference)
+			}
+		}
+	}
+	return !slices.Contains(candidates, digest)
+}
+
+// getRemovalKey returns the state key of the removals of userID by sender, which has no event if there are none.
+func (g *Graph) getRemovalKey(sender keyIndex, userID string) stateKey {
+	return *g.keys.At(g.findKey(formatRemovalKey(g.copyKeyName(sender), userID)))
+}
+
+// getIDPrefix returns 0 for noNode.
+func (g *Graph) getIDPrefix(index nodeIndex) uint64 {
+	if index == noNode {
+		return 0
+	}
+	return binary.BigEndian.Uint64(g.nodes.At(index).id[:])
+}
+
 // toggleCallEnd updates callEndDigest when an event of kindCallRemoval enters or leaves the resolved state.
 func (g *Graph) toggleCallEnd(index nodeIndex) {
 	if g.readRemovedUser(index) == "" {
-		g.callEndDigest ^= binary.BigEndian.Uint64(g.nodes.At(index).id[:])
+		g.callEndDigest ^= g.getIDPrefix(index)
 	}
 }
 

@@ -111,6 +111,8 @@ type Graph struct {
 	joinedCounts  map[string]int
 	removals      removalIndex
 	callEndDigest uint64
+	// removalSenders has each sender of an accepted event of kindCallRemoval, whether or not that is in the resolved state.
+	removalSenders []keyIndex
 	// isLoading is set during Load, which defers the resolution. needsResolution then means that current is stale.
 	isLoading, needsResolution bool
 
@@ -345,6 +347,9 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	}
 	index := g.appendNode(appended)
 	g.linkNode(index)
+	if added.kind == kindCallRemoval && !slices.Contains(g.removalSenders, appended.sender) {
+		g.removalSenders = append(g.removalSenders, appended.sender)
+	}
 	g.hasModeration = g.hasModeration || g.nodes.At(index).isModeration()
 	if added.kind == kindPowerLevels {
 		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), g.selectLevelUser(added, result.auth, isVersion3))

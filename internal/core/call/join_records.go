@@ -158,7 +158,7 @@ func listContinuedPrefixes(expiry *pb.Expiry) []uint64 {
 func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplete bool) (reason pb.LeaveReason) {
 	switch {
 	case !isStateComplete:
-	case expiry.CallEndDigest != r.state.GetCallEndDigest():
+	case r.state.HasCallEndSince(expiry.CallEndDigest):
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case expiry.UserRemovalCount < r.countUserRemovals(userID):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL

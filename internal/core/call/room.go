@@ -14,6 +14,8 @@ type RoomState interface {
 	// GetMember returns the user's membership of the room, and the event that gave it.
 	GetMember(userID string) (pb.RoomMembership, event.ID)
 	GetCallEndDigest() uint64
+	// HasCallEndSince reports whether a moderator has ended the call since GetCallEndDigest returned digest.
+	HasCallEndSince(digest uint64) bool
 	// FindControlEvent reports whether the graph has an event, and whether the resolved state has it or a successor.
 	FindControlEvent(event.ID) (isAttached, hasTakenEffect bool)
 	// GetExclusion returns why the roster hides an entry, and GetModeration why a moderator's event ends a
