@@ -8,8 +8,9 @@
 
 **Fix.** A member event also counts if the current one was written to replace it, directly or through others. That follows the auth events, so it works in both room versions.
 
-**Limit.** A ban and unban that lose together to a concurrent member event of that user are not in that chain, and do not count.
+A kick and its invite, or a ban and its unban, can also lose together to a concurrent member event of that user, and are then not in that chain. A model tester suspected that, and a test confirmed it for a kick.
+Such a kick or ban counts if its sender may still ban the user, which leaves out one that a demotion has revoked.
 
 **Cost.** One step for each later member event of that user.
 
-**Test.** `TestDelayedFirstJoinUndoesNoRemovalThatWasReplaced`.
+**Tests.** `TestDelayedFirstJoinUndoesNoRemovalThatWasReplaced` and `TestDelayedJoinUndoesNoKickThatLostWithItsInvite`.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -48,5 +49,43 @@ func TestRevokedEndOfACallForbidsNoLaterRejoin(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The kick and its invite both lose to the user's concurrent join of the room.
+func TestDelayedJoinUndoesNoKickThatLostWithItsInvite(t *testing.T) {
+	for _, isRevoked := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRevoked=", isRevoked), func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b := f.servers["a"], f.servers["b"]
+				roomID := f.startModeratedRoom(federation.SupportFull)
+				must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@bob:b", 60))
+				a.applyMemberAction("anna", roomID, "@guest:b", requests.ActionInvite)
+				time.Sleep(time.Second)
+				b.isolate()
+				must(0, b.joinRoom("guest", roomID))
+				expected := pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+				if isRevoked {
+					expected = pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+					must(b.engine.SetPowerLevel(context.Background(), roomID, "@bob:b", "@anna:a", 0))
+				}
+				time.Sleep(3 * time.Second) // The device decides to join in the middle of this.
+				a.applyMemberAction("anna", roomID, "@guest:b", requests.ActionLeave)
+				a.applyMemberAction("anna", roomID, "@guest:b", requests.ActionInvite)
+				f.connect("a", "b")
+				time.Sleep(3 * time.Second)
+				b.expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+
+				delayed := &testDevice{server: b, userID: "@guest:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+				delayed.publicKey[0] = 9
+				delayed.session = must(b.edge.OpenSession(delayed.userID, "phone", delayed))
+				message := delayed.newJoin(false)
+				message.GetJoin().AgeMs = 4500
+				delayed.send(message)
+				if actual := delayed.getView().endReason; actual != expected {
+					t.Errorf("the delayed join has the end reason %v, expected %v", actual, expected)
+				}
+			})
+		})
 	}
 }

@@ -1,12 +1,22 @@
 package room
 
-import "github.com/rollcall/rollcall/internal/event"
+import (
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
 
 // HasTakenEffect reports whether the resolved state has the event id, or a member event that was written to replace
-// it, directly or through others.
+// it, directly or through others. A kick or ban also counts if it has lost, as long as its sender may ban its target: it
+// can lose together with the invite or unban that replaced it.
 func (g *Graph) HasTakenEffect(id event.ID) bool {
 	index, isPresent := g.findNode(id)
-	return isPresent && g.hasTakenEffect(index)
+	return isPresent && (g.hasTakenEffect(index) || g.isAuthorizedExclusion(index))
+}
+
+func (g *Graph) isAuthorizedExclusion(index nodeIndex) bool {
+	source := *g.nodes.At(index)
+	return source.kind == kindMember && g.canRevoke(index) &&
+		g.Authorize(event.NewMemberBody(g.copyKeyName(source.sender), g.copyKeyName(source.key), pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")) == nil
 }
 
 func (g *Graph) hasTakenEffect(index nodeIndex) bool {
