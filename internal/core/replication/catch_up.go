@@ -94,13 +94,30 @@ func (r *Room) hasBacklogOf(originName string) bool {
 	})
 }
 
-// CheckHistory returns a retryable error if a peer is known to have events of r that the store lacks.
+// CheckHistory returns a retryable error if a peer is known to have events of r that the store lacks. It resumes
+// a fetch that a lost link has interrupted.
 func (m *Machine) CheckHistory(r *Room) error {
 	for _, remote := range r.ListRemoteOrigins() {
-		if remote.hasBacklog() || remote.wasAdmitted() && m.options.Directory.IsActive(remote.Peer.Name) && slices.ContainsFunc(remote.interruptedOffers, r.isUnmetBacklog) {
+		isInterrupted := remote.wasAdmitted() && m.options.Directory.IsActive(remote.Peer.Name) && slices.ContainsFunc(remote.interruptedOffers, r.isUnmetBacklog)
+		if isInterrupted {
+			m.resumeFetch(remote)
+		}
+		if isInterrupted || remote.hasBacklog() {
 			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 				"the history of room %s is incomplete: server %s has yet to fetch events from server %s", r.ID, m.self.Name, remote.Peer.Name)
 		}
 	}
 	return nil
+}
+
+// resumeFetch repeats the offers of the peer's last link, or asks for a link. No summary replaces them unless both servers are
+// in the room, and release 0.2 answers no former server's request for one. Every release answers a fetch.
+func (m *Machine) resumeFetch(remote *Origin) {
+	if !remote.Peer.isLinked {
+		if !remote.isAwaitingWatermarks {
+			m.askForWatermarks(remote)
+		}
+		return
+	}
+	remote.interruptedOffers = slices.DeleteFunc(remote.interruptedOffers, func(offer historyOffer) bool { return m.addOffer(remote, offer, fetchDelay) })
 }
