@@ -55,6 +55,9 @@ type testFederation struct {
 }
 
 type testServer struct {
+	// observeLogRecord, if it is set, gets each record that the server appends to its log.
+	observeLogRecord func(payload []byte)
+
 	federation *testFederation
 	name       string
 	key        ed25519.PrivateKey
@@ -116,9 +119,18 @@ func must[Value any](value Value, err error) Value {
 }
 
 // absentMirror is a Mirror without any reachable peer.
-type absentMirror struct{}
+type absentMirror struct {
+	// server may be nil.
+	server *testServer
+}
 
-func (absentMirror) Append(*store.Batch, []byte) uint64         { return 1 }
+func (m absentMirror) Append(_ *store.Batch, payload []byte) uint64 {
+	if m.server != nil && m.server.observeLogRecord != nil {
+		m.server.observeLogRecord(payload)
+	}
+	return 1
+}
+
 func (absentMirror) GetLogStatus() mirror.LogStatus             { return mirror.LogUnverified }
 func (absentMirror) RecordLostEvent(time.Time)                  {}
 func (absentMirror) RecordLoss(*store.Batch)                    {}
@@ -138,7 +150,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		GraphTuning: s.tuning,
 		ServerName:  s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
-		Mirror:        absentMirror{}, InheritedLeases: s.inheritedLeases,
+		Mirror:        absentMirror{s}, InheritedLeases: s.inheritedLeases,
 		GetRoomSupport: f.getRoomSupport,
 		RequireLink:    func(string) func() { return func() {} },
 		Limits:         s.limits, Clock: cmp.Or[clock.Clock](s.clock, f.clock), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),

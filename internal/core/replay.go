@@ -57,12 +57,24 @@ func (e *Engine) Recommit(ctx context.Context, payloads [][]byte) error {
 			if err := e.runTurn(func() error { return e.applyRecord(records[0]) }); err != nil {
 				return err
 			}
+			e.omitDeletedEvents(records[0])
 			e.getWrites() // The pipeline applies a record only with a batch.
 			proto.Merge(e.getLogRecord(proto.Size(records[0].LogRecord)), records[0].LogRecord)
 			e.applyWrites()
 		}
 		return e.err
 	})
+}
+
+// omitDeletedEvents keeps erased and expired stays from returning to the log. record must have just been applied.
+func (e *Engine) omitDeletedEvents(record replayedRecord) {
+	record.Events = nil
+	for _, replayed := range record.events {
+		writer := e.ensureOrigin(e.rooms[replayed.RoomID], replayed.Stream.Origin)
+		if !writer.Streams.FindDeletion(replayed.Stream).Contains(replayed.Body.Sequence) {
+			record.Events = append(record.Events, replayed.Signed)
+		}
+	}
 }
 
 // decodeRecord checks no signature, because the record was sealed under this server's secret.

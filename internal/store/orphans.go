@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -84,7 +85,8 @@ func (s *Store) ReadOrphanedRun() (run *pb.MirrorRun, err error) {
 	return run, err
 }
 
-// DeleteOrphanedRun deletes a result of ReadOrphanedRun.
+// DeleteOrphanedRun deletes a result of ReadOrphanedRun. It repeats the last purge, whose stays the records may have.
 func (b *Batch) DeleteOrphanedRun(run *pb.MirrorRun) {
+	b.putRow([]byte(purgeRepetitionKey), []byte(rand.Text()))
 	_ = b.batch.DeleteRange(encodeOrphanKey(run.Incarnation, run.FirstIndex), encodeOrphanKey(run.Incarnation, run.FirstIndex+uint64(len(run.Records))), nil)
 }

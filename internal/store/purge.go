@@ -25,6 +25,8 @@ const (
 	// purgeRequestKey has a random value for each request. purgeDoneKey has the last one that this node has served.
 	purgeRequestKey = "v/purge"
 	purgeDoneKey    = "N/purged"
+	// purgeRepetitionKey has a random value for each time that this node must serve the last request again.
+	purgeRepetitionKey = "N/purge-repetition"
 
 	// PurgePollInterval is how often RunPurges looks for a request.
 	PurgePollInterval = time.Second
@@ -37,7 +39,11 @@ func (b *Batch) RequestPurge() { b.putRow([]byte(purgeRequestKey), []byte(rand.T
 func (s *Store) FindPurgeRequest() ([]byte, error) {
 	request, requestError := s.getRow([]byte(purgeRequestKey))
 	done, doneError := s.getRow([]byte(purgeDoneKey))
-	if err := errors.Join(requestError, doneError); err != nil || bytes.Equal(request, done) {
+	repetition, repetitionError := s.getRow([]byte(purgeRepetitionKey))
+	if request != nil {
+		request = slices.Concat(request, repetition)
+	}
+	if err := errors.Join(requestError, doneError, repetitionError); err != nil || bytes.Equal(request, done) {
 		return nil, err
 	}
 	return request, nil
