@@ -17,6 +17,29 @@ import (
 // accessKey names a device, or with an empty deviceID a user.
 type accessKey struct{ userID, deviceID string }
 
+// accessRule is the rule in force for an accessKey. The zero value denies nothing.
+type accessRule struct {
+	*pb.AccessRule
+	source ruleSource
+}
+
+// ruleSource says how this run got an accessRule.
+type ruleSource int
+
+const (
+	sourceReplay ruleSource = iota
+	sourceStore
+	sourceRequest
+)
+
+// outranksRule reports whether r stays in force although replayed has no lower revision, as happens if its writer's clock was
+// ahead. A request of this run is certainly later. A stored rule need not be, so it stays only if it is a denial that the
+// writer of replayed did not know.
+func (r accessRule) outranksRule(replayed *pb.AccessRule) bool {
+	isConcurrent := replayed.ReplacedRevision != nil && replayed.GetReplacedRevision() < r.GetRevision()
+	return r.source == sourceRequest || r.source == sourceStore && r.IsDenied && isConcurrent
+}
+
 // checkAccess refuses a suspended user, and a revoked device unless deviceID is empty.
 func (s *Service) checkAccess(userID, deviceID string) error {
 	switch {
@@ -40,11 +63,11 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 			previousCount := s.countPermittedMemberships(userID)
 			// The revision is at least the wall clock time, so that the new rule also overrides one that was lost
 			// with the disk and is restored from a mirror later.
-			revision := max(s.accessRules[accessKey{userID, request.DeviceId}].GetRevision()+1, s.options.Clock.WallTime().UnixMilli())
-			rule := &pb.AccessRule{UserId: userID, DeviceId: request.DeviceId, IsDenied: request.IsDenied, Revision: revision}
-			s.applyAccessRule(rule)
-			record := s.options.Pipeline.GetLogRecord(proto.Size(rule))
-			record.AccessRules = append(record.AccessRules, rule)
+			replacedRevision := s.accessRules[accessKey{userID, request.DeviceId}].GetRevision()
+			revision := max(replacedRevision+1, s.options.Clock.WallTime().UnixMilli())
+			s.writeAccessRule(accessRule{&pb.AccessRule{
+				UserId: userID, DeviceId: request.DeviceId, IsDenied: request.IsDenied, Revision: revision, ReplacedRevision: &replacedRevision,
+			}, sourceRequest})
 			result.EndedMembershipCount += uint32(max(previousCount-s.countPermittedMemberships(userID), 0))
 		}
 		return nil, nil
@@ -125,15 +148,34 @@ func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, 
 	return denials, err
 }
 
-// applyAccessRule stores rule unless a later revision is known. The memberships that it denies end in the core's
-// current batch.
-func (s *Service) applyAccessRule(rule *pb.AccessRule) {
-	key := accessKey{rule.UserId, rule.DeviceId}
-	if rule.Revision <= s.accessRules[key].GetRevision() {
-		return
+// replayAccessRule applies a rule of an earlier run. If the present rule outranks it, that one gets a higher revision, so that
+// a later replay of the whole log has the same result.
+func (s *Service) replayAccessRule(replayed *pb.AccessRule) {
+	key := accessKey{replayed.UserId, replayed.DeviceId}
+	switch current := s.accessRules[key]; {
+	case replayed.Revision < current.GetRevision(), replayed.Revision == current.GetRevision() && replayed.IsDenied == current.GetIsDenied():
+	case current.outranksRule(replayed):
+		s.writeAccessRule(accessRule{&pb.AccessRule{
+			UserId: key.userID, DeviceId: key.deviceID, IsDenied: current.IsDenied, Revision: replayed.Revision + 1, ReplacedRevision: proto.Int64(replayed.Revision),
+		}, current.source})
+	case replayed.Revision > current.GetRevision():
+		s.storeAccessRule(accessRule{replayed, sourceReplay})
 	}
-	s.accessRules[key] = rule
-	s.options.Pipeline.GetWrites().PutAccessRule(rule)
+}
+
+// writeAccessRule stores rule, and logs it unless the server is still recovering.
+func (s *Service) writeAccessRule(rule accessRule) {
+	s.storeAccessRule(rule)
+	if s.host.CheckReady() == nil {
+		record := s.options.Pipeline.GetLogRecord(proto.Size(rule.AccessRule))
+		record.AccessRules = append(record.AccessRules, rule.AccessRule)
+	}
+}
+
+// storeAccessRule puts rule in force. The memberships that it denies end in the core's current batch.
+func (s *Service) storeAccessRule(rule accessRule) {
+	s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = rule
+	s.options.Pipeline.GetWrites().PutAccessRule(rule.AccessRule)
 	s.options.Calls.RecheckUser(rule.UserId)
 }
 

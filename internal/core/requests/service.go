@@ -110,7 +110,7 @@ type Options struct {
 type Service struct {
 	options     Options
 	host        Host
-	accessRules map[accessKey]*pb.AccessRule
+	accessRules map[accessKey]accessRule
 	watchers    map[*watcher]struct{}
 	queries     map[uint64]*rosterQuery
 	queryCount  uint64
@@ -131,10 +131,10 @@ type Hooks struct {
 // New returns a Service that enforces rules, the stored access rules.
 func New(options Options, rules []*pb.AccessRule) (*Service, Hooks) {
 	s := &Service{
-		options: options, host: options.Host, accessRules: make(map[accessKey]*pb.AccessRule), watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
+		options: options, host: options.Host, accessRules: make(map[accessKey]accessRule), watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
 	}
 	for _, rule := range rules {
-		s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = rule
+		s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = accessRule{rule, sourceStore}
 	}
-	return s, Hooks{s.checkAccess, s.applyAccessRule, s.notifyWatchers, s.handleRosterReport}
+	return s, Hooks{s.checkAccess, s.replayAccessRule, s.notifyWatchers, s.handleRosterReport}
 }

@@ -2330,13 +2330,15 @@ func (x *LastRemoval) GetDecidedAtUnixUs() int64 {
 
 // AccessRule suspends a user or revokes a device. The highest revision wins.
 type AccessRule struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UserId        string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
-	DeviceId      string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	IsDenied      bool                   `protobuf:"varint,3,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
-	Revision      int64                  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UserId   string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	DeviceId string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	IsDenied bool                   `protobuf:"varint,3,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
+	Revision int64                  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The highest revision that the writer knew, or 0. Version 0.2 does not set it.
+	ReplacedRevision *int64 `protobuf:"varint,5,opt,name=replaced_revision,json=replacedRevision,proto3,oneof" json:"replaced_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AccessRule) Reset() {
@@ -2393,6 +2395,13 @@ func (x *AccessRule) GetIsDenied() bool {
 func (x *AccessRule) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *AccessRule) GetReplacedRevision() int64 {
+	if x != nil && x.ReplacedRevision != nil {
+		return *x.ReplacedRevision
 	}
 	return 0
 }
@@ -2577,13 +2586,15 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
-	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"{\n" +
+	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\xc3\x01\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12\x1b\n" +
 	"\tis_denied\x18\x03 \x01(\bR\bisDenied\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevisionB\xab\x01\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x120\n" +
+	"\x11replaced_revision\x18\x05 \x01(\x03H\x00R\x10replacedRevision\x88\x01\x01B\x14\n" +
+	"\x12_replaced_revisionB\xab\x01\n" +
 	"\x0fcom.rollcall.v1B\x10ReplicationProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -2715,6 +2726,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
+	file_rollcall_v1_replication_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
