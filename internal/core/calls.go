@@ -194,6 +194,10 @@ func (r roomState) FindLeave(id event.MembershipID) (reason pb.LeaveReason, even
 	return reason, eventID
 }
 
+func (r roomState) ListRevokedPrefixes(userID string) []uint64 {
+	return r.getState().ListRevokedPrefixes(userID)
+}
+
 func (r roomState) FindControlEvent(id event.ID) (isAttached, hasTakenEffect bool) {
 	return r.getState().Has(id), r.getState().HasTakenEffect(id)
 }

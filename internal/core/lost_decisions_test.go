@@ -89,3 +89,32 @@ func TestDelayedJoinUndoesNoKickThatLostWithItsInvite(t *testing.T) {
 		})
 	}
 }
+
+// The lease of the device expires between two removals of its user, of which the first is revoked.
+func TestRemovalAfterARevokedOneForbidsARejoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
+		roomID := f.startModeratedRoom(federation.SupportFull)
+		b.join("guest", roomID)
+		time.Sleep(time.Second)
+		b.isolate()
+		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@bob:b", 0))
+		must(b.engine.RemoveFromCall(ctx, roomID, "@bob:b", "@guest:b", ""))
+		time.Sleep(time.Second)
+		expired := b.join("guest", roomID)
+		expired.stopKeepAlives()
+		time.Sleep(limits.LeaseDelay + 2*limits.ResumeGrace)
+		f.connect("a", "b")
+		time.Sleep(5 * time.Second)
+		laptop := &testDevice{server: b, userID: "@guest:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+		laptop.publicKey[0] = 9
+		laptop.session = must(b.edge.OpenSession(laptop.userID, "laptop", laptop))
+		laptop.send(laptop.newJoin(false))
+		time.Sleep(time.Second)
+		must(a.engine.RemoveFromCall(ctx, roomID, "@owner:a", "@guest:b", ""))
+		time.Sleep(time.Second)
+		if actual := expired.rejoinAfterEnd().getView().endReason; actual != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
+			t.Errorf("the rejoin has the end reason %v, expected REMOVED_FROM_CALL", actual)
+		}
+	})
+}

@@ -76,3 +76,13 @@ func (g *Graph) toggleCallEnd(index nodeIndex) {
 func (g *Graph) ListRemovedPrefixes(sender, userID string) []uint64 {
 	return g.readRemovedPrefixes(g.findCurrent(formatRemovalKey(sender, userID)))
 }
+
+// ListRevokedPrefixes returns the membership prefixes of each sender's latest removal of userID, if the resolved state lacks it.
+func (g *Graph) ListRevokedPrefixes(userID string) (prefixes []uint64) {
+	for _, sender := range g.removalSenders {
+		if key := g.getRemovalKey(sender, userID); key.latest != key.current {
+			prefixes = append(prefixes, g.readRemovedPrefixes(key.latest)...)
+		}
+	}
+	return prefixes
+}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -90,12 +91,20 @@ func (r *Room) countUserRemovals(userID string) (removalCount uint32) {
 	return removalCount
 }
 
+// maxRevokedMarkerCount bounds the markers that a demoted moderator's events can add to a new CallRemoval.
+const maxRevokedMarkerCount = 64
+
 // ListRemovalMarkers returns the marker prefixes to include in a new CallRemoval of userID: those of earlier
 // removals, and a new one if isForAllDevices. A device whose lease has expired is in no roster, so only a marker
 // tells its rejoin that the user was removed.
 func (r *Room) ListRemovalMarkers(userID string, isForAllDevices bool) (prefixes []uint64) {
 	markerCount := r.countUserRemovals(userID)
 	if isForAllDevices {
+		// An Expiry may have counted removals that were revoked later, so their markers are not new.
+		revoked, limit := r.state.ListRevokedPrefixes(userID), markerCount+maxRevokedMarkerCount
+		for markerCount < limit && slices.Contains(revoked, computeRemovalMarker(r.ID, userID, markerCount).GetPrefix()) {
+			markerCount++
+		}
 		markerCount++
 	}
 	for index := range markerCount {

@@ -16,6 +16,8 @@ type RoomState interface {
 	GetCallEndDigest() uint64
 	// HasCallEndSince reports whether a moderator has ended the call since GetCallEndDigest returned digest.
 	HasCallEndSince(digest uint64) bool
+	// ListRevokedPrefixes returns the membership prefixes of the user's removals from the call that a resolution has dropped.
+	ListRevokedPrefixes(userID string) []uint64
 	// FindControlEvent reports whether the graph has an event, and whether the resolved state has it or a successor.
 	FindControlEvent(event.ID) (isAttached, hasTakenEffect bool)
 	// GetExclusion returns why the roster hides an entry, and GetModeration why a moderator's event ends a

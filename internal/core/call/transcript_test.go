@@ -82,6 +82,7 @@ func (*transcript) GetMember(string) (pb.RoomMembership, event.ID) {
 }
 func (*transcript) GetCallEndDigest() uint64                                { return 0 }
 func (*transcript) HasCallEndSince(digest uint64) bool                      { return digest != 0 }
+func (*transcript) ListRevokedPrefixes(string) []uint64                     { return nil }
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
