@@ -10,6 +10,8 @@ import (
 	"encoding/json"
 	"log/slog"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +41,8 @@ type Identity struct {
 	UserID string
 	// ValidUntil is the token's expiry plus ExpiryLeeway.
 	ValidUntil time.Time
+	// key has verified the token. It is the token key, or a public key of the provider.
+	key any
 }
 
 type identityKey struct{}
@@ -122,6 +126,12 @@ func (a *Authenticator) AuthenticateUser(ctx context.Context, token string) (Ide
 	return a.verifyProviderToken(ctx, parsed)
 }
 
+// HasKey reports whether the key that verified the token of identity is still in use. It never waits.
+func (a *Authenticator) HasKey(identity Identity) bool {
+	return reflect.DeepEqual(identity.key, a.secrets.Load().TokenKey) ||
+		a.provider != nil && slices.ContainsFunc(a.provider.cache.Load().keys, func(key jose.JSONWebKey) bool { return reflect.DeepEqual(identity.key, key.Key) })
+}
+
 var acceptedAlgorithms = []jose.SignatureAlgorithm{
 	localAlgorithm, jose.EdDSA,
 	jose.RS256, jose.RS384, jose.RS512, jose.PS256, jose.PS384, jose.PS512, jose.ES256, jose.ES384, jose.ES512,
@@ -143,10 +153,10 @@ func (c claimSet) decodeClaim(name, expectedType string, target any) error {
 }
 
 // newIdentity needs claims that readClaims has accepted.
-func (c claimSet) newIdentity(userID string) (Identity, error) {
+func (c claimSet) newIdentity(userID string, key any) (Identity, error) {
 	var expiry jwt.NumericDate
 	err := c.decodeClaim("exp", "a number", &expiry)
-	return Identity{UserID: userID, ValidUntil: expiry.Time().Add(ExpiryLeeway)}, err
+	return Identity{UserID: userID, ValidUntil: expiry.Time().Add(ExpiryLeeway), key: key}, err
 }
 
 // readClaims returns the claims of a token whose signature is valid, after it has checked the issuer, the audience and the times.

@@ -30,7 +30,8 @@ func IssueToken(secrets *config.Secrets, userID string, expiresAt time.Time) (st
 }
 
 func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, error) {
-	if token.Claims(a.secrets.Load().TokenKey) != nil {
+	key := a.secrets.Load().TokenKey
+	if token.Claims(key) != nil {
 		return Identity{}, refuseToken("the token was not signed by %s", a.serverName)
 	}
 	claims, err := a.readClaims(token, a.serverName, a.serverName)
@@ -41,5 +42,5 @@ func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, err
 	if event.ValidateUserID(userID) != nil || event.GetServerName(userID) != a.serverName {
 		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", userID, a.serverName)
 	}
-	return claims.newIdentity(userID)
+	return claims.newIdentity(userID, key)
 }

@@ -14,7 +14,9 @@ import (
 
 func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSONWebToken) (Identity, error) {
 	header := token.Headers[0]
+	var lastKey any // findKey stops at the key that verifies the token.
 	err := a.provider.findKey(ctx, func(key jose.JSONWebKey) bool {
+		lastKey = key.Key
 		return (header.KeyID == "" || header.KeyID == key.KeyID) &&
 			(key.Algorithm == "" || key.Algorithm == header.Algorithm) &&
 			token.Claims(key.Key) == nil
@@ -36,7 +38,7 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if settings.UserClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
 		return Identity{}, refuseToken(`the token's "email_verified" claim is not true`)
 	}
-	return claims.newIdentity(event.MapUserID(name, a.serverName))
+	return claims.newIdentity(event.MapUserID(name, a.serverName), lastKey)
 }
 
 // MonitorProvider fetches the OIDC provider's keys at once and then periodically, until ctx ends.

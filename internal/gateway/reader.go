@@ -10,6 +10,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -43,9 +44,9 @@ type reader struct {
 	awaitedResume *awaitedResume
 	// hasLeft is set from a Leave until the next Join.
 	hasLeft bool
-	// After tokenValidUntil, the connection may join only the call of joinedRoomID, which its last Join named.
-	tokenValidUntil time.Time
-	joinedRoomID    string
+	// identity is that of the token in Hello, and joinedRoomID is the room that the last Join named.
+	identity     auth.Identity
+	joinedRoomID string
 	// markSentAt is zero until the connection has had a resume mark.
 	markSentAt clock.Time
 	// sourceAddress is set with markSentAt, and is the connection's key in Gateway.memberAddresses.
@@ -251,7 +252,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := event.ValidateDeviceID(hello.GetDeviceId()); err != nil {
 		return newInvalidError("%v", err)
 	}
-	r.userID, r.tokenValidUntil = identity.UserID, identity.ValidUntil
+	r.userID, r.identity = identity.UserID, identity
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {
 		return err
 	}
@@ -305,7 +306,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	case *pb.ClientMessage_Hello:
 		return newInvalidError("Hello is allowed only as the first message")
 	case *pb.ClientMessage_Join:
-		if err := r.checkTokenExpiry(body.Join.GetRoomId()); err != nil {
+		if err := r.checkToken(body.Join); err != nil {
 			return err
 		}
 		isRateLimited = !body.Join.GetIsResume() || r.hasResumed
@@ -337,11 +338,13 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	return r.session.HandleMessage(message, writtenAt)
 }
 
-// checkTokenExpiry closes a connection that asks for another call than its own after its token has expired. The
-// refusal is retryable, so that the SDKs of every release dial again with a new token.
-func (r *reader) checkTokenExpiry(roomID string) error {
-	if roomID != r.joinedRoomID && r.gateway.options.Clock.WallTime().After(r.tokenValidUntil) {
-		err := apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the token of this connection has expired: connect again with a new one")
+// checkToken closes a connection whose token no longer permits join. The connection may still resume its own call, and after
+// a mere expiry rejoin it. The refusal is retryable, so that the SDKs of every release dial again with a new token.
+func (r *reader) checkToken(join *pb.Join) error {
+	options, roomID := &r.gateway.options, join.GetRoomId()
+	isResume, isRejoin := roomID == r.joinedRoomID && join.GetIsResume(), roomID == r.joinedRoomID && join.GetIsRejoin()
+	if !isResume && (!options.Authenticator.HasKey(r.identity) || !isRejoin && options.Clock.WallTime().After(r.identity.ValidUntil)) {
+		err := apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the token of this connection has expired, or its key was replaced: connect again with a new one")
 		r.session.Close()
 		r.beginClose(reasonRefused, err)
 		return err
