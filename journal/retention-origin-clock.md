@@ -18,10 +18,20 @@ that a wrong mirror cannot end retention.
 **A gap in that fix.** A model tester stopped both mirrors for 16 s, and later stays lost their confirmed time: one unanswered query discarded the last answer. That answer now lasts for
 the run. Until the first one, the server asks every minute instead of every hour (`TestClockThatIsBehindIsCorrectedAcrossOutagesOfItsPeers`).
 
+**A third fix.** A model developer refuted a part of the argument for the remaining case. It said that the stored time would prolong every stay if the clock had once been ahead. That is true of
+the counted time, which trusts a store's first start, but not of a mirror's answer. The last answer is now stored too, and the next run counts on from it. So a clock that a reboot has reset
+no longer gets a stay deleted at once.
+
 **Cost.** One optional field, which the previous release ignores. Every server probes its mirrors at a start and after a step of its clock. If the only mirror that
-answers is ahead by less than about two periods, stays last longer by that difference.
+answers is ahead by less than about two periods, stays last longer by that difference, until the next answer.
 
-**What remains.** A stay that ends before any mirror has answered has [no confirmed time](../test/known-issues/clock-behind-without-a-witness/README.md). A peer that gets it later cannot tell it
-from a stay that ended that long ago, which it must delete. The stored time would help only if the clock had once been right, and would prolong every stay if it had been ahead.
+**What remains.** The stored answer [lacks the downtime](../test/known-issues/clock-behind-without-a-witness/README.md), and a server that no mirror has ever answered has none. A peer that gets such a stay
+later cannot tell it from one that ended that long ago, which it must delete.
 
-**Tests.** `TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod` and `TestOnlyMirrorWhoseClockIsFarAheadDelaysNoDeletion` in `test/`.
+| Not built | Why |
+| --- | --- |
+| Mark the stays that had no answer, and count them from their arrival | With every clock right, a server that fetches them late would keep them for up to two periods. |
+| Sign their leaves again at the first answer | A peer that returns can sweep before the copy arrives, and a restart of the origin loses the offset. |
+
+**Tests.** `TestOnlyATimeThatAPeerStatedOutlastsRestarts`, and `TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod`,
+`TestStayLastsItsPeriodIfNoMirrorHasStatedItsTime` and `TestOnlyMirrorWhoseClockIsFarAheadDelaysNoDeletion` in `test/`.

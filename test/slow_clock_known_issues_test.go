@@ -9,17 +9,21 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 )
 
-func TestStayLastsItsPeriodIfNoMirrorHasStatedItsTime(t *testing.T) {
-	servers := launchFederation(t, 2).Servers
+// All servers are down for 100 days, in which the clock of home stands still.
+func TestStayLastsItsPeriodIfTheClockMissedADowntime(t *testing.T) {
+	servers := launchFederation(t, 3).Servers
 	home, peer, userID := servers[0], servers[1], servers[0].FormatUserID("zoe")
 	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
 	newServerShell(t, peer).runCommand("room", "join", roomID, "--as", "resident")
 	time.Sleep(sweepDuration) // The first cycle stores the time.
-	requireSuccess(t, peer.Stop())
-	setClockOffset(t, home, -100*24*time.Hour)
-	time.Sleep(sweepDuration)
+	for _, server := range servers {
+		requireSuccess(t, server.Stop())
+	}
+	requireSuccess(t, home.Restart(newStepContext(t)))
 	visitCall(t, home, "zoe", roomID, "recent stay")
-	requireSuccess(t, peer.Restart(newStepContext(t)))
+	for _, server := range servers[1:] {
+		setClockOffset(t, server, 100*24*time.Hour)
+	}
 	waitUntil(t, convergenceLimit, verifyExport(t, peer, userID, "recent stay", true))
 
 	restartWithConfig(t, peer, func(c *config.Config) { c.Retention.CallEventDays = 90 })

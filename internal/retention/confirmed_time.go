@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -13,7 +14,7 @@ import (
 const (
 	// maxClockDifference is how far the wall clock may be from the counted time before the peers are asked.
 	maxClockDifference = time.Minute
-	// maxFirstQueryDelay bounds the time between queries until a peer has answered, since stays get no confirmed time until then.
+	// maxFirstQueryDelay bounds the time between queries until a peer has answered, since the stored reference lacks the downtime.
 	maxFirstQueryDelay = time.Minute
 	// saveInterval bounds the counted time that a restart loses.
 	saveInterval = time.Hour
@@ -34,10 +35,21 @@ type ConfirmedClock struct {
 	hasPeerAnswered bool
 	// peerLead is how far the earliest clock of the last answer was ahead of counted.
 	peerLead time.Duration
-	// reference is from the last answer. It outlasts later queries that get none.
-	reference  TimeReference
-	queryAt    clock.Time
-	queryDelay time.Duration
+	// reference is from the last answer in this run. It outlasts later queries that get none.
+	reference TimeReference
+	// storedReference continues that of the previous run. It is behind by the downtime and up to saveInterval.
+	storedReference TimeReference
+	queryAt         clock.Time
+	queryDelay      time.Duration
+}
+
+// loadReference sets storedReference, unless no peer has ever answered.
+func (c *ConfirmedClock) loadReference(now clock.Time, source *store.Store) error {
+	stored, err := source.ReadReferenceTime()
+	if err == nil {
+		c.storedReference = TimeReference{stored, now}
+	}
+	return err
 }
 
 // advance returns the confirmed time, which is never after the wall clock. isBehind is set if a query has just left
@@ -73,6 +85,9 @@ func (c *ConfirmedClock) advance(ctx context.Context, timer clock.Clock, source 
 	if c.savedAt == 0 || now.Sub(c.savedAt) >= saveInterval {
 		batch := source.NewBatch()
 		batch.PutConfirmedTime(c.counted)
+		if reference, isKnown := c.getReference().getTimeAt(now); isKnown {
+			batch.PutReferenceTime(reference)
+		}
 		c.savedAt, err = now, source.Apply(batch)
 	}
 	return slices.MinFunc([]time.Time{c.counted, wall}, time.Time.Compare), isBehind, err
@@ -112,11 +127,15 @@ type TimeReference struct {
 	countedAt clock.Time
 }
 
-func (c *ConfirmedClock) getReference() TimeReference { return c.reference }
+func (c *ConfirmedClock) getReference() TimeReference { return cmp.Or(c.reference, c.storedReference) }
+
+func (r TimeReference) getTimeAt(now clock.Time) (_ time.Time, isKnown bool) {
+	return r.counted.Add(now.Sub(r.countedAt)), !r.counted.IsZero()
+}
 
 // ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early.
 func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
-	if confirmed := r.counted.Add(now.Sub(r.countedAt)); !r.counted.IsZero() && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
+	if confirmed, isKnown := r.getTimeAt(now); isKnown && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
 		body.ConfirmedAtMs = confirmed.UnixMilli()
 	}
 }

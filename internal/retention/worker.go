@@ -68,6 +68,10 @@ type Worker struct {
 
 // Run returns nil when ctx ends. It logs and retries a cycle that fails, because every step can be repeated.
 func (w *Worker) Run(ctx context.Context) error {
+	if err := w.ConfirmedClock.loadReference(w.Clock.Now(), w.Store); err != nil {
+		w.Logger.Error("reading the stored reference time failed", "error", err)
+	}
+	w.Engine.SetTimeReference(w.ConfirmedClock.getReference())
 	for delay := pollInterval; w.Clock.Sleep(ctx, delay) == nil; {
 		err := w.runCycle(ctx)
 		_, isRefusal := errors.AsType[*apierror.Error](err)
