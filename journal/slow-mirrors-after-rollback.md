@@ -19,11 +19,15 @@ start takes 8.4 s after a rollback, and 7.4 s without one.
 
 **Failed attempt.** The longer wait at first applied to restores too. A rollback that only a peer showed then named its missing mirror after 10.5 s (`TestEventOfAnAcceptedLossStopsNoLaterStart`).
 
+**A third fix.** With one silent mirror, the search still dialled an idle relay only when the 2 s were over. Finding a near one needs no longer wait, so any silent mirror now
+starts the dials after 250 ms. In the simulation that covers a round trip of 300 ms to the relay, and 350 ms only sometimes. On six real processes, with 100 ms to the relay, a
+suspended user was served in 1 of 4 runs before the fix, and in 0 of 4 after it.
+
 **Cost.** A start takes up to 5 s longer if a mirror is distant, or answers a dial and then fails, and 3.25 s longer if both mirrors are down in a larger federation.
-A start whose mirrors need over 250 ms to respond dials every server once.
+A start with a mirror that needs over 250 ms to respond dials every server once.
 
-**What remains.** A rollback is undetectable while every server with a newer event is silent. That includes [one mirror](../test/known-issues/rollback-behind-a-distant-relay) that only an idle
+**What remains.** A rollback is undetectable while every server with a newer event is silent. That includes [one mirror](../test/known-issues/rollback-behind-a-distant-relay) that only a distant
 relay reaches, while the other answers without the record and cannot reach it either. For 2 s that is a plain restart beside a dead mirror. A wait of 5.25 s would close it, and
-would mute the calls in most such restarts, which are common.
+would mute the calls in most such restarts, which are common. Resuming the calls after 2 s and holding only new requests was not built: it would delay the joins of a bare majority of nodes beyond 10 s.
 
-**Tests.** The four `TestRolledBackServerWaitsFor…` in the simulation, and `TestRecoveryWaitsForTheInventoryOfASlowMirror`.
+**Tests.** The `TestRolledBackServerWaitsFor…` in the simulation, and `TestRecoveryWaitsForTheInventoryOfASlowMirror`.

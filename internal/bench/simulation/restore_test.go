@@ -258,6 +258,25 @@ func (f *fixture) rollBackBesideAStaleMirror(roundTrip time.Duration) {
 	f.requireFirstDenialCount(1)
 }
 
+// rollBackBehindAnIdleRelay is rollBackBesideAStaleMirror among six servers. Only the fourth reaches serverC, and it has no link to serverA.
+func (f *fixture) rollBackBehindAnIdleRelay(relayRoundTrip time.Duration) {
+	const relay = 3
+	time.Sleep(3 * time.Minute) // The links that no server needs have closed.
+	for _, linked := range []int{serverB, 4, 5} {
+		f.Network.Cut(f.Servers[linked].Name, f.Servers[serverC].Name)
+	}
+	f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[relay].Name, memnet.Conditions{Latency: relayRoundTrip / 2})
+	f.rollBackBesideAStaleMirror(defaultRoundTrip)
+}
+
+func TestRolledBackServerWaitsForOneMirrorBehindAnIdleRelay(t *testing.T) {
+	for _, roundTrip := range []time.Duration{defaultRoundTrip, 150 * time.Millisecond, 250 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			simulateRoom(t, 6, func(f *fixture) { f.rollBackBehindAnIdleRelay(roundTrip) })
+		})
+	}
+}
+
 func TestRolledBackServerWaitsForOneMirrorBehindTheOther(t *testing.T) {
 	for _, roundTrip := range []time.Duration{defaultRoundTrip, 300 * time.Millisecond, 490 * time.Millisecond, 750 * time.Millisecond, 940 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {

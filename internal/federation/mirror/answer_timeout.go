@@ -60,6 +60,7 @@ func (m *Mirror) updateAnswerTimeout(elapsed time.Duration, times answerTimes) t
 		timeout = relayOfferTimeout
 	}
 	m.mutex.Unlock()
+	hasSilentMirror := false
 	for _, name := range chosen {
 		switch {
 		case len(pending) > 0 && !slices.Contains(pending, name):
@@ -68,10 +69,12 @@ func (m *Mirror) updateAnswerTimeout(elapsed time.Duration, times answerTimes) t
 		case slices.Contains(pending, name) && m.options.HasResponded != nil && m.options.HasResponded(name):
 			times.respondedAfter[name] = cmp.Or(times.respondedAfter[name], elapsed)
 			timeout = max(timeout, inventoryTimeout, times.respondedAfter[name]+linkSetupTimeout)
+		case slices.Contains(pending, name):
+			hasSilentMirror = true
 		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.needsRelays = mayNeedRelay && elapsed > 0 && len(times.respondedAfter) == 0 && !m.isRecovered()
+	m.needsRelays = hasSilentMirror && elapsed > 0 && !m.isRecovered()
 	return timeout
 }

@@ -135,7 +135,7 @@ type Mirror struct {
 	allowsEmptyDatabase bool
 	// isPastTimeout is set once the mirrors have had time to answer.
 	isPastTimeout bool
-	// needsRelays is set while a start waits for mirrors that are all silent, which any other server may reach.
+	// needsRelays is set while a start waits for a silent mirror, which any other server may reach.
 	needsRelays bool
 	// hasLostRecords is set if the store or an inventory shows that the disk has lost records. hasSeenCompleteCopy
 	// is set once a mirror has sent the inventory of a complete copy.
