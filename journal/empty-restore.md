@@ -20,4 +20,9 @@ ends only after `rollcall accept-loss --empty`.
 **Cost.** If neither rule applies, any server that is down delays the restore. A revoked mirror cannot be heard, so what only it acknowledged is lost. The
 protocol gains two fields, which the previous release ignores.
 
+**Failed attempt.** A [new server without a first copy](../test/known-issues/wipe-before-the-first-copy) waits for its operator too. Mirrors that never lost a disk could state that they never had a
+record, so a prototype started empty once both had answered under directory version 1. The known issue's test passed. But a server that has run without reaching its mirrors gets the
+same answers. On real processes, such a server suspended a user, wrote a backup and lost its disk. The prototype then served that user, although a copy of the suspension survived (P1).
+The present code waits, and refuses the user after `restore`. The prototype was dropped.
+
 **Tests.** `TestRestoreWaitsForAFormerMirror`, `TestRestoreWaitsForNoServerThatTheMirrorsCover` and `TestWipedFederationStartsEmptyOnlyOnRequest`.

@@ -63,6 +63,8 @@ always hold for the *membership*, in which P4 is stated:
 | Delay an unmirrored receipt until the removed device can no longer prove its lease | Not built. The device rejoins in the same way, a kick on an isolated server takes up to 20 s to answer, and a removal that only a roster showed is still revived. |
 | While no mirror is reachable, hide a silent device instead of recording its leave | Not built. It covers no moderator's removal, and a device whose lease fired may rejoin anyway. |
 | Keep the log's position outside the data directory | Not built. It shows the rollback of one volume without a reboot, and a missing or moved marker would make a plain start wait for every mirror. |
+| End every membership after a known loss, unless a mirror saw the last run close its link | Not built. A power loss is as silent as a cut, so that breaks P6 too, and the device still rejoins. |
+| Give each device the log's position, and take a resume from a later position as evidence of a rollback | Not built. It needs a change in both SDKs, and helps only if another device stayed connected and resumes before the departed one. |
 
 The review found one case in which a copy survives and the device got back in all the same. That is [fixed](reported-removal-undone-by-a-rejoin.md).
 
