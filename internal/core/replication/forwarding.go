@@ -3,6 +3,7 @@ package replication
 import (
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -154,7 +155,28 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 	} else if m.lacksRenewals(o.Peer) && (!o.Entries.IsCovered() || o.Entries.HasHiddenAbsentEntry()) {
 		m.detachOrigin(o)
 		m.awaitRenewal(o)
+		o.omitExcludedEntries(forwarded)
 		o.Entries.ApplyForwarded(forwarded.renewedAt, forwarded.entryRenewedAt, m.now)
 		m.MarkDirty(o.Room)
+	}
+}
+
+// omitExcludedEntries keeps forwarded from returning an entry that the room's state has excluded, if the forwarder may lack
+// its leave (P3). Control events arrive before call events, so the entry's user can be joined again before that leave is here.
+func (o *Origin) omitExcludedEntries(forwarded *forwardedRenewal) {
+	isBehind := o.Room.hasBacklogOf(o.Peer.Name) || slices.ContainsFunc(o.Streams, func(position *stream.Position) bool {
+		ours := position.GetWatermark()
+		return ours.Stream.Class == event.ClassControl && ours.Applied > 0 &&
+			!slices.ContainsFunc(forwarded.watermarks, func(theirs stream.Watermark) bool {
+				return theirs.Stream == ours.Stream && theirs.Applied >= ours.Applied
+			})
+	})
+	if !isBehind {
+		return
+	}
+	for entry := range o.Entries.ListEntries() {
+		if reason := entry.GetHiddenReason(); !entry.IsShown() && reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED {
+			delete(forwarded.entryRenewedAt, entry.ID.GetPrefix())
+		}
 	}
 }
