@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client/internal/transport"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
@@ -24,6 +25,9 @@ const (
 	// pingInterval is the silence on an HTTP/2 connection before a ping, and pingTimeout the wait for its answer.
 	pingInterval, pingTimeout = 3 * time.Second, 5 * time.Second
 )
+
+// writeEpoch is shared, because a program may create new Services for a retry.
+var writeEpoch = writeepoch.NewCounter()
 
 // Services are the Connect clients of one server, which share a connection pool. Admin needs the
 // server's admin token, and Rooms a user's token.
@@ -89,6 +93,16 @@ func (a *authorizedClient) Do(request *http.Request) (response *http.Response, e
 		return nil, fmt.Errorf("get token: %w", err)
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
+	if writeepoch.IsWrite(request.URL.Path) {
+		query, abandon := writeEpoch.BeginWrite()
+		request = request.Clone(request.Context())
+		request.URL.RawQuery = query
+		defer func() {
+			if err != nil || response.StatusCode >= http.StatusInternalServerError {
+				abandon()
+			}
+		}()
+	}
 	for _, serverURL := range a.addresses.ListURLs() {
 		var wasConnected bool
 		pool := a.pool.Load()

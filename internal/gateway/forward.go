@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -47,6 +48,7 @@ func NewNodeTransport(dial func(ctx context.Context, address string) (net.Conn, 
 		Protocols:   NewForwardingProtocols(), MaxConnsPerHost: 1,
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: nodePingTimeout, PingTimeout: nodePingTimeout},
 		IdleConnTimeout: nodeIdleTimeout, DisableCompression: true,
+		ExpectContinueTimeout: math.MaxInt64, // See fencedTransport.
 	}
 }
 
@@ -79,12 +81,16 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 			writer.Header().Set("Connection", "close")
 		}
 		if leader == nil || isForwarded {
-			local.ServeHTTP(writer, request)
+			local.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), readStartKey{}, g.options.Clock.Now())))
 			return
 		}
 		ctx, cancel := context.WithCancel(request.Context())
 		defer cancel()
 		defer context.AfterFunc(leader.Context, cancel)()
+		transport := leader.Transport
+		if writeepoch.IsWrite(request.URL.Path) {
+			transport = fencedTransport{transport, g.options.Clock, request.Context()}
+		}
 		proxy := httputil.ReverseProxy{
 			Rewrite: func(proxied *httputil.ProxyRequest) {
 				proxied.Out.URL.Scheme, proxied.Out.URL.Host = "http", "leader"
@@ -94,7 +100,7 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 				proxied.Out.Header.Del("Upgrade")
 				proxied.SetXForwarded()
 			},
-			Transport: leader.Transport,
+			Transport: transport,
 			ErrorLog:  errorLog,
 			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
 				g.writeError(writer, request, convertForwardingError(err))

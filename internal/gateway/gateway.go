@@ -22,6 +22,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -62,6 +63,7 @@ type Gateway struct {
 	options         Options
 	metrics         *metrics
 	accounts        *accountTable
+	writeEpochs     writeepoch.Table
 	marks           *markAuthority
 	memberAddresses memberAddressTable
 	cpu             cpuQueues

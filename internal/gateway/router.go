@@ -64,7 +64,7 @@ func (g *Gateway) newServiceOptions(maxRequestSize int) connect.HandlerOption {
 		connect.WithCompressMinBytes(4<<10),
 		withBoundedGzip(maxRequestSize),
 		withStrictJSON(),
-		connect.WithInterceptors(errorInterceptor{g}),
+		connect.WithInterceptors(errorInterceptor{g}, connect.UnaryInterceptorFunc(g.refuseStaleWrites)),
 	)
 }
 

@@ -1,6 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Deferred } from "./events.js";
 import type { ServerUrls } from "./server-urls.js";
+import { beginWrite } from "./write-epoch.js";
 
 /** The base of each request's URL, which `createFailoverFetch` replaces. */
 export const placeholderUrl = "https://server.invalid";
@@ -36,11 +37,15 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
       detectSilence = createProbingDetector(serverUrl, timeoutMs);
     }
     const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
+    const write = beginWrite(pathname);
+    const url = serverUrl + pathname + (write?.query ?? "");
     try {
-      const response = await fetchUntilSilent(serverUrl + pathname, init, avoidUrl, detectSilence);
+      const response = await fetchUntilSilent(url, init, avoidUrl, detectSilence);
+      if (response.status >= 500) write?.abandon();
       if (unavailableStatuses.includes(response.status)) avoidUrl();
       return response;
     } catch (error) {
+      write?.abandon();
       avoidUrl();
       throw error;
     } finally {

@@ -132,3 +132,24 @@ describe("createServices", { concurrency: true }, () => {
     assert.equal((await admin.watchRosters({})[Symbol.asyncIterator]().next()).done, false);
   });
 });
+
+test("raises the epoch of later writes after one with an unknown result", async (context) => {
+  const queries: URLSearchParams[] = [];
+  const createHandler =
+    (status: number): Handler =>
+    (response) =>
+      response.writeHead(status).end();
+  const disconnect: Handler = (response) => response.destroy();
+  const handlers = [answer, createHandler(403), disconnect, createHandler(504), answer];
+  const serverUrl = await startNode(context, (response) => {
+    queries.push(new URLSearchParams(response.req.url?.split("?")[1]));
+    handlers.shift()?.(response);
+  });
+  while (handlers.length > 0) {
+    const { rooms } = createServices({ serverUrl, token: "token" });
+    await rooms.banUser({}).catch(() => undefined);
+  }
+  const epochs = queries.map((query) => query.get("epoch"));
+  assert.deepEqual(epochs, ["0", "0", "0", "1", "2"]);
+  assert.equal(new Set(queries.map((query) => query.get("client"))).size, 1);
+});

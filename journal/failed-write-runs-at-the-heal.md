@@ -1,0 +1,29 @@
+# A failed unban ran at the heal, and undid a later ban
+
+**Found by** a model tester, on real processes, in 80 of 114 rooms.
+
+**How it showed.** A follower was cut off for 5.5 s, and answered an unban with 503. The moderator repeated it on another node, and then banned the user again. At the heal the leader
+executed the first unban, and the user joined (P8, R1). With the whole machine cut off, the client's own copy did the same.
+
+**Cause.** Cancelling a request leaves its bytes in the kernel's send buffer, even after the socket's close. TCP delivers them at the heal, a round trip before the cancellation.
+
+**Fix.**
+
+- Between nodes, a write uses `Expect: 100-continue`. The leader accepts its body only within 2 s of the "100 Continue", and the follower reports no failure until then. That protects every client.
+- Both SDKs state an epoch with each write, and raise it after an unknown result. A server refuses a lower epoch than it has seen from that client.
+
+| Rejected | Why |
+| --- | --- |
+| Close with a reset | The connection carries other requests, a browser cannot do it, and a proxy or a paused node may have the bytes already. |
+| A deadline by the wall clock | No promise may depend on synchronised clocks. |
+| The number of the oldest pending request | One request without a timeout would keep every later abandoned one valid. |
+| Buffer the body before Connect's handler, to check it there | Built first. It delayed the start of `Connect-Timeout-Ms`, which refuses a write whose body alone is late. |
+| A header for the epoch | A server of release 0.2 fails the CORS preflight for it. It ignores a query. |
+
+**Cost.** One more round trip between nodes for a forwarded write. Its 503 comes up to 2 s later if the leader is lost after the "100 Continue". A write that overlaps another's
+failure, and is then overtaken by a third, must be retried.
+
+**Not covered.** A request that got no answer is concurrent with every later request of other programs, and of its own unless it states an epoch. The epochs are in the leader's memory,
+so a second failover before the heal forgets them.
+
+**Tests.** `internal/gateway/stale_writes_test.go`, `internal/writeepoch`, and `web/test/unit/services.test.ts`.

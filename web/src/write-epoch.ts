@@ -1,0 +1,24 @@
+// Keeps a write that this program has given up from undoing its later writes; see "Retries" in docs/api.md.
+
+const readProcedurePattern = /\/(Get|List|Watch|Compare|Diagnose)\w+$/;
+
+let clientId: string | undefined;
+let currentEpoch = 0;
+
+export interface Write {
+  /** The query of the request's URL, with its question mark. */
+  readonly query: string;
+  /** Must be called if the result is unknown. */
+  readonly abandon: () => void;
+}
+
+/** Returns undefined if the procedure at `pathname` changes nothing. */
+export function beginWrite(pathname: string): Write | undefined {
+  if (readProcedurePattern.test(pathname)) return undefined;
+  clientId ??= crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  const epoch = currentEpoch;
+  const abandon = (): void => {
+    currentEpoch = Math.max(currentEpoch, epoch + 1);
+  };
+  return { query: `?client=${clientId}&epoch=${epoch}`, abandon };
+}
