@@ -200,5 +200,5 @@ func newServices(options client.Options, err error) (*client.Services, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.NewServices(options)
+	return client.NewServices(preferReadyNode(options))
 }
