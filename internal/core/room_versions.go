@@ -33,7 +33,8 @@ func (e *Engine) readRoomVersions() roomVersions {
 		switch support := e.options.GetRoomSupport(name); {
 		case support == federation.SupportUnreachable && e.options.Store.HasLatestRooms():
 			next.unheardServers = append(next.unheardServers, name)
-		case support == federation.SupportUnknown:
+		case support == federation.SupportOutdated && e.options.Store.HasLatestRooms():
+		case support == federation.SupportUnknown || support == federation.SupportOutdated:
 			next.isSupported = false
 		case support != federation.SupportFull:
 			next.isSupported, next.blockingServer = false, name

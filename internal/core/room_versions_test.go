@@ -241,3 +241,17 @@ func TestServerWithAnOlderNodeStoresNoEventOfVersion3(t *testing.T) {
 		}
 	})
 }
+
+func TestOutdatedSupportDelaysOnlyTheFirstRoomOfTheLatestVersion(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		for _, step := range []struct {
+			support  federation.RoomSupport
+			expected uint32
+		}{
+			{federation.SupportOutdated, event.RoomVersion}, {federation.SupportFull, event.LatestRoomVersion}, {federation.SupportOutdated, event.LatestRoomVersion},
+		} {
+			f.roomSupports.Store("b", step.support)
+			f.expectRoomVersion(f.servers["a"].createRoom(), abc[:1], step.expected)
+		}
+	})
+}

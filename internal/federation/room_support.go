@@ -18,6 +18,9 @@ const (
 	SupportNone
 	// SupportPartial is a server whose leader has that version, while another of its nodes may lack it.
 	SupportPartial
+	// SupportOutdated replaces SupportFull of a server without a link while another lacks it, and lasts until the next hello. The
+	// server may have been rolled back meanwhile, which the earlier release does not announce.
+	SupportOutdated
 	SupportFull
 )
 
@@ -48,7 +51,21 @@ func (n *Network) hasOlderNodes() bool {
 	return n.options.HasOlderNodes != nil && n.options.HasOlderNodes()
 }
 
-// probeRoomSupport probes at most one server whose support is unknown or partial, or that lacks a change of this
+// refreshOutdatedSupport applies SupportOutdated, and reports whether a server is known to lack SupportFull. The caller holds n.mutex.
+func (n *Network) refreshOutdatedSupport() (isBlocked bool) {
+	isBlocked = n.hadOlderNodes
+	for _, p := range n.peers {
+		isBlocked = isBlocked || p.directoryErr == nil && (p.roomSupport == SupportUnreachable || p.roomSupport == SupportNone || p.roomSupport == SupportPartial)
+	}
+	for _, p := range n.peers {
+		if isBlocked && p.roomSupport == SupportFull && p.getOpenSession() == nil {
+			p.roomSupport, p.supportProbedAt = SupportOutdated, 0
+		}
+	}
+	return isBlocked
+}
+
+// probeRoomSupport probes at most one server whose support is unknown, partial or outdated, or that lacks a change of this
 // server's, and each once in directoryProbeInterval. A server that is upgraded probes this one. The caller holds n.mutex.
 func (n *Network) probeRoomSupport(now clock.Time) {
 	if n.options.HasOlderNodes == nil {
@@ -60,9 +77,11 @@ func (n *Network) probeRoomSupport(now clock.Time) {
 			p.isOwedSupport, p.supportProbedAt = true, 0
 		}
 	}
+	isBlocked := n.refreshOutdatedSupport()
 	for _, p := range n.peers {
+		isSettled := p.roomSupport == SupportFull || p.roomSupport == SupportOutdated && isBlocked
 		isDue := p.supportProbedAt == 0 || now.Sub(p.supportProbedAt) >= directoryProbeInterval
-		if p.directoryErr != nil || !isDue || p.roomSupport == SupportNone || (p.roomSupport == SupportFull && !p.isOwedSupport) {
+		if p.directoryErr != nil || !isDue || p.roomSupport == SupportNone || (isSettled && !p.isOwedSupport) {
 			continue
 		}
 		p.supportProbedAt, p.isOwedSupport = now, false
@@ -72,7 +91,7 @@ func (n *Network) probeRoomSupport(now clock.Time) {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
 			p.isOwedSupport = p.isOwedSupport || err != nil
-			if err != nil && p.roomSupport == SupportUnknown {
+			if err != nil && (p.roomSupport == SupportUnknown || p.roomSupport == SupportOutdated) {
 				p.roomSupport = SupportUnreachable
 			}
 		})
