@@ -1,42 +1,67 @@
 package core
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// The peer sends no summary on the new link, since the servers share no room. One of release 0.2 sends none on request either.
-func TestFormerServersHistoryRecoversFromAnInterruptedFetch(t *testing.T) {
+func TestRestoredServerFetchesTheStaysUpToItsExitFromARoom(t *testing.T) {
+	for _, exit := range []struct{ isKick, isDiskLost, hasErasure bool }{{}, {isKick: true}, {isDiskLost: true}, {isKick: true, isDiskLost: true}, {hasErasure: true}} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			f.t.Logf("%+v", exit)
+			a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("b", "a")
+			backup := a.copyDisk()
+			b.visitCall("first", roomID)
+			a.visitCall("u", roomID)
+			b.visitCall("earlier", roomID)
+			if exit.isKick {
+				b.applyMemberAction("owner", roomID, a.getUserID("u"), requests.ActionLeave)
+			} else {
+				a.leaveRoom("u", roomID)
+			}
+			time.Sleep(time.Second)
+			b.visitCall("later", roomID)
+			if exit.hasErasure {
+				b.eraseUser("first")
+			}
+			f.waitForUnloading("a", "b")
+			if exit.isDiskLost {
+				a.restartWithEmptyDisk()
+			} else {
+				a.crash()
+				a.disk = backup
+				a.start()
+			}
+			time.Sleep(5 * time.Second)
+			f.expectCallEventCounts(roomID, a.getUserID("u"), map[string]int{"a": 2, "b": 2})
+			f.expectCallEventCounts(roomID, b.getUserID("earlier"), map[string]int{"a": 2, "b": 2})
+			f.expectCallEventCounts(roomID, b.getUserID("later"), map[string]int{"a": 0, "b": 2})
+			f.waitForUnloading("a", "b")
+		})
+	}
+}
+
+// P3: the former server gets the join, but not the leave.
+func TestRestoredFormerServerListsNoStayThatOutlastedItsExit(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
-		a, b := f.servers["a"], f.servers["b"]
-		roomID := f.shareRoom("a", "b")
-		a.applyMemberAction("owner", roomID, "@u:b", requests.ActionBan)
+		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("b", "a")
+		backup := a.copyDisk()
+		departed := b.join("departed", roomID)
+		b.join("present", roomID)
 		time.Sleep(time.Second)
-		a.join("u", roomID)
+		a.leaveRoom("u", roomID)
 		time.Sleep(time.Second)
-		a.restart() // It sends its former servers a summary, which names the join.
-		dropFromA := func(isDropped func(*pb.ReplicationMessage) bool) {
-			link := f.getLink("a", "b")
-			link.configure(func() { link.isDropped = isDropped })
-		}
-		dropFromA(func(message *pb.ReplicationMessage) bool { return message.GetHistoryPage() != nil })
+		departed.leave()
+		a.crash()
+		a.disk = backup
+		a.start()
+		time.Sleep(5 * time.Second)
+		f.expectCallEventCounts(roomID, b.getUserID("departed"), map[string]int{"a": 1, "b": 2})
+		f.expectRoster(roomID, abc[:1])
+		must(0, a.joinRoom("u", roomID))
 		time.Sleep(3 * time.Second)
-		f.cut("a", "b")
-		listEvents := func() error {
-			_, err := b.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID})
-			return err
-		}
-		if listEvents() == nil {
-			t.Fatal("the history is available during the cut, expected an interrupted fetch")
-		}
-		f.connect("a", "b")
-		dropFromA(func(message *pb.ReplicationMessage) bool { return message.GetSummary() != nil })
-		if err := listEvents(); err != nil {
-			t.Errorf("ListRoomEvents after the heal: %v", err)
-		}
+		f.expectRoster(roomID, abc[:2], b.getUserID("present"))
 	})
 }

@@ -262,18 +262,21 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Watermark, acceptsDeletions bool) {
 	r, page := reader.Room, &pb.EventBatch{}
 	if mayRead := m.MayRead(reader); mayRead || reader.wasAdmitted() {
-		// A former server may read only control events. A stream is also skipped if its events cannot advance the
+		// A stream is skipped if its events cannot advance the
 		// reader's cursor, because they lie beyond this server's watermark or beyond a deletion that the reader does
 		// not support. They would displace those of other streams.
 		isUseless := func(cursor stream.Watermark) bool {
-			return !mayRead && cursor.Stream.Class != event.ClassControl ||
-				r.GetWatermark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
+			return r.GetWatermark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
 		}
 		served := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless)
 		// Control events go first, since joins wait for them.
 		slices.SortStableFunc(served, func(a, b stream.Watermark) int { return cmp.Compare(a.Stream.Class, b.Stream.Class) })
-		page.Events = m.readEvents(reader, served, MaxPageSize)
-		if acceptsDeletions && mayRead {
+		if mayRead {
+			page.Events = m.readEvents(reader, served, MaxPageSize)
+		} else {
+			page.Events = m.readFormerEvents(reader, served)
+		}
+		if acceptsDeletions {
 			page.Deletions = r.encodeDeletions(cursors)
 		}
 	}

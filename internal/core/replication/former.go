@@ -8,7 +8,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A former server once had a joined user in the room. Nothing is pushed to it, but it may read the control events.
+// A former server once had a joined user in the room. Nothing is pushed to it, but it may read the control events,
+// and the call events that it could read then.
 // It trusts its copy for as long as that shows a user of its own, and answers bootstraps from a copy that shows no
 // user at all. So whoever ends one of those conditions awaits its watermarks: the room stays loaded, and therefore
 // active at the next start, until the former server has been sent the control events that it lacks.
@@ -75,6 +76,42 @@ func (m *Machine) checkAwaitedWatermarks(sender *Origin, watermarks map[string][
 func (m *Machine) sendFinalSummary(recipient *Origin, isAnswer, needsAnswer bool) {
 	r := recipient.Room
 	m.SendToPeer(recipient.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeWatermarks(), IsAnswer: isAnswer, NeedsAnswer: needsAnswer}))
+}
+
+// readFormerEvents returns a history page for a former server. It ends each call stream of another origin at the first
+// event that reader could not read before its last user left.
+func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent) {
+	history, sizeLimit, cost := reader.Room.history, MaxPageSize, 0
+	var isReadable func(*event.Event) bool
+	isHidden := func(signed *pb.SignedEvent) bool {
+		decoded, err := event.Decode(signed)
+		if err != nil || decoded.Stream.Class == event.ClassControl || decoded.Stream.Origin == reader.Peer.Name {
+			return err != nil
+		}
+		if isReadable == nil {
+			filter, filterCost := history.BuildReadFilter(reader.Peer.Name)
+			isReadable, cost = filter, cost+filterCost
+		}
+		return !isReadable(decoded)
+	}
+	for _, cursor := range cursors {
+		if sizeLimit <= 0 {
+			break
+		}
+		// A stream without a readable event must not use up sizeLimit, because an empty page ends the fetch.
+		read, _ := history.ReadStream(cursor.Stream, cursor.Complete, 1)
+		if cost += len(read); slices.ContainsFunc(read, isHidden) {
+			continue
+		}
+		read, size := history.ReadStream(cursor.Stream, cursor.Complete, sizeLimit)
+		cost, sizeLimit = cost+len(read), sizeLimit-size
+		if endIndex := slices.IndexFunc(read, isHidden); endIndex >= 0 {
+			read = read[:endIndex]
+		}
+		events = append(events, read...)
+	}
+	m.chargeWork(reader.Peer, cost)
+	return events
 }
 
 // isEmpty reports whether the resolved state has no joined user, except those of revoked peers. A graph without

@@ -41,6 +41,8 @@ type History interface {
 	IsCreated() bool
 	// WasAdmitted reports whether a user of the server has ever joined.
 	WasAdmitted(serverName string) bool
+	// BuildReadFilter returns which call events the server could read before its last user left, and the work that this took, in events.
+	BuildReadFilter(serverName string) (isReadable func(*event.Event) bool, cost int)
 	// IsSuspended reports whether the server has exceeded its quota of control events.
 	IsSuspended(serverName string) bool
 	// IsWithheld reports whether the server's release cannot decode the room's events.

@@ -64,6 +64,9 @@ func (s *transcript) IsCreated() bool                                { return s.
 func (s *transcript) WasAdmitted(name string) bool {
 	return s.room.FindOrigin(name) != nil && s.room.FindOrigin(name).IsParticipant
 }
+func (*transcript) BuildReadFilter(string) (func(*event.Event) bool, int) {
+	return func(*event.Event) bool { return false }, 0
+}
 func (*transcript) IsWithheld(string) bool                                { return false }
 func (*transcript) IsSuspended(string) bool                               { return false }
 func (s *transcript) AuthorizeJoin(string) error                          { return s.joinError }

@@ -1,0 +1,31 @@
+package room
+
+import (
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// BuildReadFilter returns a function that reports whether a call event precedes a state in which a user of serverName was joined,
+// so that the server could read it. That holds if its control parents are among an accepted join of such a user, the parents of an
+// event that ended one, and their ancestors. A backdated event has only earlier ancestors, so it cannot widen that set.
+//
+// It takes time in proportion to the graph, and the result is valid until the graph changes.
+func (g *Graph) BuildReadFilter(serverName string) (isReadable func(*event.Event) bool) {
+	isMarked := make([]bool, max(g.nodes.Len(), 1))
+	isMarked[noNode] = true
+	for index := range g.nodes.Len() {
+		g.countStep()
+		switch member := *g.nodes.At(index); {
+		case member.kind != kindMember || event.GetServerName(g.getKeyName(member.key)) != serverName:
+		case member.getMembership() == membershipJoin:
+			g.markAncestors(isMarked, index)
+		case g.nodes.At(member.auth[authTarget]).getMembership() == membershipJoin:
+			g.markAncestors(isMarked, g.appendNodeParents(nil, index)...)
+		}
+	}
+	return func(checked *event.Event) bool {
+		parents, err := g.appendParents(nil, checked)
+		return err == nil && !slices.ContainsFunc(parents, func(parent nodeIndex) bool { return !isMarked[parent] })
+	}
+}
