@@ -12,6 +12,6 @@ the first three repetitions of a first dial.
 **Rejected.** Doing so without a bound: browsers delay WebSockets after failures, which would cost the membership after a long outage. Doing so after a closed connection too was tried, and
 cancelled dials to a restarting server for nothing.
 
-**Cost.** Up to five more cancelled WebSockets in a silent outage. A balancer that needs over 14 s to remove a node still leaves the browser waiting.
+**Cost.** Up to five more cancelled WebSockets in a silent outage. The bound left the browser waiting in a longer one, and [is gone](browser-misses-grace-after-power-loss.md).
 
 **Tests.** The two "whose probes hang" in `web/test/unit/failover.test.ts`.

@@ -39,6 +39,8 @@ const handshakeMargin = 0.5 * second;
 const minHandshakeTimeout = 2.5 * second;
 /** P6: covers four round trips of 1 s, for TCP, TLS 1.2 and the upgrade. */
 const maxHandshakeTimeout = 4.4 * second;
+/** The longest delay with which Chromium starts a WebSocket after many have failed or were cancelled. */
+const maxThrottlingDelay = 5 * second;
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
 export interface TransportOptions extends Pick<ServerOptions, "token"> {
@@ -98,6 +100,11 @@ export class Transport implements ConnectionListener {
   #dialCount = 0;
   /** The URLs that were dialled or lost since the last frame, oldest first. */
   #history: string[] = [];
+  /**
+   * For each `nodeUrl` whose probe has timed out since the last frame, the time from which a dial skips the probe.
+   * It is Infinity if a probe has been answered or refused since then.
+   */
+  readonly #unprobedDialTimes = new Map<string, number>();
   #earliestDialTime = 0;
   /** True from the first connection on, unless its Join is shed. */
   #mayHaveLease = false;
@@ -230,6 +237,7 @@ export class Transport implements ConnectionListener {
     this.#standby?.close();
     this.#standby = undefined;
     this.#dialCount = 0;
+    this.#unprobedDialTimes.clear();
     this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
     this.#hasRedialPhase = false;
     if (this.#needsEcho) this.sendKeepAlive();
@@ -308,7 +316,7 @@ export class Transport implements ConnectionListener {
   }
 
   async #runDial(index: number, nodeUrl: string, serverUrl: string): Promise<void> {
-    const { clock, socketConstructor, probeServer, serverUrls } = this.options;
+    const { clock, socketConstructor, probeServer } = this.options;
     const dial: Dial = {
       index,
       nodeUrl,
@@ -321,12 +329,11 @@ export class Transport implements ConnectionListener {
       probe: "skipped",
       handshakeStartedAt: Infinity,
     };
-    const isReplacement = probeServer !== undefined && this.#cancelHungWebSockets(dial);
+    if (probeServer && !this.#cancelHungWebSockets(dial) && !this.#claimUnprobedDial(dial)) dial.probe = "pending";
     this.#dials.add(dial);
     this.#startDialTimeout(dial);
     try {
-      if (probeServer && !isReplacement && index % unprobedDialPeriod >= serverUrls.count) {
-        dial.probe = "pending";
+      if (dial.probe === "pending") {
         await this.#runProbe(dial);
         if (!this.#dials.has(dial)) return;
       } else if (probeServer && this.#dials.size > 1) {
@@ -353,13 +360,35 @@ export class Transport implements ConnectionListener {
     // A node that has closed the connection has closed the pooled ones too.
     if (this.#mayHaveLease && !this.active) return false;
     const earlier = [...this.#dials].filter(({ serverUrl }) => serverUrl === next.serverUrl);
-    const dialCount = this.active ? replacingDialCount.afterSilence : replacingDialCount.withoutLease;
     const timeout = this.#getHandshakeTimeout(next.index);
     const maySucceed = ({ probe, handshakeStartedAt }: Dial) =>
       probe === "answered" || (probe === "skipped" && next.startedAt - handshakeStartedAt <= timeout);
-    if (next.index >= dialCount || earlier.length === 0 || earlier.some(maySucceed)) return false;
+    if (this.#isLateDial(next) || earlier.length === 0 || earlier.some(maySucceed)) return false;
     for (const dial of earlier) if (dial.probe === "skipped") this.#cancelDial(dial);
     return true;
+  }
+
+  #isLateDial({ index }: Dial): boolean {
+    return index >= replacingDialCount[this.active ? "afterSilence" : "withoutLease"];
+  }
+
+  /**
+   * Returns whether `dial` skips its probe. P6: while the probes to a URL time out, one in each `maxHandshakeTimeout`
+   * does. Those probes send no packet: they wait for pooled connections in TCP's backoff, which no abort closes.
+   */
+  #claimUnprobedDial(dial: Dial): boolean {
+    const dueAt = this.#unprobedDialTimes.get(dial.serverUrl) ?? Infinity;
+    if (dueAt === Infinity || !this.#isLateDial(dial)) {
+      return dial.index % unprobedDialPeriod < this.options.serverUrls.count;
+    }
+    if (dial.startedAt < dueAt) return false;
+    this.#unprobedDialTimes.set(dial.serverUrl, dial.startedAt + maxHandshakeTimeout);
+    return true;
+  }
+
+  #scheduleUnprobedDial(nodeUrl: string): void {
+    const dueAt = this.options.clock.getTime() + redialTimeout;
+    this.#unprobedDialTimes.set(nodeUrl, Math.min(dueAt, this.#unprobedDialTimes.get(nodeUrl) ?? Infinity));
   }
 
   /** Returns how long a WebSocket may connect before the dial with `index` replaces it. A script sees no progress. */
@@ -372,7 +401,13 @@ export class Transport implements ConnectionListener {
   async #runProbe(dial: Dial): Promise<void> {
     const { probeServer, serverUrls } = this.options;
     const mode = serverUrls.hasCrossOriginHealthCheck(dial.nodeUrl) ? "cors" : "no-cors";
-    await probeServer?.(`${dial.serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal, mode);
+    try {
+      await probeServer?.(`${dial.serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal, mode);
+    } finally {
+      if (this.#dials.has(dial) && this.#unprobedDialTimes.has(dial.serverUrl)) {
+        this.#unprobedDialTimes.set(dial.serverUrl, Infinity);
+      }
+    }
     if (this.#dials.has(dial)) this.#handleProbeAnswer(dial);
   }
 
@@ -394,7 +429,10 @@ export class Transport implements ConnectionListener {
   }
 
   #startDialTimeout(dial: Dial): void {
-    dial.timeoutTimer.start(this.#mayHaveLease ? redialTimeout : firstDialTimeout);
+    // A throttled WebSocket must outlast the start of the next one, and have time for its handshake.
+    const mayBeThrottled = dial.probe !== "pending" && this.#isLateDial(dial) && this.#unprobedDialTimes.size > 0;
+    const timeout = mayBeThrottled ? maxThrottlingDelay + maxHandshakeTimeout : redialTimeout;
+    dial.timeoutTimer.start(this.#mayHaveLease ? timeout : firstDialTimeout);
   }
 
   #findDial(connection: Connection): Dial | undefined {
@@ -408,6 +446,7 @@ export class Transport implements ConnectionListener {
     else {
       this.#spreadRedial(dial);
       if (!(error instanceof DialTimeoutError)) this.#backOffFirstDial(dial);
+      else if (dial.probe === "pending") this.#scheduleUnprobedDial(dial.nodeUrl);
       this.#handleFailure(error);
     }
   }

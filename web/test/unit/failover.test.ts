@@ -145,7 +145,7 @@ for (const [name, deliveredShare] of Object.entries({ after: 1, during: 0.9 })) 
   });
 }
 
-test("a browser whose probes hang replaces its hung WebSocket within 3 s, but only at first", async () => {
+test("a browser whose probes hang replaces its hung WebSocket within 3 s at first", async () => {
   const { clock, sockets } = await startTransport({ probeServer: () => new Promise(() => undefined) });
   sockets[0]?.dispatchEvent(new Event("open"));
   sockets[0]?.deliver({ case: "welcome", value: {} });
@@ -155,9 +155,64 @@ test("a browser whose probes hang replaces its hung WebSocket within 3 s, but on
     assert.deepEqual(listOpenDials(), [index]);
     await clock.advance(3 * second);
   }
-  await clock.advance(50 * second);
-  assert.ok(sockets.length <= 10, `${sockets.length} WebSockets would make Chromium delay the next one`);
 });
+
+test("a browser whose probes no longer hang, and fail, opens few WebSockets", async () => {
+  let isRefused = false;
+  const probeServer = () => (isRefused ? Promise.reject(new Error("refused")) : new Promise<void>(() => undefined));
+  const { clock, sockets } = await startTransport({ probeServer });
+  sockets[0]?.dispatchEvent(new Event("open"));
+  sockets[0]?.deliver({ case: "welcome", value: {} });
+  await clock.advance(40 * second);
+  isRefused = true;
+  await clock.advance(second);
+  const earlierCount = sockets.length;
+  await clock.advance(50 * second);
+  const count = sockets.length - earlierCount;
+  assert.ok(count <= 3, `${count} further WebSockets would make Chromium delay the next one`);
+});
+
+for (const fault of ["silent", "closed"]) {
+  test(`a browser whose probes hang for minutes keeps sending SYNs, after its connection is ${fault}`, async () => {
+    const { clock, sockets } = await startTransport({ probeServer: () => new Promise(() => undefined) });
+    sockets[0]?.dispatchEvent(new Event("open"));
+    sockets[0]?.deliver({ case: "welcome", value: {} });
+    if (fault === "closed") sockets[0]?.dispatchEvent(new Event("close"));
+    const lifetimes = new Map<unknown, { createdAt: number; closedAt: number }>();
+    for (let now = 0; now < 200 * second; now += 0.1 * second) {
+      for (const socket of sockets.slice(1).filter(({ isClosed }) => !isClosed))
+        lifetimes.set(socket, { createdAt: lifetimes.get(socket)?.createdAt ?? now, closedAt: now });
+      await clock.advance(0.1 * second);
+    }
+    assert.ok(lifetimes.size <= 55, `${lifetimes.size} WebSockets in 200 s`);
+    // Chromium delays each WebSocket after the tenth by up to 5 s, and connects one at a time.
+    // TCP repeats a SYN after 1, 3 and 7 s.
+    for (const delays of [[0], [5], [1, 5], [5, 1]]) {
+      const attempts = [...lifetimes.values()]
+        .map(({ createdAt, closedAt }, index) => ({
+          readyAt: createdAt + (index < 10 ? 0 : (delays[index % delays.length] ?? 0)) * second,
+          closedAt,
+        }))
+        .sort((left, right) => left.readyAt - right.readyAt);
+      let busyUntil = 0;
+      const synTimes = attempts.flatMap(({ readyAt, closedAt }) => {
+        const startedAt = Math.max(readyAt, busyUntil);
+        busyUntil = Math.max(busyUntil, closedAt);
+        return [0, 1, 3, 7]
+          .map((offset) => startedAt + offset * second)
+          .filter((time) => time + 0.5 * second <= closedAt);
+      });
+      for (let returnedAt = 15 * second; returnedAt < 180 * second; returnedAt += 0.1 * second) {
+        const delay = (synTimes.find((time) => time >= returnedAt) ?? Infinity) - returnedAt;
+        // P6: the grace period of 9 s, less the 5 s in which the device may not reach the server.
+        assert.ok(
+          delay <= 4 * second,
+          `at ${returnedAt / second} s with the delays ${delays.join()}, the next SYN is ${delay / second} s away`,
+        );
+      }
+    }
+  });
+}
 
 test("a browser whose probes hang replaces its hung first dial", async () => {
   const { clock, sockets } = await startTransport({ probeServer: () => new Promise(() => undefined) });
