@@ -31,3 +31,18 @@ func TestEveryAddressOfAServerIsDialled(t *testing.T) {
 		waitForPath(t, a, b, direct, 3*dialInterval+4*roundTrip)
 	})
 }
+
+func TestDiagnosisPassesIfAnyAddressAnswers(t *testing.T) {
+	runFederation(t, 2, func(t *testing.T, f *testFederation) {
+		a, b := f.servers[0], f.servers[1]
+		f.GetHost("off").PowerOff()
+		a.installVersion(mustEdit(f.directory.ChangeAddress(authority, b.name, "off:1", b.name+":2", b.name+":1")))
+		for range 3 {
+			for _, step := range a.Diagnose(t.Context(), b.name) {
+				if !step.HasPassed {
+					t.Errorf("the step %q failed: %s", step.Name, step.Detail)
+				}
+			}
+		}
+	})
+}

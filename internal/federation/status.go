@@ -62,22 +62,14 @@ func (p *peer) getStatus(now clock.Time) *pb.PeerStatus {
 func (n *Network) Diagnose(ctx context.Context, name string) []*pb.DiagnosisStep {
 	ctx, cancel := context.WithTimeoutCause(ctx, diagnosisTimeout, errHandshakeTimeout)
 	defer cancel()
-	var (
-		address string
-		socket  net.Conn
-		c       *connection
-	)
-	steps := []struct {
-		name string
-		run  func() (detail string, err error)
-	}{
-		{"directory entry", func() (string, error) {
+	var addresses []string
+	report, hasPassed := runDiagnosisSteps([]diagnosisStep{
+		{"directory entry", func() (_ string, err error) {
 			if name == n.options.ServerName {
 				return "", fmt.Errorf("%q is this server", name)
 			}
-			addresses, err := n.listAddresses(name)
-			address = strings.Join(addresses, " or ")
-			return fmt.Sprintf("listed in directory version %d, dialled at %s", n.options.Directory.Get().GetVersion(), address), err
+			addresses, err = n.listAddresses(name)
+			return fmt.Sprintf("listed in directory version %d, dialled at %s", n.options.Directory.Get().GetVersion(), strings.Join(addresses, " or ")), err
 		}},
 		{"local signing key", func() (string, error) {
 			local, err := n.loadIdentity()
@@ -87,14 +79,67 @@ func (n *Network) Diagnose(ctx context.Context, name string) []*pb.DiagnosisStep
 			err = n.options.Directory.Get().AuthenticateServer(n.options.ServerName, local.publicKey)
 			return "holds the current key " + directory.FormatPublicKey(local.publicKey), err
 		}},
+	})
+	if hasPassed {
+		report = append(report, n.diagnoseAddresses(ctx, name, addresses)...)
+	}
+	if len(addresses) > 0 {
+		linkReport, _ := runDiagnosisSteps([]diagnosisStep{{"link", func() (string, error) { return n.describeLink(name) }}})
+		report = append(report, linkReport...)
+	}
+	return report
+}
+
+type diagnosisStep struct {
+	name string
+	run  func() (detail string, err error)
+}
+
+// runDiagnosisSteps stops at the first step that fails.
+func runDiagnosisSteps(steps []diagnosisStep) (report []*pb.DiagnosisStep, hasPassed bool) {
+	for _, step := range steps {
+		detail, err := step.run()
+		if err != nil {
+			return append(report, &pb.DiagnosisStep{Name: step.name, Detail: formatReason(err)}), false
+		}
+		report = append(report, &pb.DiagnosisStep{Name: step.name, HasPassed: true, Detail: detail})
+	}
+	return report, true
+}
+
+// diagnoseAddresses dials all addresses at once, because one node suffices for a link. It returns the report of the first
+// that passes, or else the longest.
+func (n *Network) diagnoseAddresses(ctx context.Context, name string, addresses []string) (longest []*pb.DiagnosisStep) {
+	reports := make(chan []*pb.DiagnosisStep, len(addresses))
+	for _, address := range addresses {
+		go func() { reports <- n.diagnoseAddress(ctx, name, address) }()
+	}
+	for range addresses {
+		report := <-reports
+		if report[len(report)-1].HasPassed {
+			return report
+		}
+		if len(report) > len(longest) {
+			longest = report
+		}
+	}
+	return longest
+}
+
+func (n *Network) diagnoseAddress(ctx context.Context, name, address string) []*pb.DiagnosisStep {
+	var (
+		socket net.Conn
+		c      *connection
+	)
+	report, _ := runDiagnosisSteps([]diagnosisStep{
 		{"TCP connection", func() (_ string, err error) {
 			start := n.options.Clock.Now()
-			socket, err = n.dialSocket(ctx, name)
+			socket, err = n.options.Dial(ctx, "tcp", address)
 			if err != nil {
 				return "", fmt.Errorf("connect to %s: %w", address, explainFailure(ctx, err))
 			}
-			guardSocket(ctx, socket) // The deferred cancel closes it.
-			return fmt.Sprintf("connected in %v", n.options.Clock.Now().Sub(start).Round(time.Millisecond)), nil
+			guardSocket(ctx, socket) // The end of ctx closes it.
+			return fmt.Sprintf("connected to %s in %v", address, n.options.Clock.Now().Sub(start).Round(time.Millisecond)), nil
 		}},
 		{"TLS handshake", func() (_ string, err error) {
 			c, err = n.startTLS(socket, tls.Client)
@@ -107,25 +152,7 @@ func (n *Network) Diagnose(ctx context.Context, name string) []*pb.DiagnosisStep
 			}
 			return fmt.Sprintf("both keys are current, and the peer has directory version %d", c.peerDirectoryVersion), explainFailure(ctx, err)
 		}},
-	}
-	var report []*pb.DiagnosisStep
-	addStep := func(name, detail string, err error) {
-		if err != nil {
-			detail = formatReason(err)
-		}
-		report = append(report, &pb.DiagnosisStep{Name: name, HasPassed: err == nil, Detail: detail})
-	}
-	for _, step := range steps {
-		detail, err := step.run()
-		addStep(step.name, detail, err)
-		if err != nil {
-			break
-		}
-	}
-	if address != "" {
-		detail, err := n.describeLink(name)
-		addStep("link", detail, err)
-	}
+	})
 	return report
 }
 
