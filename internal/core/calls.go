@@ -27,7 +27,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	case call.BootstrapRoom:
 		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleBootstrap(effect.Join, r.getCall(), err) })
 	case call.JoinRoom:
-		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID)
+		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.IsRejoin)
 		e.calls.HandleRoomJoin(effect.Join, err)
 	case *call.Commit:
 		committed, err := e.commitEvent(e.rooms[effect.Room.ID], effect.Body)

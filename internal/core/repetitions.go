@@ -48,12 +48,10 @@ func (e *Engine) updateRestoreSource(r *room) {
 	}
 }
 
-// checkRevertedRestrictions fails if a reverted lock or ban forbids userID to join. The graph must not be busy.
+// checkRevertedRestrictions fails if a reverted lock, ban or kick forbids userID to join.
 func (r *room) checkRevertedRestrictions(userID string) error {
-	if r.getState().MayHaveRevertedEvents() {
-		if _, err := r.control.FindRevertedEvents(); err != nil {
-			return r.convertGraphError(err)
-		}
+	if err := r.control.RefreshRevertedEvents(); err != nil {
+		return r.convertGraphError(err)
 	}
 	return r.getState().CheckRevertedRestrictions(userID)
 }

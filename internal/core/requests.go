@@ -140,7 +140,7 @@ func (e requestHost) JoinRoom(roomID, userID string, finish func(*event.Event, e
 			finish(nil, err)
 			return
 		}
-		finish(e.joinRoom(r, userID))
+		finish(e.joinRoom(r, userID, false))
 	})
 }
 

@@ -6,8 +6,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// joinRoom makes a local user a member of the room. It returns nil if the user already is one.
-func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
+// joinRoom makes a local user a member of the room. It returns nil if the user already is one. A join replaces a
+// reverted kick, unless isRejoin marks it as automatic.
+func (e *Engine) joinRoom(r *room, userID string, isRejoin bool) (*event.Event, error) {
 	if err := r.checkIdle(); err != nil {
 		return nil, err
 	}
@@ -23,11 +24,12 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if err := r.checkRevertedRestrictions(userID); err != nil {
 		return nil, err
 	}
-	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	if r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		if err := e.checkRoomCount(userID); err != nil {
+			return nil, err
+		}
+	} else if _, reverted := r.getState().GetRevertedExclusion(userID); isRejoin || reverted != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
 		return nil, nil
-	}
-	if err := e.checkRoomCount(userID); err != nil {
-		return nil, err
 	}
 	committed, err := e.commitEvent(r, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 	return committed, r.explainRefusedJoin(userID, err)

@@ -22,6 +22,15 @@ func (g *Graph) FindRevertedEvents() ([]room.RevertedEvent, error) {
 	return found, nil
 }
 
+// RefreshRevertedEvents runs FindRevertedEvents if that is due, and returns ErrBusy while its result is not known.
+func (g *Graph) RefreshRevertedEvents() error {
+	if err := g.CheckIdle(); err != nil || !g.GetState().MayHaveRevertedEvents() {
+		return err
+	}
+	_, err := g.FindRevertedEvents()
+	return err
+}
+
 // BuildRepetition returns an unsigned body with the sender and the effect of a stored event, or nil if the store has failed.
 func (g *Graph) BuildRepetition(id event.ID) *pb.Event {
 	state, reverted := g.GetState(), g.findStored(id)
@@ -33,7 +42,7 @@ func (g *Graph) BuildRepetition(id event.ID) *pb.Event {
 	if levels := body.GetPowerLevels(); levels != nil {
 		repetition = state.BuildLevelChange(string(body.IntentUserId), levels.Users[string(body.IntentUserId)])
 	}
-	repetition.Sender = body.Sender
+	repetition.Sender, repetition.RepeatedEvent = body.Sender, id[:]
 	return repetition
 }
 

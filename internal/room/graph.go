@@ -363,7 +363,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	if writer := g.findOrigin(event.GetServerName(added.sender)); added.isBaseline && g.compareDepths(index, writer.baseline) > 0 {
 		writer.baseline = index
 	}
-	g.observeAppended(index)
+	g.observeAppended(index, added.repeatedID)
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.

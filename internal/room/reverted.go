@@ -16,8 +16,8 @@ import (
 // The answer depends only on the graph, so a restart loses none and a replay invents none. What had lost at the baseline
 // stays lost, and a server of an earlier release has no baseline.
 //
-// A repetition can lose again, and its server can be down. So until a reverted lock or ban of any origin is back, the
-// server admits no user whom it forbids, and keeps its baseline.
+// A repetition can lose again, and its server can be down. So until a reverted lock, ban or kick of any origin is back, the
+// server answers requests as if it were in force, and keeps its baseline.
 
 // RevertedEvent is a member event or a moderator's event whose value is to be written again.
 type RevertedEvent struct {
@@ -34,10 +34,12 @@ type revertedEvents struct {
 	// found is the result of FindRevertedEvents, when the graph had nodeCount nodes.
 	found     []RevertedEvent
 	nodeCount nodeIndex
-	// restrictions has the reverted locks and bans of every origin.
+	// restrictions has the reverted locks, bans and kicks of every origin, and the events that a superseded ban blocks.
 	restrictions []nodeIndex
 	// lastMerge is the last node with several parents.
 	lastMerge nodeIndex
+	// originals maps each repetition to the requested event that it repeats, directly or through others.
+	originals map[nodeIndex]nodeIndex
 }
 
 // findBaseline returns the baseline, or noNode if the rules of version 3 apply to it. A server without one borrows the
@@ -65,9 +67,10 @@ func (g *Graph) hasForkSinceBaseline() bool {
 }
 
 // observeAppended notes an accepted event. One that is resolved as the only head takes effect, and can only be replaced.
-func (g *Graph) observeAppended(index nodeIndex) {
-	appended := g.nodes.At(index)
-	if appended.kind == kindUpgrade || appended.isPowerEvent() && (len(g.heads) > 1 || g.isLoading || len(g.reverted.restrictions) > 0) {
+func (g *Graph) observeAppended(index nodeIndex, repeatedID []byte) {
+	g.linkRepetition(index, repeatedID)
+	appended := *g.nodes.At(index)
+	if appended.kind == kindUpgrade || g.hasRestrictionOfKey(appended.key) || appended.isPowerEvent() && (len(g.heads) > 1 || g.isLoading || len(g.reverted.restrictions) > 0) {
 		g.reverted.isHandled = false
 	}
 }
@@ -93,22 +96,47 @@ func (g *Graph) mayBeBaseline() bool {
 	return !isPending && (g.GetVersion() == event.RoomVersion || baseline != noNode)
 }
 
-// CheckRevertedRestrictions fails if a lock or ban that the last FindRevertedEvents found forbids userID to join.
+// CheckRevertedRestrictions fails if a lock, ban or kick that the last FindRevertedEvents found forbids userID to join.
 func (g *Graph) CheckRevertedRestrictions(userID string) error {
-	if len(g.reverted.restrictions) == 0 || !g.hasForkSinceBaseline() {
+	if len(g.reverted.restrictions) == 0 {
 		return nil
 	}
-	membership, userKey := g.GetMembership(userID), g.findKey(userID)
-	for _, index := range g.reverted.restrictions {
-		g.countStep()
-		switch source := *g.nodes.At(index); {
-		case source.key == userKey:
-			return newForbiddenError("%s has banned %s from the room, and a concurrent event has undone that ban until it is repeated", g.copyKeyName(source.sender), userID)
-		case source.key == joinRulesKey && membership != membershipInvite && membership != membershipJoin:
-			return newForbiddenError("%s is not invited, and a concurrent event has undone the room's lock until it is repeated or a moderator sets the join rule", userID)
-		}
+	membership, exclusion := g.GetMembership(userID), g.findRevertedRestriction(g.findKey(userID))
+	isLockReverted := g.findRevertedRestriction(joinRulesKey) != noNode
+	switch source := *g.nodes.At(exclusion); {
+	case source.getMembership() == membershipBan:
+		return newForbiddenError("%s has banned %s from the room, and a concurrent event has undone that ban until it is repeated", g.copyKeyName(source.sender), userID)
+	case exclusion != noNode && (isLockReverted || g.GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC):
+		return newForbiddenError("%s has kicked %s from the invite-only room, and a concurrent event has undone that kick until it is repeated", g.copyKeyName(source.sender), userID)
+	case isLockReverted && membership != membershipInvite && membership != membershipJoin:
+		return newForbiddenError("%s is not invited, and a concurrent event has undone the room's lock until it is repeated or a moderator sets the join rule", userID)
 	}
 	return nil
+}
+
+// GetRevertedExclusion returns the ban or kick of userID that the last FindRevertedEvents found, and the membership
+// that it sets. Without one, the membership is UNSPECIFIED.
+func (g *Graph) GetRevertedExclusion(userID string) (event.ID, pb.RoomMembership) {
+	index := g.findRevertedRestriction(g.findKey(userID))
+	if index == noNode {
+		return event.ID{}, membershipNone
+	}
+	return g.nodes.At(index).id, g.nodes.At(index).getMembership()
+}
+
+// findRevertedRestriction returns the reverted lock, ban or kick of key, or noNode.
+func (g *Graph) findRevertedRestriction(key keyIndex) nodeIndex {
+	for _, index := range g.reverted.restrictions {
+		g.countStep()
+		if g.nodes.At(index).key == key && g.isRestriction(index) && g.hasForkSinceBaseline() {
+			return index
+		}
+	}
+	return noNode
+}
+
+func (g *Graph) hasRestrictionOfKey(key keyIndex) bool {
+	return slices.ContainsFunc(g.reverted.restrictions, func(index nodeIndex) bool { return g.nodes.At(index).key == key })
 }
 
 // FindRevertedEvents computes the result of GetRevertedEvents, in time in proportion to the graph. MayHaveRevertedEvents must hold.
@@ -136,11 +164,14 @@ func (g *Graph) FindRevertedEvents() {
 		if index = cmp.Or(r.findRepeatedJoin(index), index); !g.isReverted(index) {
 			continue
 		}
-		if source := *g.nodes.At(index); source.getMembership() == membershipBan || source.kind == kindJoinRules && g.isRestriction(index) {
+		prerequisites := r.listPrerequisites(index)
+		if len(prerequisites) > 0 || g.nodes.At(index).kind != kindPowerLevels && g.isRestriction(index) {
 			restrictions = append(restrictions, index)
 		}
-		if substitute := g.findSubstitute(index); isOwn && (substitute != "" || g.getOrigin(index) == g.LocalServer) {
-			found = append(found, RevertedEvent{ID: g.nodes.At(index).id, Substitute: substitute})
+		for _, repeated := range append(prerequisites, index) {
+			if substitute := g.findSubstitute(repeated); isOwn && (substitute != "" || g.getOrigin(repeated) == g.LocalServer) {
+				found = append(found, RevertedEvent{ID: g.nodes.At(repeated).id, Substitute: substitute})
+			}
 		}
 	}
 	g.reverted.found, g.reverted.restrictions, g.reverted.nodeCount = found, restrictions, g.nodes.Len()
@@ -170,7 +201,7 @@ func (g *Graph) GetRevertedEvents() (found []RevertedEvent, isCurrent bool) {
 // FinishRepetitions reports that each result of GetRevertedEvents has been repeated, or cannot be.
 func (g *Graph) FinishRepetitions() {
 	remaining := slices.DeleteFunc(g.reverted.restrictions, func(index nodeIndex) bool { return !g.isReverted(index) })
-	g.reverted = revertedEvents{isHandled: true, restrictions: remaining, lastMerge: g.reverted.lastMerge}
+	g.reverted = revertedEvents{isHandled: true, restrictions: remaining, lastMerge: g.reverted.lastMerge, originals: g.reverted.originals}
 }
 
 // isReverted reports whether the resolved state lacks the value of the event at index, which version 3 would select. A
@@ -196,7 +227,7 @@ func (g *Graph) isReverted(index nodeIndex) bool {
 	}
 	// A successor that was written to replace the event stands, even if version 3 would drop it.
 	isReplaced := source.kind == kindMember && g.hasTakenEffect(index) || source.kind != kindMember && current < g.lineages.Len() && g.descendsFrom(current, index)
-	return !hasEffect && !isReplaced && (current == noNode || g.descendsFrom(index, current) || g.getRestrictiveness(current) <= g.getRestrictiveness(index))
+	return !hasEffect && !isReplaced && (current == noNode || g.descendsFrom(index, g.getOriginal(current)) || g.getRestrictiveness(current) <= g.getRestrictiveness(index))
 }
 
 // findCurrentLevelEvent returns the event that sets the level of userID in the resolved state, or noNode.

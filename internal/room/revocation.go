@@ -138,7 +138,7 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 	if r.nodes.At(index).kind == kindUpgrade {
 		return statusKept
 	}
-	if r.upgrades.hasLost(index) {
+	if r.upgrades.hasLost(index) || r.upgrades.assumed != nil && r.isSuperseded(index, awaited) {
 		return statusDropped
 	}
 	// Most events are first joins, which depend on nothing but the join rule.

@@ -22,6 +22,8 @@ type JoinRoom struct {
 	Join   *Join
 	Room   *Room
 	UserID string
+	// IsRejoin marks an automatic rejoin, which is no decision of the user.
+	IsRejoin bool
 }
 
 // Commit signs, applies and pushes a call event. The owner answers with HandleCommit.

@@ -162,7 +162,7 @@ func (m *Machine) admitJoin(j *Join) {
 		return
 	}
 	m.setState(j, joinCommitting)
-	m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.session.userID})
+	m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.session.userID, IsRejoin: j.message.IsRejoin})
 }
 
 func (m *Machine) checkAdmission(j *Join) error {

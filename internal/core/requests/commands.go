@@ -156,6 +156,13 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 	}
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
 		relation := r.getState().GetMembership(targetID)
+		if action == ActionUnban {
+			ban, err := r.buildRevertedBan(targetID)
+			if err != nil {
+				return nil, err
+			}
+			relation = cmp.Or(ban.GetMember().GetMembership(), relation)
+		}
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has no open invite", typedID)

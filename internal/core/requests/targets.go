@@ -57,7 +57,11 @@ func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID 
 		isTarget := func(entry *roster.Entry) bool { return slices.Contains(result.UserIds, entry.UserID) }
 		previousCount := r.countAdmittedEntries(isTarget)
 		for index, targetID := range result.UserIds {
-			err := commit(build(r, targetID))
+			body, err := build(r, targetID)
+			if err == nil {
+				err = r.applyRevertedBan(body, commit)
+			}
+			err = commit(body, err)
 			if index > 0 && apierror.IsFinal(err) { // A final refusal means that nothing has changed.
 				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request may have taken effect for %s, and has failed for %s: %v", result.UserIds[0], targetID, err)
 			}

@@ -354,6 +354,9 @@ type Event struct {
 	// Set in a control event of a room that was created with version 2, if the origin has nothing left to repeat there.
 	// The origin repeats what a resolution of version 2 undoes from this event on. Other servers ignore it.
 	IsBaseline bool `protobuf:"varint,13,opt,name=is_baseline,json=isBaseline,proto3" json:"is_baseline,omitempty"`
+	// Set in a control event that a server wrote to repeat another: that event's ID. It affects only what servers repeat
+	// and refuse later. Authorisation and state resolution ignore it.
+	RepeatedEvent []byte `protobuf:"bytes,25,opt,name=repeated_event,json=repeatedEvent,proto3" json:"repeated_event,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//
 	//	*Event_Create
@@ -496,6 +499,13 @@ func (x *Event) GetIsBaseline() bool {
 		return x.IsBaseline
 	}
 	return false
+}
+
+func (x *Event) GetRepeatedEvent() []byte {
+	if x != nil {
+		return x.RepeatedEvent
+	}
+	return nil
 }
 
 func (x *Event) GetContent() isEvent_Content {
@@ -1234,7 +1244,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe5\a\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8c\b\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1251,7 +1261,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x10erased_before_ms\x18\x0f \x01(\x03R\x0eerasedBeforeMs\x12&\n" +
 	"\x0fconfirmed_at_ms\x18\x0e \x01(\x03R\rconfirmedAtMs\x12\x1f\n" +
 	"\vis_baseline\x18\r \x01(\bR\n" +
-	"isBaseline\x121\n" +
+	"isBaseline\x12%\n" +
+	"\x0erepeated_event\x18\x19 \x01(\fR\rrepeatedEvent\x121\n" +
 	"\x06create\x18\x10 \x01(\v2\x17.rollcall.v1.RoomCreateH\x00R\x06create\x12=\n" +
 	"\fpower_levels\x18\x11 \x01(\v2\x18.rollcall.v1.PowerLevelsH\x00R\vpowerLevels\x127\n" +
 	"\n" +

@@ -1,0 +1,76 @@
+package room
+
+import (
+	"cmp"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// A repetition is no new decision. In the search for reverted events it has the causal position of its original, so an
+// event that replaces the original supersedes the repetition too, even if it is concurrent with it or precedes it.
+
+// linkRepetition records that the accepted event at index repeats repeatedID. It ignores an ID that is not that of an
+// earlier event of the same key.
+func (g *Graph) linkRepetition(index nodeIndex, repeatedID []byte) {
+	if len(repeatedID) != len(event.ID{}) {
+		return
+	}
+	repeated, isPresent := g.findNode(event.ID(repeatedID))
+	if !isPresent || g.nodes.At(repeated).key != g.nodes.At(index).key {
+		return
+	}
+	if g.reverted.originals == nil {
+		g.reverted.originals = make(map[nodeIndex]nodeIndex)
+	}
+	g.reverted.originals[index] = g.getOriginal(repeated)
+}
+
+// getOriginal returns the requested event that the event at index repeats, or index if that is no repetition.
+func (g *Graph) getOriginal(index nodeIndex) nodeIndex {
+	return cmp.Or(g.reverted.originals[index], index)
+}
+
+// isSuperseded reports whether index is a repetition whose original a kept event replaces, other than a descendant of
+// index. It adds the undecided candidates to awaited.
+func (r *resolution) isSuperseded(index nodeIndex, awaited *dependencies) bool {
+	original := r.getOriginal(index)
+	if original == index || !r.descendsFrom(index, original) {
+		return false
+	}
+	for _, other := range r.listKeyEvents(r.lineages.At(index).key, r.ancestors) {
+		decision := r.getOriginal(other)
+		if decision == original || !r.descendsFrom(decision, original) || r.descendsFrom(other, index) {
+			continue
+		}
+		switch r.getStatus(other) {
+		case statusKept:
+			return true
+		case statusUndecided:
+			awaited.concurrent = append(awaited.concurrent, other)
+		case statusDropped:
+		}
+	}
+	return false
+}
+
+// listPrerequisites returns the events to repeat ahead of the reverted event at index, if the resolved state has a
+// superseded ban of its target: the last unban, and for a join the invite that it accepted.
+func (r *resolution) listPrerequisites(index nodeIndex) []nodeIndex {
+	source := *r.nodes.At(index)
+	current := r.keys.At(source.key).current
+	if r.nodes.At(current).getMembership() != membershipBan || r.getOriginal(current) == current {
+		return nil
+	}
+	unban := index
+	for unban != noNode && !r.isUnban(r.nodes.At(unban)) {
+		r.countStep()
+		unban = r.nodes.At(unban).auth[authTarget]
+	}
+	if unban == noNode || unban == index || source.getMembership() == membershipBan || r.getStatus(unban) != statusKept {
+		return nil
+	}
+	if previous := source.auth[authTarget]; source.getMembership() == membershipJoin && r.nodes.At(previous).getMembership() == membershipInvite {
+		return []nodeIndex{unban, previous}
+	}
+	return []nodeIndex{unban}
+}
