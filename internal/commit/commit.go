@@ -37,8 +37,9 @@ type Mirror interface {
 	Append(batch *store.Batch, payload []byte) uint64
 	// MarkDurable reports that the records up to index are on this server's disk.
 	MarkDurable(index uint64)
-	// NotifyMirrored calls notify once a mirror has the records up to index, or none is reachable.
-	NotifyMirrored(index uint64, notify func(isMirrored bool))
+	// NotifyMirrored calls notify once a mirror has the records up to index, or none is reachable. A nonzero
+	// failoverDeadline bounds the wait for a link after a failover.
+	NotifyMirrored(index uint64, failoverDeadline clock.Time, notify func(isMirrored bool))
 }
 
 // Options are the dependencies of a Pipeline.
@@ -76,8 +77,13 @@ type Batch struct {
 	// syncInterval is the least time from this batch's sync to the next.
 	syncInterval time.Duration
 	effects      []func()
-	receipts     []func(isMirrored bool)
+	receipts     []pendingReceipt
 	released     chan struct{}
+}
+
+type pendingReceipt struct {
+	failoverDeadline clock.Time
+	notify           func(isMirrored bool)
 }
 
 // New returns a Pipeline with an empty batch.
@@ -129,9 +135,14 @@ func (p *Pipeline) AddEffect(effect func()) { p.open.effects = append(p.open.eff
 
 // AddReceipt calls acknowledge once the open batch is mirrored, or durable with no mirror reachable.
 func (p *Pipeline) AddReceipt(eventID []byte, acknowledge func(*pb.Receipt)) {
-	p.open.receipts = append(p.open.receipts, func(isMirrored bool) {
+	p.AddReceiptWithDeadline(eventID, 0, acknowledge)
+}
+
+// AddReceiptWithDeadline is AddReceipt with the failoverDeadline of Mirror.NotifyMirrored.
+func (p *Pipeline) AddReceiptWithDeadline(eventID []byte, failoverDeadline clock.Time, acknowledge func(*pb.Receipt)) {
+	p.open.receipts = append(p.open.receipts, pendingReceipt{failoverDeadline, func(isMirrored bool) {
 		acknowledge(&pb.Receipt{EventId: eventID, IsMirrored: isMirrored})
-	})
+	}})
 }
 
 // GetReleased returns a channel that is closed after the effects of the open batch.
@@ -228,11 +239,7 @@ func (p *Pipeline) releaseBatch(sealed *Batch) {
 		effect()
 	}
 	close(sealed.released)
-	if len(sealed.receipts) > 0 {
-		p.options.Mirror.NotifyMirrored(sealed.mirrorIndex, func(isMirrored bool) {
-			for _, acknowledge := range sealed.receipts {
-				acknowledge(isMirrored)
-			}
-		})
+	for _, receipt := range sealed.receipts {
+		p.options.Mirror.NotifyMirrored(sealed.mirrorIndex, receipt.failoverDeadline, receipt.notify)
 	}
 }

@@ -50,7 +50,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		e.getWrites().PutLastRemoval(effect.Key, effect.Removal)
 	case call.Acknowledge:
 		if link := e.edges[effect.Edge]; link != nil {
-			e.pipeline.AddReceipt(effect.EventID, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
+			e.pipeline.AddReceiptWithDeadline(effect.EventID, effect.Deadline, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
 		}
 	case call.PushAbsences:
 		e.replication.PushAbsences(e.rooms[effect.Room.ID].Room, effect.Absences)

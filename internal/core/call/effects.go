@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -59,6 +60,8 @@ type Acknowledge struct {
 	Session   uint64
 	RequestID uint32
 	EventID   []byte
+	// Deadline, if not zero, ends the wait for a link to a mirror after a failover.
+	Deadline clock.Time
 }
 
 // MarkDirty includes a room in the next seal.

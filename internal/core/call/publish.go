@@ -64,7 +64,7 @@ func (m *Machine) attachJoiners(r *Room) {
 		entry := s.membership.entry
 		m.setState(j, joinAttached)
 		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: r.ID, MembershipId: entry.ID[:], RequestId: j.requestID}}})
-		m.acknowledge(s, j.requestID, bytes.Clone(entry.EventID[:]))
+		m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: j.requestID, EventID: bytes.Clone(entry.EventID[:]), Deadline: j.getReceiptDeadline(m.now)})
 		return true
 	})
 	if len(r.bound) == 0 {

@@ -222,7 +222,7 @@ func (f *testFederation) commit(name string, payloads ...string) (isMirrored boo
 	requireNoError(f.t, s.store.Sync())
 	s.MarkDurable(index)
 	result := make(chan bool, 1)
-	s.NotifyMirrored(index, func(isMirrored bool) { result <- isMirrored })
+	s.NotifyMirrored(index, 0, func(isMirrored bool) { result <- isMirrored })
 	select {
 	case isMirrored = <-result:
 	case <-s.stopped:

@@ -18,13 +18,18 @@ type waiter struct {
 // whole log before it. It calls notify with false as soon as no mirror is reachable, or after
 // AcknowledgementTimeout. It never blocks. notify runs on a goroutine of Run, with no lock held, and
 // must not block for long; once Run has ended it is no longer called.
-func (m *Mirror) NotifyMirrored(index uint64, notify func(isMirrored bool)) {
+//
+// A nonzero failoverDeadline ends the wait earlier if no mirror is linked yet. The request may have waited under the previous leader.
+func (m *Mirror) NotifyMirrored(index uint64, failoverDeadline clock.Time, notify func(isMirrored bool)) {
 	now := m.options.Clock.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	deadline := max(now.Add(AcknowledgementTimeout), m.failoverEndsAt)
 	if slices.ContainsFunc(m.chosen, m.mayFailOver) {
 		deadline = now.Add(failoverTimeout)
+	}
+	if failoverDeadline != 0 && !slices.ContainsFunc(m.chosen, m.isReachable) {
+		deadline = min(deadline, failoverDeadline)
 	}
 	m.waiters = append(m.waiters, waiter{index: index, deadline: deadline, notify: notify})
 	if index < m.mirroredCount || !m.canWait() {
