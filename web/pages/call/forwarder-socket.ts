@@ -18,6 +18,7 @@ export interface SocketListener {
 
 /** One WebSocket to the forwarder. It closes when the forwarder stops returning pings. */
 export class ForwarderSocket {
+  hasOpened = false;
   readonly #socket: WebSocket;
   readonly #pingTimer = setInterval(() => this.#checkLiveness(), pingIntervalMs);
   /** A forwarder that has not announced pings would close the connection on one. */
@@ -32,8 +33,11 @@ export class ForwarderSocket {
   ) {
     this.#socket = new WebSocket(url);
     this.#socket.binaryType = "arraybuffer";
-    this.#socket.onopen = () => listener.postToPage({ type: "status", isOpen: true });
-    this.#socket.onclose = () => this.#close();
+    this.#socket.onopen = () => {
+      this.hasOpened = true;
+      listener.postToPage({ type: "status", isOpen: true });
+    };
+    this.#socket.onclose = () => this.close();
     this.#socket.onmessage = ({ data }) => {
       if (!(data instanceof ArrayBuffer)) return;
       if (data.byteLength === pingSize) this.#handlePing(new DataView(data).getUint32(0));
@@ -70,7 +74,7 @@ export class ForwarderSocket {
     const isDialing = this.#socket.readyState === WebSocket.CONNECTING;
     if (!isDialing && !this.#returnsPings) return;
     this.#silentIntervalCount++;
-    if (this.#silentIntervalCount > (isDialing ? maxDialIntervalCount : maxSilentIntervalCount)) this.#close();
+    if (this.#silentIntervalCount > (isDialing ? maxDialIntervalCount : maxSilentIntervalCount)) this.close();
     else if (!isDialing) this.#sendPing();
   }
 
@@ -83,7 +87,7 @@ export class ForwarderSocket {
   }
 
   /** Does not wait for the closing handshake, which a hung forwarder never completes. */
-  #close(): void {
+  close(): void {
     clearInterval(this.#pingTimer);
     this.#socket.onclose = this.#socket.onmessage = null;
     this.#socket.close();

@@ -96,6 +96,8 @@ function joinCall(context: PageContext, previousPublicKey?: Bytes): void {
   const call = client.startJoin(room.roomId, options);
   view = new CallView(call, name, context);
   call.on("state", () => pollRoom(room));
+  context.media.setRedialsPaused(true);
+  call.on("state", ({ phase }) => context.media.setRedialsPaused(phase === "joining" || phase === "reconnecting"));
   setVisible("join-form", false);
   view.render();
   // On a phone, focusing the input would open the keyboard over the roster.

@@ -11,6 +11,7 @@ export interface SendRequest {
 
 export type PageMessage =
   | { readonly type: "connect"; readonly url: string }
+  | { readonly type: "pause-redials"; readonly isPaused: boolean }
   | SendRequest
   /** The page has handled a batch, and can take another. */
   | { readonly type: "acknowledge" };

@@ -29,6 +29,11 @@ export class MediaConnection {
     this.#worker.onerror = () => (this.state = "failed");
   }
 
+  /** P6: Firefox connects one WebSocket to an IP address at a time, so a redial can block that of the device. */
+  setRedialsPaused(isPaused: boolean): void {
+    this.#postToWorker({ type: "pause-redials", isPaused });
+  }
+
   /** Resolves to whether the forwarder confirms the frame. */
   send({ sender, data }: Frame): Promise<boolean> {
     const frameNumber = ++this.#frameCount;
