@@ -14,7 +14,7 @@ const { createRoom } = await startPageSuite();
 async function delayRequests(page: Page, method: string): Promise<() => void> {
   let release = (): void => undefined;
   const released = new Promise<void>((resolve) => (release = resolve));
-  await page.route(`**/${method}`, (route) => released.then(() => route.continue()));
+  await page.route(`**/${method}*`, (route) => released.then(() => route.continue()));
   return release;
 }
 
@@ -47,7 +47,7 @@ test("a late answer leaves the next confirmation open", async (context) => {
   await pressButton(alice, "Join again");
   await pressButton(alice, "Moderate");
   await pressButton(alice, "End call for everyone");
-  const finished = alice.waitForEvent("requestfinished", (request) => request.url().endsWith("/BanUser"));
+  const finished = alice.waitForEvent("requestfinished", (request) => request.url().includes("/BanUser"));
   release();
   await finished;
   await alice.waitForTimeout(500);
@@ -58,7 +58,7 @@ test("a late answer leaves the next confirmation open", async (context) => {
 test("a ban whose answer is lost is not reported as failed, and offers no Cancel", async (context) => {
   const room = await createRoom(context);
   const [alice, bob] = [await room.addMember(0, "alice"), await room.addMember(1, "bob")];
-  await alice.route("**/BanUser", (route) => route.fetch().then(() => route.abort()));
+  await alice.route("**/BanUser*", (route) => route.fetch().then(() => route.abort()));
   await confirmBan(alice, "@bob:");
   await waitForStatus(bob, "Removed", 10_000);
   await alice.getByText("may or may not have taken effect").waitFor();
@@ -112,7 +112,7 @@ test("Withdraw does not eject a user who joins while its request is in flight", 
   await room.service.inviteUser({ roomId: room.roomId, userId });
   const alice = await room.addMember(0, "alice");
   const bob = await room.openLink(await room.createLink(0, "bob"));
-  await alice.route(/\/KickUser$/, async (route) => {
+  await alice.route("**/KickUser*", async (route) => {
     await joinCall(bob, "bob");
     await route.continue();
   });
