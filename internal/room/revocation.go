@@ -157,8 +157,7 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 		}
 		auth[role] = r.findKeptAuthEvent(&checked, role, awaited)
 	}
-	// Otherwise a backdated lock, which drops the join of a higher moderator, would drop that moderator's bans too.
-	if r.nodes.At(index).isPowerEvent() && (r.nodes.At(auth[inputSender]).getMembership() != membershipBan || r.isPromotedAfterJoin(&checked, auth)) {
+	if r.nodes.At(index).isPowerEvent() && r.keepsAuthority(&checked, auth, awaited) {
 		auth[inputSender] = checked.auth[inputSender]
 	}
 	switch {
@@ -198,6 +197,9 @@ func (r *resolution) isRevoked(checked *checkedEvent, role int, awaited *depende
 		if (checked.isSettled && r.upgrades.isSettled(revoker)) || slices.ContainsFunc(reversals, func(reversal nodeIndex) bool {
 			return r.getStatus(reversal) == statusKept && r.descendsFrom(reversal, revoker)
 		}) {
+			continue
+		}
+		if checked.minRevokerLevel > 0 && r.readSenderLevel(r.nodes.At(revoker)) < checked.minRevokerLevel {
 			continue
 		}
 		previousCount := len(awaited.concurrent)
@@ -285,6 +287,8 @@ type checkedEvent struct {
 	keys      [inputCount]keyIndex
 	auth      authInputs
 	isSettled bool
+	// minRevokerLevel, if it is positive, makes isRevoked ignore the senders of a lower level.
+	minRevokerLevel int64
 }
 
 func (g *Graph) newCheckedEvent(index nodeIndex) checkedEvent {
