@@ -31,6 +31,7 @@ func (e *Engine) joinRoom(r *room, userID string, isRejoin bool) (*event.Event, 
 	} else if _, reverted := r.getState().GetRevertedExclusion(userID); isRejoin || reverted != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
 		return nil, nil
 	}
+	e.calls.EndExcludedMembershipsOf(userID)
 	committed, err := e.commitEvent(r, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 	return committed, r.explainRefusedJoin(userID, err)
 }

@@ -146,10 +146,24 @@ func (m *Machine) EndExcludedMemberships(r *Room) {
 	// Evidence of a loss can follow a report of a departure.
 	r.mayExcludeOwn = !m.isStateComplete(r) || (r.hasReportedDepartures && m.reportedDepartures != nil)
 	for entry := range r.own.ListEntries() {
-		checked := m.memberships[entry.ID]
-		if reason := m.getOwnExclusion(checked); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-			m.endMembership(checked, reason)
+		m.endIfExcluded(m.memberships[entry.ID])
+	}
+}
+
+// EndExcludedMembershipsOf does the same for userID at once. It must precede a request that admits the user again, since
+// the seal would miss an exclusion that is reversed in its own batch.
+func (m *Machine) EndExcludedMembershipsOf(userID string) {
+	for _, checked := range m.membershipsOf[userID] {
+		if checked.room.mayExcludeOwn {
+			m.settleRemovals(checked.room)
+			m.endIfExcluded(checked)
 		}
+	}
+}
+
+func (m *Machine) endIfExcluded(checked *membership) {
+	if reason := m.getOwnExclusion(checked); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		m.endMembership(checked, reason)
 	}
 }
 

@@ -60,6 +60,7 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 			return nil, err
 		}
 		for _, userID := range result.UserIds {
+			s.options.Calls.EndExcludedMembershipsOf(userID)
 			previousCount := s.countPermittedMemberships(userID)
 			// The revision is at least the wall clock time, so that the new rule also overrides one that was lost
 			// with the disk and is restored from a mirror later.
