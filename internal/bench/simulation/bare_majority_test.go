@@ -50,3 +50,17 @@ func TestDevicesDropOnlyASilentMemberWithinTheAllowanceOfABareMajority(t *testin
 		})
 	}
 }
+
+// P3, P5: the leader starts 8 s after the majority's return, and each call has a device that never resumes.
+func TestSilentMemberDelaysNoCallBeyondTheAllowanceOfABareMajority(t *testing.T) {
+	t.Parallel()
+	for _, serverCount := range []int{1, 3} {
+		t.Run(fmt.Sprintf("server_count=%d", serverCount), func(t *testing.T) {
+			simulateScenarioFile(t, fmt.Sprintf(`{"seed": 1, "duration_s": 65, "servers": {"count": %[1]d, "node_counts": [3]}, "network": {"round_trip_ms": 40},
+				"call_groups": [{"count": 2, "devices": 12, "servers_per_call": %[1]d, "phases": [
+					{"at_s": 0, "action": "join"}, {"at_s": 10, "action": "vanish", "count": 1, "servers": [0]}]}],
+				"faults": [{"at_s": 12, "kind": "kill", "servers": [0], "node": "follower", "for_s": 50},
+					{"at_s": 12.5, "kind": "kill", "servers": [0], "node": "leader", "for_s": 20}]}`, serverCount))
+		})
+	}
+}

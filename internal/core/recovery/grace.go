@@ -50,7 +50,9 @@ func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt.Add(m.grac
 func (m *Machine) IsGraceAfterFailovers() bool { return m.isGraceAfterFailovers }
 
 // GetHoldEndTime returns until when a call may wait for its unresumed devices, before it goes on without them.
-func (m *Machine) GetHoldEndTime() clock.Time { return m.startedAt.Add(limits.ResumeGrace) }
+func (m *Machine) GetHoldEndTime() clock.Time {
+	return m.getResumeDeadline(m.startedAt, limits.ResumeGrace)
+}
 
 // getRenewalTime returns the last full renewal that covered an absent entry, or zero if it is unknown.
 func (m *Machine) getRenewalTime(absence roster.Absence) clock.Time {
@@ -66,14 +68,14 @@ func (m *Machine) HasEntryExpired(now clock.Time, absence roster.Absence) bool {
 	return renewedAt != 0 && now >= renewedAt.Add(limits.EntryTTL)
 }
 
-// getResumeDeadline returns when devices have had limits.GracePeriod to resume. Nodes accept resumes while they wait for a leader,
-// so that time begins with the return of their majority, like the allowance of P2 and P3.
-func (m *Machine) getResumeDeadline() clock.Time {
-	leaderDelay := m.graceStartedAt.Sub(m.majorityStartedAt)
+// getResumeDeadline returns when devices have had duration to resume, in a wait that began at startedAt. Nodes accept resumes
+// while they have no leader, so duration counts from the return of their majority, like the allowance of the promises.
+func (m *Machine) getResumeDeadline(startedAt clock.Time, duration time.Duration) clock.Time {
+	leaderDelay := startedAt.Sub(m.majorityStartedAt)
 	if m.majorityStartedAt == 0 || leaderDelay < 0 || leaderDelay >= limits.ConvergenceTimeout {
-		leaderDelay = 0 // The period has another cause.
+		leaderDelay = 0 // The wait has another cause.
 	}
-	return m.graceStartedAt.Add(max(limits.GracePeriod-leaderDelay, maxPendingResumeDelay))
+	return startedAt.Add(max(duration-leaderDelay, maxPendingResumeDelay))
 }
 
 // GetAudience returns who is shown this server's own absent entries. The API lists them exactly as other
@@ -84,7 +86,7 @@ func (m *Machine) GetAudience(now clock.Time, absence roster.Absence, canListUnr
 	switch {
 	case isUnexpired && (absence == roster.Overdue || canListUnresumed):
 		return roster.AudienceAll
-	case isUnexpired || now < m.getResumeDeadline():
+	case isUnexpired || now < m.getResumeDeadline(m.graceStartedAt, limits.GracePeriod):
 		return roster.AudienceDevices
 	default:
 		return roster.AudienceNone
@@ -98,5 +100,5 @@ func (m *Machine) OmitsUnresumed(now clock.Time, canListUnresumed bool) bool {
 
 // IsListingIncomplete is OmitsUnresumed for the time in which even an answer that names those devices as absent should wait for them.
 func (m *Machine) IsListingIncomplete(now clock.Time, canListUnresumed bool) bool {
-	return now.Sub(m.startedAt) < limits.MaxListingDelay && m.OmitsUnresumed(now, canListUnresumed)
+	return now < m.getResumeDeadline(m.startedAt, limits.MaxListingDelay) && m.OmitsUnresumed(now, canListUnresumed)
 }
