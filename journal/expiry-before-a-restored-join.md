@@ -8,9 +8,12 @@
 
 - With no join attached, `FindOriginalJoin` returned the ID of the create event instead of the zero ID. That call came with [the fix for heals](reversed-lock-ejects-during-heal.md).
 - For a user who had left and joined again, the `Expiry` could name the earlier join.
+- Likewise it could lack the end of an earlier call, and the device was told `CALL_ENDED`.
 
 **Fix.** `FindOriginalJoin` returns the zero ID. The `Expiry` of a restored membership names no join while the graph may lack it. The seed then passed 30 of 30 runs.
+It takes the ends of calls from the mirrored `JoinRecord`, which now has their digest at the admission.
 
-**Cost.** Such a device also rejoins if its user is kicked and invited again before that. A kick or ban that stands still refuses it.
+**Cost.** Such a device also rejoins if its user is kicked and invited again before that. A kick or ban that stands still refuses it. A `JoinRecord` grows by 9 bytes in a room
+whose call was once ended. A membership that version 0.2 admitted, or that only a peer returns, has no such digest, and can still get `CALL_ENDED`.
 
-**Test.** `TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin`. Its three cases fail without the fix.
+**Tests.** `TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin` and `TestDeviceRejoinsAfterAnExpiryThatPrecedesTheRestoredEndOfAnEarlierCall`. Each case fails without the fix.

@@ -22,7 +22,7 @@ const maxPredecessorCount = 1024
 // recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has
 // used or replaced.
 func (m *Machine) recordJoin(j *Join) {
-	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:])}
+	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:]), CallEndDigest: j.room.state.GetCallEndDigest()}
 	if j.decidedAt.wallTimeUs != 0 {
 		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
 	}
@@ -110,8 +110,9 @@ func (m *Machine) recordExpiry(expired *membership) {
 	deviceKey, expiry := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
 	expiry.DeviceKey = deviceKey[:]
 	if !expired.isNew && m.recovery.HasLostEvents() && m.mayAttachLostJoin(r) {
-		// The graph may have only an earlier join, and the membership's own would then count as a later decision.
+		// The graph may lack a room join or an end of the call that precedes the membership. Neither is a later decision.
 		expiry.RoomJoinEventId = nil
+		expiry.CallEndDigest = cmp.Or(m.host.FindJoinRecord(entry.ID).GetCallEndDigest(), expiry.CallEndDigest)
 	} else if len(expiry.RoomJoinEventId) == 0 {
 		// During a heal, a membership can outlive its user's join of the room.
 		if joinID := r.state.FindLastJoin(entry.UserID); joinID != (event.ID{}) {

@@ -2203,7 +2203,9 @@ type JoinRecord struct {
 	// Set for an automatic rejoin.
 	Predecessor *Expiry `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// The time in grace periods for which the device has failed to resume. It is stored, but not mirrored.
-	UsedGraceMs   uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
+	UsedGraceMs uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
+	// Expiry.call_end_digest at the admission. Version 0.2 leaves it zero.
+	CallEndDigest uint64 `protobuf:"fixed64,6,opt,name=call_end_digest,json=callEndDigest,proto3" json:"call_end_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2269,6 +2271,13 @@ func (x *JoinRecord) GetPredecessor() *Expiry {
 func (x *JoinRecord) GetUsedGraceMs() uint32 {
 	if x != nil {
 		return x.UsedGraceMs
+	}
+	return 0
+}
+
+func (x *JoinRecord) GetCallEndDigest() uint64 {
+	if x != nil {
+		return x.CallEndDigest
 	}
 	return 0
 }
@@ -2576,14 +2585,15 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
 	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
 	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
-	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\xdd\x01\n" +
+	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\x85\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
 	"\rdecided_at_us\x18\x02 \x01(\x03R\vdecidedAtUs\x12+\n" +
 	"\x12decided_by_unix_us\x18\x03 \x01(\x03R\x0fdecidedByUnixUs\x125\n" +
 	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
-	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\"l\n" +
+	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x12&\n" +
+	"\x0fcall_end_digest\x18\x06 \x01(\x06R\rcallEndDigest\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\xc3\x01\n" +
