@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -231,7 +232,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		ServerName:    s.Config.ServerName,
 		Secret:        s.Secrets.StorageSecret,
 		Incarnation:   incarnation,
-		Quota:         uint64(s.Config.Limits.MirrorQuotaMiB) << 20,
+		Quota:         cmp.Or(s.MirrorQuota, uint64(s.Config.Limits.MirrorQuotaMiB)<<20),
 		Store:         r.store,
 		IsLogComplete: r.isFailover(),
 		HasOtherNodes: func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },

@@ -65,6 +65,8 @@ type Options struct {
 	Directory *directory.Holder
 	// GraphTuning is nil outside the simulation.
 	GraphTuning *graph.Tuning
+	// MirrorQuota, in bytes, replaces limits.mirror_quota_mib. It is zero outside the simulation, whose logs are under 1 MiB.
+	MirrorQuota uint64
 }
 
 // server is the part that outlives runs.

@@ -9,6 +9,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// roomLogSize is about how many bytes writeRoom adds to the log.
+const roomLogSize = 4000
+
 // mirroredHistory changes the mirrors and the disk of serverA at random, and records what that server has acknowledged
 // as mirrored. Only serverA is in the rooms, so no peer can return their events.
 type mirroredHistory struct {
@@ -17,15 +20,21 @@ type mirroredHistory struct {
 	// eventIDs is by room ID.
 	eventIDs    map[string][][]byte
 	denialCount int
+	roomCount   int
 	isDown      map[int]bool
 	// isRevoked is set once serverC is, which makes the fourth server a mirror.
 	isRevoked, hasLostDisk bool
+	// isWiped allows serverA to wait for its mirrors. mayBeOld is set from its rollback until every peer has been up.
+	isWiped, mayBeOld bool
+	// hasRestarted is set if serverA has started since the last requireMirroredEvents.
+	hasRestarted bool
 }
 
-// writeRoom creates a room with a stay and a ban, suspends a user, and erases another one, which compacts the log.
-func (h *mirroredHistory) writeRoom(step int) {
+// writeRoom creates a room with a stay and a ban, suspends a user, and may erase that user.
+func (h *mirroredHistory) writeRoom() {
 	h.createRoom()
-	erased := fmt.Sprint("erased", step)
+	erased := fmt.Sprint("erased", h.roomCount)
+	h.roomCount++
 	h.join(serverA, erased).hangUp()
 	if leave := h.join(serverA, "kept").hangUp(); leave.IsMirrored {
 		h.eventIDs[h.roomID] = append(h.eventIDs[h.roomID], leave.EventID)
@@ -35,16 +44,20 @@ func (h *mirroredHistory) writeRoom(step int) {
 	if ban.Receipt.IsMirrored {
 		h.eventIDs[h.roomID] = append(h.eventIDs[h.roomID], ban.Receipt.EventId)
 	}
-	admin := h.newOperatorClient(serverA)
-	suspension, err := admin.SetAccess(h.Context(), &pb.SetAccessRequest{UserId: h.formatUserID(serverA, erased), IsDenied: true})
+	suspension, err := h.newOperatorClient(serverA).SetAccess(h.Context(), &pb.SetAccessRequest{UserId: h.formatUserID(serverA, erased), IsDenied: true})
 	h.requireNoError(err)
 	if suspension.Receipt.IsMirrored {
 		h.denialCount++
 	}
 	if h.random.IntN(2) == 0 {
-		_, err = admin.EraseUser(h.Context(), &pb.EraseUserRequest{UserId: h.formatUserID(serverA, erased)})
-		h.requireNoError(err)
+		h.eraseUser(h.roomCount - 1)
 	}
+}
+
+// eraseUser erases the suspended user of the room with the index roomIndex, which compacts the log.
+func (h *mirroredHistory) eraseUser(roomIndex int) {
+	_, err := h.newOperatorClient(serverA).EraseUser(h.Context(), &pb.EraseUserRequest{UserId: h.formatUserID(serverA, fmt.Sprint("erased", roomIndex))})
+	h.requireNoError(err)
 }
 
 func (h *mirroredHistory) toggleServer(server int) {
@@ -59,12 +72,28 @@ func (h *mirroredHistory) toggleServer(server int) {
 	h.isDown[server] = !h.isDown[server]
 }
 
-// replaceMirror revokes serverC, if serverB can take over its records first.
+// setQuota restarts server with a quota of size bytes, or with the default if size is 0.
+func (h *mirroredHistory) setQuota(server int, size uint64) {
+	h.Servers[server].mirrorQuota = size
+	if !h.isDown[server] {
+		h.restartServer(server, nil)
+	}
+}
+
+// drawQuota returns about half to three times the present size of serverA's log.
+func (h *mirroredHistory) drawQuota() uint64 {
+	return uint64(h.roomCount * roomLogSize * (5 + h.random.IntN(25)) / 10)
+}
+
+// replaceMirror revokes serverC, if serverB can take over its records first. Otherwise that would be a second disk loss.
 func (h *mirroredHistory) replaceMirror() {
 	if h.isRevoked || h.isDown[serverB] {
 		return
 	}
-	time.Sleep(5 * time.Second)
+	if h.Servers[serverB].mirrorQuota != 0 {
+		h.setQuota(serverB, 0)
+	}
+	time.Sleep(10 * time.Second)
 	h.cluster.Directory = h.revokeServerC() // A simulated server saves no directory, and starts with this one.
 	_, err := h.newOperatorClient(serverA).PublishDirectory(h.Context(), &pb.PublishDirectoryRequest{Directory: h.cluster.Directory.Encode()})
 	h.requireNoError(err)
@@ -74,6 +103,7 @@ func (h *mirroredHistory) replaceMirror() {
 	h.isRevoked = true
 }
 
+// requireMirroredEvents loads every room.
 func (h *mirroredHistory) requireMirroredEvents() {
 	h.Helper()
 	listed, err := h.newOperatorClient(serverA).ListDenials(h.Context(), &pb.ListDenialsRequest{})
@@ -89,63 +119,109 @@ func (h *mirroredHistory) requireMirroredEvents() {
 			}
 		}
 	}
+	h.hasRestarted = false
 }
 
+// loseDisk usually wipes serverA. It may roll that server back instead, or wipe another.
 func (h *mirroredHistory) loseDisk() {
-	h.restartServer(serverA, (*Server).WipeData)
-	h.hasLostDisk = true
+	switch kind, peer := h.random.IntN(8), h.drawPeer(); {
+	case kind == 0 && !h.isDown[peer]:
+		h.restartServer(peer, (*Server).WipeData)
+	case kind < 3:
+		h.restartServer(serverA, restoreFirstCopy)
+		h.mayBeOld = true
+	default:
+		h.restartServer(serverA, (*Server).WipeData)
+		h.isWiped = true
+	}
+	h.hasLostDisk, h.hasRestarted = true, true
+}
+
+func (h *mirroredHistory) drawPeer() int { return serverB + h.random.IntN(len(h.Servers)-1) }
+
+// isEveryPeerUp ignores a revoked server.
+func (h *mirroredHistory) isEveryPeerUp() bool {
+	return !h.isDown[serverB] && (!h.isDown[serverC] || h.isRevoked) && !h.isDown[serverC+1]
+}
+
+// waitForOwner reports whether serverA is ready. Only a server that has lost its disk may wait, and only for a peer that is down.
+func (h *mirroredHistory) waitForOwner() bool {
+	if h.mayBeOld && h.isEveryPeerUp() {
+		time.Sleep(10 * time.Second) // A rolled-back server may serve until it has reached the mirror with the newer log.
+		h.mayBeOld, h.isWiped = false, true
+	}
+	err := h.Servers[serverA].WaitUntilReady(10 * time.Second)
+	if h.isEveryPeerUp() || !h.isWiped && !h.mayBeOld {
+		h.requireNoError(err)
+	}
+	return err == nil && !h.mayBeOld
 }
 
 func (h *mirroredHistory) runStep(step int) {
-	isReady := h.Servers[serverA].WaitUntilReady(10*time.Second) == nil
-	if isReady {
+	isReady := h.waitForOwner()
+	// A check at every step would leave no room idle.
+	if isReady && h.hasRestarted {
 		h.requireMirroredEvents()
-	} else if !h.hasLostDisk {
-		h.Fatal("the server is not ready, although its disk is intact")
 	}
-	switch action := h.random.IntN(16); {
-	case action < 5 && isReady:
-		h.writeRoom(step)
+	switch action := h.random.IntN(22); {
+	case action < 6 && isReady:
+		h.writeRoom()
 	case action < 11:
-		h.toggleServer(serverB + h.random.IntN(len(h.Servers)-1))
-	case action == 11:
+		h.toggleServer(h.drawPeer())
+	case action < 14:
+		h.setQuota(h.drawPeer(), h.drawQuota())
+	case action == 14:
 		h.restartServer(serverA, nil)
-	case action == 12 && isReady:
+		h.hasRestarted = true
+	case action == 15 && isReady:
 		h.replaceMirror()
-	case action == 13:
+	case action == 16 && isReady:
+		h.eraseUser(h.random.IntN(h.roomCount))
+	case action == 17 && !h.hasLostDisk:
+		h.requireNoError(h.Servers[serverA].CopyData(0))
+	case action < 20:
 		time.Sleep(3 * time.Minute) // The rooms are unloaded.
-	case step > 5 && !h.hasLostDisk:
+	case step > 8 && !h.hasLostDisk:
 		h.loseDisk()
 	}
-	time.Sleep(time.Duration(h.random.IntN(1500)) * time.Millisecond)
+	time.Sleep([]time.Duration{0, defaultRoundTrip, 300 * time.Millisecond, 1500 * time.Millisecond}[h.random.IntN(4)])
 }
 
+// Mirror outages, quotas, compactions, restarts, a change of mirrors, idle times and one disk loss come in any order.
 func TestRandomMirrorFaultsLoseNoEventOfAnIdleRoom(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	// Only about one seed in 16 loses a record with the recovery of version 0.2.
+	const seedCountFactor = 3
+	for seed := *firstSeed; seed < *firstSeed+seedCountFactor*(*seedCount); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			simulate(t, Options{Seed: seed, ServerCount: 4, RoundTrip: defaultRoundTrip}, func(f *fixture) {
 				h := &mirroredHistory{fixture: f, random: rand.New(rand.NewPCG(uint64(seed), 2)), eventIDs: map[string][][]byte{}, isDown: map[int]bool{}}
 				for _, s := range f.Servers {
 					s.SetSyncDelay(0) // A purge syncs while it holds a mutex of Pebble's, so virtual time could not advance.
 				}
-				h.writeRoom(0)
-				for step := 1; step <= 24; step++ {
+				h.writeRoom()
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				for step := 1; step <= 36; step++ {
 					h.runStep(step)
 				}
 				if !h.hasLostDisk {
 					h.loseDisk()
 				}
 				for server := serverB; server < len(f.Servers); server++ {
-					if f.Servers[serverA].WaitUntilReady(5*time.Second) == nil {
+					if h.waitForOwner() {
 						h.requireMirroredEvents()
 					}
 					if h.isDown[server] {
 						h.toggleServer(server)
 					}
 				}
-				f.requireNoError(f.Servers[serverA].WaitUntilReady(10 * time.Second))
+				h.waitForOwner()
 				h.requireMirroredEvents()
+				for server := serverB; server < len(f.Servers); server++ {
+					if !h.isDown[server] {
+						f.requireNoError(f.Servers[server].WaitUntilReady(10 * time.Second))
+					}
+				}
 			})
 		})
 	}

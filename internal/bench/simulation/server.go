@@ -44,6 +44,8 @@ type Server struct {
 	copies     map[int]*vfs.MemFS
 	disk       diskConditions
 	wallOffset time.Duration
+	// mirrorQuota is server.Options.MirrorQuota of each later process.
+	mirrorQuota uint64
 	// isOutOfPorts fails the server's dials. Its open connections and its listeners still work.
 	isOutOfPorts atomic.Bool
 	// wrapConnection, if set, replaces each connection that a later process dials.
@@ -122,6 +124,7 @@ func (s *Server) Start() error {
 		FS:          s.disk.wrapFileSystem(ctx, s.files, started.clock),
 		Directory:   directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
 		GraphTuning: f.newGraphTuning(started.clock),
+		MirrorQuota: s.mirrorQuota,
 		Terminate:   termination.Done(),
 		Dial: func(dialContext context.Context, network, address string) (net.Conn, error) {
 			if err := ctx.Err(); err != nil {
