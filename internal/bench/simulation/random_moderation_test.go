@@ -278,13 +278,10 @@ func (h *moderatedHistory) emptyRoom() {
 	h.finishRound(nil)
 }
 
-// runPartition sends requests on both sides of a partition.
-func (h *moderatedHistory) runPartition(requests []*roomRequest, spread time.Duration) {
-	servers := h.random.Perm(len(h.Servers))
-	first := servers[:1+h.random.IntN(len(servers)-1)]
-	h.addTrace("partition of %v", first)
+// cutServers cuts every node of the servers in first from every node of those in second.
+func (h *moderatedHistory) cutServers(first, second []int) {
 	for _, a := range first {
-		for _, b := range servers[len(first):] {
+		for _, b := range second {
 			for _, nodeA := range h.Servers[a].Nodes {
 				for _, nodeB := range h.Servers[b].Nodes {
 					h.Network.Cut(nodeA.Name, nodeB.Name)
@@ -292,6 +289,90 @@ func (h *moderatedHistory) runPartition(requests []*roomRequest, spread time.Dur
 			}
 		}
 	}
+}
+
+func (h *moderatedHistory) cutFromOtherServers(server int) {
+	h.addTrace("cut of server %d", server)
+	h.cutServers([]int{server}, slices.DeleteFunc(h.random.Perm(len(h.Servers)), func(other int) bool { return other == server }))
+}
+
+// unloadRoom empties the call, and waits until no server has the room in memory.
+func (h *moderatedHistory) unloadRoom() {
+	h.endDevices()
+	time.Sleep(4 * time.Minute)
+}
+
+// drawRemoteMember returns a joined user who is not on serverA.
+func (h *moderatedHistory) drawRemoteMember() (member roomUser, isFound bool) {
+	members := slices.DeleteFunc(h.listJoinedUsers(), func(u roomUser) bool { return u.server == serverA })
+	if len(members) == 0 {
+		return roomUser{}, false
+	}
+	return members[h.random.IntN(len(members))], true
+}
+
+// drawRemoteChange returns a permitted request of another server's member that changes a value which reader may see.
+// One exists unless reader is on serverA, since the creator can change the join rule.
+func (h *moderatedHistory) drawRemoteChange(reader roomUser) *roomRequest {
+	for {
+		r := h.drawRequest()
+		isVisible := r.kind == requestLevel || r.kind == requestJoinRule || r.target == reader
+		isRemote := r.sender.server != reader.server && h.state[r.sender.getMemberKey()] == memberJoined
+		if isVisible && isRemote && !r.isForbiddenIn(h.state) && r.value != h.state[r.key] {
+			return r
+		}
+	}
+}
+
+// runIdleCatchUp has a server miss a request while its room is unloaded. That server gets a read up to 500 ms before the
+// cut heals. It must wait for its peers, and so answer with the state that all servers have at the end of the round.
+func (h *moderatedHistory) runIdleCatchUp() {
+	reader, isFound := h.drawRemoteMember()
+	if !isFound {
+		return
+	}
+	request := h.drawRemoteChange(reader)
+	h.unloadRoom()
+	h.cutFromOtherServers(reader.server)
+	h.startRequests([]*roomRequest{request}, time.Second)()
+	time.AfterFunc(h.drawDuration(500*time.Millisecond), h.Network.HealAll)
+	firstState, err := h.readState(reader)
+	h.finishRound([]*roomRequest{request})
+	if h.state[reader.getMemberKey()] == memberJoined {
+		h.requireNoError(err)
+	}
+	if value, isVisible := firstState[request.key]; err == nil && request.err == nil && isVisible && value != h.state[request.key] {
+		h.Fatalf("%s first read %d as the %s of the unloaded room, expected %d", reader.id, value, request.key, h.state[request.key])
+	}
+}
+
+// runIdleBan bans another server's member in an unloaded room, in half of the runs during a cut. That server is cut off
+// before it is read, since a read would fetch a ban that nobody has sent.
+func (h *moderatedHistory) runIdleBan() {
+	target, isFound := h.drawRemoteMember()
+	if !isFound {
+		return
+	}
+	h.unloadRoom()
+	if h.random.IntN(2) == 0 {
+		h.cutFromOtherServers(target.server)
+	}
+	h.requireRequests(newRoomRequest(requestBan, h.users[0], target, 0))
+	h.idle()
+	h.Network.HealAll()
+	time.Sleep(convergenceTimeout)
+	h.cutFromOtherServers(target.server)
+	if _, err := h.readState(target); connect.CodeOf(err) != connect.CodePermissionDenied {
+		h.Fatalf("the read of the banned user %s returned the error %v, expected %v", target.id, err, connect.CodePermissionDenied)
+	}
+}
+
+// runPartition sends requests on both sides of a partition.
+func (h *moderatedHistory) runPartition(requests []*roomRequest, spread time.Duration) {
+	servers := h.random.Perm(len(h.Servers))
+	first := servers[:1+h.random.IntN(len(servers)-1)]
+	h.addTrace("partition of %v", first)
+	h.cutServers(first, servers[len(first):])
 	time.Sleep(h.drawDuration(8 * time.Second))
 	h.startRequests(requests, spread)()
 	for _, r := range requests {
@@ -402,6 +483,10 @@ func simulateModerationSeeds(t *testing.T, roundCount int, nodeCounts []int) {
 				h.createUsers()
 				for range roundCount {
 					h.runRound()
+				}
+				if !h.hasDiskFaults {
+					h.runIdleCatchUp()
+					h.runIdleBan()
 				}
 			})
 		})
