@@ -22,6 +22,26 @@ its removal within 30 s. The reproduction blocks the device for 32 s. A longer c
 keep-alives there. So a fix exists. It was not built: it doubles every server's connections, and needs sessions that extend a lease without owning its outbox.
 A second model reviewer found no cheaper way. Each new TCP connection needs the node's answer, and a browser has no other transport that works without one.
 
+**Three seeds of `TestNodeSchedules`** are this issue. Each passes without the loss of that node, and with stalls of at most 15 s. The second failed 3 of 4 runs, and the others 4 of 4.
+
+| Seed | The device cannot read or dial | Its node is killed | Its lease fires |
+| --- | --- | --- | --- |
+| 61400581 | 19.9 s to 98.8 s | 35.3 s | 54.6 s |
+| 61400657 | 69.7 s to 105.3 s | 80.6 s | 100.8 s |
+| 61400957 | 12.4 s to 93.8 s | 18.5 s | 39.4 s |
+
+A longer credit saves none of them. The leases lasted 23.5 s, P2 leaves at most 25 s, and the earliest return was 4.5 s after the leave.
+
+**No fix over connections is complete,** with any number of standby connections. A third model reviewer argued this, and built nothing:
+
+1. Let the device stop receiving, and restart the nodes one at a time, each after the last one votes again. A majority votes throughout, so the server is up (P8).
+2. Each restart ends the device's connections to that node, and a new one needs an answer that the device cannot receive. After the last restart, at time T, it has none.
+3. In one run the device goes on writing keep-alives. In another it dies at T. The nodes get the same keep-alives in both, and at most the first packet of a dial, which proves no identity.
+4. P2 demands the removal by T + 30 s in the second run, and P8 forbids it in the first. The server cannot act differently in the two.
+
+So standby connections would cover a single loss, as in the three seeds, and not the issue. Only keep-alives in authenticated datagrams escape step 2. They would need a new port and protocol,
+and a WebSocket client cannot send them. The server keeps P2, which also bounds how long a dead device gets keys.
+
 ## Seed 52700159 of the multi-disk schedules
 
 The checker reports `P3.member_returned`. The member's home server is down from 47.5 s, the ban is acknowledged at 48.1 s, and the only two servers that have it are both wiped at 50.7 s.
