@@ -14,6 +14,8 @@
 It takes the ends of calls from the mirrored `JoinRecord`, which now has their digest at the admission.
 
 **Cost.** Such a device also rejoins if its user is kicked and invited again before that. A kick or ban that stands still refuses it. A `JoinRecord` grows by 9 bytes in a room
-whose call was once ended. A membership that version 0.2 admitted, or that only a peer returns, has no such digest, and can still get `CALL_ENDED`.
+whose call was once ended.
+
+**What remains.** A membership that version 0.2 admitted, or that only a peer returns, has no such digest: `test/known-issues/restore-ends-a-later-call`. Ignoring the ends of calls for it would let its rejoin undo a later one.
 
 **Tests.** `TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin` and `TestDeviceRejoinsAfterAnExpiryThatPrecedesTheRestoredEndOfAnEarlierCall`. Each case fails without the fix.

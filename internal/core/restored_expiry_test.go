@@ -11,7 +11,7 @@ import (
 )
 
 // verifyRejoinAfterSlowRestore wipes the server of d. Its lease fires before a job has attached the events that isDelayed selects.
-func (d *testDevice) verifyRejoinAfterSlowRestore(isDelayed func(*pb.Event) bool) {
+func (d *testDevice) verifyRejoinAfterSlowRestore(hasJoinRecord bool, isDelayed func(*pb.Event) bool) {
 	s, f := d.server, d.server.federation
 	time.Sleep(time.Second)
 	var attached, delayed []*event.Event
@@ -22,12 +22,15 @@ func (d *testDevice) verifyRejoinAfterSlowRestore(isDelayed func(*pb.Event) bool
 			attached = append(attached, stored)
 		}
 	}
-	joinRecord := inspectRoom(s, d.roomID, func(*room) *pb.JoinRecord {
-		return callHost{s.engine}.FindJoinRecord(event.ComputeMembershipID(d.roomID, d.userID, "phone", d.publicKey))
-	})
+	record := &pb.LogRecord{Events: listSigned(attached)}
+	if hasJoinRecord {
+		record.Joins = append(record.Joins, inspectRoom(s, d.roomID, func(*room) *pb.JoinRecord {
+			return callHost{s.engine}.FindJoinRecord(event.ComputeMembershipID(d.roomID, d.userID, "phone", d.publicKey))
+		}))
+	}
 
 	s.restartWithEmptyDisk()
-	must(0, s.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(attached), Joins: []*pb.JoinRecord{joinRecord}})))
+	must(0, s.engine.Replay(wire.Encode(record)))
 	release := s.suspendGraph(d.roomID)
 	must(0, s.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(delayed)})))
 	time.Sleep(limits.GracePeriod + time.Second)
@@ -54,7 +57,7 @@ func TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin(t *testing.T)
 				a.leaveRoom("u", roomID)
 				device := a.join("u", roomID)
 				memberEventCount := 0
-				device.verifyRejoinAfterSlowRestore(func(body *pb.Event) bool {
+				device.verifyRejoinAfterSlowRestore(true, func(body *pb.Event) bool {
 					if body.GetMember().GetUserId() != device.userID {
 						return false
 					}
@@ -68,11 +71,15 @@ func TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin(t *testing.T)
 
 // P6: the end of an earlier call precedes the membership.
 func TestDeviceRejoinsAfterAnExpiryThatPrecedesTheRestoredEndOfAnEarlierCall(t *testing.T) {
+	verifyRejoinAfterEarlierCall(t, true)
+}
+
+func verifyRejoinAfterEarlierCall(t *testing.T, hasJoinRecord bool) {
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a := f.servers["a"]
 		roomID, _ := f.startCall(abc[:1])
 		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
 		time.Sleep(2 * time.Second)
-		a.join("u", roomID).verifyRejoinAfterSlowRestore(func(body *pb.Event) bool { return body.GetCallRemoval() != nil })
+		a.join("u", roomID).verifyRejoinAfterSlowRestore(hasJoinRecord, func(body *pb.Event) bool { return body.GetCallRemoval() != nil })
 	})
 }
