@@ -1,7 +1,7 @@
 # Review of the tests that changed since version 0.2
 
 A model that had written none of them read each modified or deleted test, checker rule and model from f104dce to 1f10c72, and compared it with the promises. No scenario file has changed.
-Its own changes below have had no such review.
+Another model [reviewed its own changes](#review-of-these-corrections).
 
 ## Weaker than before, and corrected
 
@@ -13,6 +13,14 @@ Its own changes below have had no such review.
 
 The second test fails with the old check alone, because the leaver resumes: both disks that had its leave were rolled back. It gets keys from the device that had missed the leave,
 and the device that saw the leave disagrees with its server. That is the known issue `snapshot-revives-a-membership`, whose description had required that no other server or device saw the leave.
+
+### Review of these corrections
+
+| Change | Verdict |
+| --- | --- |
+| A keep-alive during a short pause counts | Correct, and only stricter. Its test fails with the old condition. A pause of under 1 s still only extends a gap, where P6's text gives a device 5 s from the server's return |
+| The rosters agree after the leaver has stopped | Stricter than before, with 30 s where the predecessor had 35 s. It cannot have the predecessor's check while the leaver runs, which is the known issue |
+| The restored server in both room versions | Nothing is weaker. The cases of version 3 show that a replayed ban or lock holds, but not the wait: with the room's checks of `HasPendingReplay` removed, two cases of version 2 fail, and none of version 3 |
 
 ## As strict
 
@@ -39,7 +47,22 @@ outage after a crash loop, the forked stay, the leaves beyond the quota, and the
 The ports of [the replaced authority](operator-replace-authority.md) and [the node without the key](nodes-node-without-current-key.md) have the checks of the testers' scripts, but the first restarts all servers at once and the
 second is simulated. So both scripts ran once more on real processes, with `--installed` and without the wait for that node. Both pass.
 
+## From 1f10c72 to 63cca1e
+
+A further model, which had written none of them, read each changed or deleted test. No scenario, checker rule or promise changed.
+
+| Change | Verdict |
+| --- | --- |
+| `TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority` no longer requires a new node ID | Stricter: it requires the record that the node must keep, for which the ID was only a sign |
+| The expected failures for the idle relay and the slow clock have narrower triggers, and that for the full directory is deleted | All three pass in their earlier text, 3 of 3 runs each |
+| The expected failure for a moved device in a series of failovers | It is a regular test, unchanged |
+| The expected failure for a delayed ban has a fourth server, a second case and 5 s before the ban | It keeps its limit of 15 s |
+| Shared helpers in the tests of failover series, moves and a stolen authority key, and the new signature of the key lookup | The same timing and assertions, or more |
+| `TestRoomSupportIsLearnedWithoutALink` expects `SupportOutdated` | It asserts the exact new behaviour |
+| `TestFormerServersHistoryRecoversFromAnInterruptedFetch` was lost when other tests replaced its file | **Weaker, and corrected.** It is back, and passes 15 of 15 runs |
+| A browser whose probes hang may open 55 WebSockets in 200 s, instead of 10 in about a minute | **Looser**, since the fix for P6 must keep dialling. The new test also bounds the gap between SYNs, but only with a model of Chromium's delay |
+
 ## Still weaker
 
-- During an overlap of faults of nodes, and for 20 s after it, [the timed rules do not apply](checker-excuses.md#the-older-excuses).
+- Overlapping faults of nodes have [two excuses](checker-excuses.md#overlapping-faults-of-nodes).
 - `TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead` runs only in version 2, since its events are not slow in version 3.
