@@ -44,12 +44,33 @@ Both corrections accept a history that the checker used to refuse.
 | Keep-alives to a lost node are a gap while the device cannot dial (d835706) | It was wider than P8. The leave is now the violation `blocked_device_removed`. 2 of 400 node and coincident seeds showed it; it is the known issue `blocked-device-loses-its-node` |
 | Rejoins after a rollback or wipe, and the later protection (0360782) | They were wider than the promises. After an outage of at most 12 s the leave is now the violation `rejoin_after_short_outage`. 1 of 1,300 seeds showed it; see `rollback-past-a-join` and [the offline device](unproven-leases.md) |
 | A server that lost a leave with its disk could list the member again on a third server's word | Removed while the home server has the leave, since [that bug](lost-leave-of-a-peer.md) is fixed. **Still wider than P3** if the home server has lost it too, as in `snapshot-revives-a-membership`: without that, seed 14 of `TestMultiDiskSchedules` fails in every run |
-| Overlapping faults of nodes are judged without the timed rules (0eb0413) | Narrowed to the time from the start of an overlap until 20 s after it, and **still wider than P8**. The checker cannot see when a majority votes |
+| Overlapping faults of nodes are judged without the timed rules (0eb0413) | [Narrowed](#overlapping-faults-of-nodes) to one rule, and to the wipe of a whole server. Both are **still wider than P8**, since the checker cannot see when a majority votes |
 
 The rules of P1 and P3 still do not demand a membership on the rosters that `blocked_device_removed` or `rejoin_after_short_outage` covers, so one loss is one violation.
 
-With every rule, 9 of 200 overlapping schedules failed, and none was traced in the logs. By their timelines, five had a bare majority that was up to 1.3 s late, as in
-`bare-majority-starts-late`. In four, the checker had assumed wrongly whether a wiped node had its vote back. With the narrowed excuse, 300 seeds pass.
+## Overlapping faults of nodes
+
+The timed rules were off from the start of each overlap until 20 s after it. With every rule, 9 of the seeds 1 to 250 failed:
+
+| Seeds | Cause | Now |
+| --- | --- | --- |
+| 8, 27, 35, 99, 137, 249 | `falsely_mirrored`. By their timelines, the server was serving while the checker took it for down: a wiped node voted again early, or there were more faults than nodes | Excused in that time |
+| 119 | All nodes were wiped, and one was then isolated. The log shows that they waited for it, so no majority voted | Excused after such a wipe |
+| 124 | A bare majority without its mirrors served after 10.8 s | Fails: `bare-majority-starts-late` |
+| 98 | [A new bug](bare-majority-keeps-a-silent-device.md), which the excuse had hidden | Fixed |
+
+Of the 200 seeds from 73600000, seven failed. Two showed [another bug](bare-majority-holds-its-calls.md), which is fixed. By their logs, the others (6, 35, 159, 184 and 185 from that base)
+are `bare-majority-starts-late`. In three of them a node had kept running, a trigger that the issue's description lacked.
+
+The test reads only the report's examples, three for each rule. That was so before too.
+
+## Quotas with idle rooms
+
+`TestRandomMirrorFaultsLoseNoEventOfAnIdleRoom` had no quotas. It also read every room at each step, which loaded them all before any disk loss. It now reads them only after a start, and also draws quotas, later erasures,
+a rollback and a mirror's wipe. A quota in MiB is too coarse for its logs, so `server.Options` has one in bytes.
+
+The 200 seeds from 71000000 pass, with 515 stopped mirrors and 97 released copies. At f104dce, with only that option added, 12 of them fail: the server is ready without a mirrored record. Of the first 100 seeds, 29, 33, 39, 48, 84 and 98 fail there,
+so this test runs 48 by default.
 
 ## New schedules
 
@@ -65,7 +86,9 @@ of its sender released a ban, and nothing required a revocation. `TestModeration
 | Nothing revokes an event | 2 |
 | A former listener encrypts at once | 4 |
 | An empty room counts as current | 12 |
-| An idle room answers before its peers have | 0 |
+| An idle room answers before its peers have | 9 with the round `runIdleCatchUp`, and 0 without |
+| An idle room is unloaded before a cut-off peer has its ban | 6 with the round `runIdleBan`, and 0 without |
+| A ban is not pushed while the call is empty | 0. The peers still have it within 10 s, with no read |
 
 `TestNodeDiskSchedules` draws failing reads, but its 16 seeds never read a table during one, since its rooms stay loaded. The moderation schedules first
 unload the room and restart the nodes. With eight rounds, 11 faults in 16 seeds then met a read.

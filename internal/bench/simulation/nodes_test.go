@@ -425,6 +425,35 @@ func mayLackMajority(faults []scenario.Fault, at scenario.Seconds) bool {
 	return false
 }
 
+// mayAwaitWipedNodes reports whether at is between the wipe of a whole server and the allowance after its nodes vote again,
+// if faults of nodes delay that. Nodes without data elect a leader only once all of them run.
+func mayAwaitWipedNodes(faults []scenario.Fault, at scenario.Seconds) bool {
+	for _, wipe := range faults {
+		if wipe.Kind != scenario.FaultWipe || wipe.Node != "" {
+			continue
+		}
+		outage, isDelayed := wipe, false
+		for _, other := range faults {
+			if mayLoseMajority([]scenario.Fault{outage}, []scenario.Fault{other}) {
+				outage.For, isDelayed = max(outage.For, other.At+other.For-outage.At), true
+			}
+		}
+		if isDelayed && outage.At <= at && at <= outage.At+outage.For+2*nodeRecoveryDuration {
+			return true
+		}
+	}
+	return false
+}
+
+// isExcused reports whether violation may come from a wrong assumption of the checker about when a majority votes.
+func isExcused(faults []scenario.Fault, violation check.Example) bool {
+	at := scenario.Seconds(violation.AtS)
+	if violation.Rule == check.RuleFalselyMirrored && mayLackMajority(faults, at) {
+		return true // The server may have had a majority sooner than the checker requires, and so have reached a mirror.
+	}
+	return !slices.Contains(timelessRules, violation.Rule) && mayAwaitWipedNodes(faults, at)
+}
+
 func TestOverlappingNodeSchedules(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -438,7 +467,7 @@ func TestOverlappingNodeSchedules(t *testing.T) {
 					f.Errorf("the run checked %v obligations, expected some of P3 or P4", report.Checks)
 				}
 				for _, example := range report.Examples {
-					if slices.Contains(timelessRules, example.Rule) || !mayLackMajority(s.Faults, scenario.Seconds(example.AtS)) {
+					if !isExcused(s.Faults, example) {
 						f.Fatalf("%s: violations %v\n%s%s\n%s", s.Name, report.ViolationsByRule, FormatScenario(s), example.Message, strings.Join(example.Timeline, "\n"))
 					}
 				}
