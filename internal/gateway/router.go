@@ -35,9 +35,9 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 		MaxAge:         int(2 * time.Hour / time.Second),
 	})
 	path, rooms := rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize))
-	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(rooms), maxRoomRequestSize))))
+	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(attachWriteEpoch(rooms)), maxRoomRequestSize))))
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
-	admin = limitBody(g.forwardToLeader(announceKeepAlives(admin)), maxAdminRequestSize)
+	admin = limitBody(g.forwardToLeader(announceKeepAlives(attachWriteEpoch(admin))), maxAdminRequestSize)
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
 	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
 

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +29,8 @@ const (
 	fenceTimeout = 2 * time.Second
 	// fenceHeader marks such a request. A follower of release 0.2 passes a body on as slowly as its client sends it.
 	fenceHeader = "Rollcall-Fenced"
+	// writeEpochHeader replaces the URL's query, which a generated gRPC client cannot set.
+	writeEpochHeader = "Rollcall-Write-Epoch"
 )
 
 var errLateBody = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request was not executed, because it reached the server's leader too late")
@@ -71,6 +75,17 @@ func bufferBody(request *http.Request) error {
 // readStartKey holds a clock.Time before the first read of a request's body, which sends the "100 Continue".
 type readStartKey struct{}
 
+// writeEpochKey holds the url.Values with a request's client and epoch.
+type writeEpochKey struct{}
+
+// attachWriteEpoch sets writeEpochKey. connect.Peer has no query in gRPC and gRPC-Web.
+func attachWriteEpoch(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		query := (&url.URL{RawQuery: cmp.Or(request.Header.Get(writeEpochHeader), request.URL.RawQuery)}).Query()
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), writeEpochKey{}, query)))
+	})
+}
+
 // refuseStaleWrites keeps the writes that a follower or their client has given up from next. It runs after the body was read.
 func (g *Gateway) refuseStaleWrites(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
@@ -78,7 +93,8 @@ func (g *Gateway) refuseStaleWrites(next connect.UnaryFunc) connect.UnaryFunc {
 		if hasNodes && request.Header().Get(fenceHeader) != "" && g.options.Clock.Now().Sub(startedAt) >= fenceTimeout {
 			return nil, errLateBody
 		}
-		switch err := g.writeEpochs.AdmitWrite(auth.GetIdentity(ctx).UserID, request.Peer().Query); {
+		query, _ := ctx.Value(writeEpochKey{}).(url.Values)
+		switch err := g.writeEpochs.AdmitWrite(auth.GetIdentity(ctx).UserID, query); {
 		case errors.Is(err, writeepoch.ErrSuperseded):
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
 		case err != nil:

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/rollcall/rollcall/client"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
@@ -151,4 +153,41 @@ func TestWriteThatTheSDKHasGivenUpUndoesNoLaterOne(t *testing.T) {
 		cut.healAndClose()
 		rooms.checkNames(t, "later")
 	})
+}
+
+// rewritingClient changes each request before client sends it.
+type rewritingClient struct {
+	client         *http.Client
+	rewriteRequest func(*http.Request)
+}
+
+func (c rewritingClient) Do(request *http.Request) (*http.Response, error) {
+	c.rewriteRequest(request)
+	return c.client.Do(request)
+}
+
+func TestWriteEpochAppliesInEveryProtocol(t *testing.T) {
+	for protocol, option := range map[string]connect.ClientOption{"Connect": connect.WithProtoJSON(), "gRPC": connect.WithGRPC(), "gRPC-Web": connect.WithGRPCWeb()} {
+		for location, setEpoch := range map[string]func(*http.Request, string){
+			"query":  func(request *http.Request, text string) { request.URL.RawQuery = text },
+			"header": func(request *http.Request, text string) { request.Header.Set("Rollcall-Write-Epoch", text) },
+		} {
+			t.Run(protocol+" "+location, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					rooms := &nameRecorder{}
+					h := startHarness(t, func(o *Options) { o.Rooms = rooms })
+					for _, epoch := range []string{"1", "0", "2"} {
+						httpClient := rewritingClient{h.client, func(request *http.Request) { setEpoch(request, "client=c&epoch="+epoch) }}
+						ctx, call := connect.NewClientContext(t.Context())
+						call.RequestHeader().Set("Authorization", "Bearer "+h.issueToken("alice", time.Hour))
+						_, err := rollcallv1connect.NewRoomServiceClient(httpClient, "http://a.example", option).SetRoomName(ctx, &pb.SetRoomNameRequest{Name: epoch})
+						if (connect.CodeOf(err) == connect.CodeUnavailable) != (epoch == "0") {
+							t.Errorf("epoch %s returned %v", epoch, err)
+						}
+					}
+					rooms.checkNames(t, "1", "2")
+				})
+			})
+		}
+	}
 }
