@@ -197,6 +197,7 @@ func New(options Options) (*Engine, error) {
 	e.erasures = erasure.New(erasure.Options{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.pipeline}, erasures)
 	e.Service, e.requestHooks = requests.New(requests.Options{
 		ServerName: options.ServerName, Host: requestHost{e}, Calls: e.calls, Erasures: e.erasures, Pipeline: e.pipeline, Clock: options.Clock,
+		GetSigningKey: options.GetSigningKey,
 	}, rules)
 	e.startLoop()
 	if err := e.loadActiveRooms(); err != nil {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
@@ -22,6 +24,9 @@ const (
 
 // ListEvents returns a page of the part of a room's history that the member userID may read.
 func (s *Service) ListEvents(ctx context.Context, userID string, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
+	token, wasSealed := s.openPageToken(request.RoomId, request.PageToken)
+	request = proto.CloneOf(request)
+	request.PageToken = token
 	err = s.readHistory(ctx, request, func() (*Room, error) { return s.findMemberRoom(request.RoomId, userID) }, func(r *Room) {
 		response = s.readEventPage(request)
 		response.IsRestricted = !r.isModerator(userID)
@@ -30,6 +35,10 @@ func (s *Service) ListEvents(ctx context.Context, userID string, request *pb.Lis
 		return nil, err
 	}
 	if response.IsRestricted {
+		if len(token) > 0 && !wasSealed {
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is not valid for this reader: list again from the first page")
+		}
+		response.NextPageToken = s.sealPageToken(request.RoomId, response.NextPageToken)
 		response.Events = slices.DeleteFunc(response.Events, func(listed *pb.HistoryEvent) bool { return !isReadableByMember(listed.Event, userID) })
 	}
 	return response, nil

@@ -8,6 +8,7 @@ package requests
 
 import (
 	"context"
+	"crypto/ed25519"
 	"iter"
 
 	"github.com/rollcall/rollcall/internal/commit"
@@ -104,6 +105,8 @@ type Options struct {
 	Erasures   *erasure.Table
 	Pipeline   *commit.Pipeline
 	Clock      clock.Clock
+	// GetSigningKey returns the key from which that of the page tokens is derived.
+	GetSigningKey func() ed25519.PrivateKey
 }
 
 // Service executes requests. Its exported methods are safe for concurrent use.

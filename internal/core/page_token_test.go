@@ -1,0 +1,40 @@
+package core
+
+import (
+	"bytes"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestRestrictedPageTokensRevealNoEvent(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall(abc[:1])
+		a.join("carol", roomID).leave()
+		time.Sleep(time.Second)
+		history := a.listHistory(roomID)
+		listPage := func(userID string, token []byte) (*pb.ListEventsResponse, error) {
+			return a.engine.ListEvents(context.Background(), userID, &pb.ListEventsRequest{RoomId: roomID, PageSize: 1, PageToken: token})
+		}
+		pageCount := 1
+		for token := must(listPage("@u:a", nil)).NextPageToken; len(token) > 0; token = must(listPage("@u:a", token)).NextPageToken {
+			pageCount++
+			must(listPage("@owner:a", token)) // The reader may be promoted between two pages.
+			for _, stored := range history {
+				if bytes.Contains(token, stored.ID[:len(event.ID{})/4]) {
+					t.Fatalf("the token %x has a part of the event ID %v", token, stored.ID)
+				}
+			}
+		}
+		if pageCount != len(history) {
+			t.Errorf("the member got %d pages, expected %d", pageCount, len(history))
+		}
+		if _, err := listPage("@u:a", must(listPage("@owner:a", nil)).NextPageToken); err == nil {
+			t.Error("a member's page_token may be a position in the store, expected a refusal")
+		}
+	})
+}
