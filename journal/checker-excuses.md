@@ -110,3 +110,6 @@ The scenarios of three old seeds are files in the simulation's `testdata`. Each 
 | Nodes | 1,000 from 61400000 | 61400581, 61400657 and 61400957, all `blocked_device_removed` |
 | Short pauses | 100 from 61600000 | None |
 | Single disk and several disks | 150 of each from 61100000, and 300 of each from 61500000 | [61100135](revoked-first-join-not-told.md) and [61500020](joiner-backs-off-after-a-pause.md), both fixed. 61100009 is the known issue `wipe-before-the-first-copy`, and 61500094 is `rollback-past-a-join` |
+| Single disk, several disks, nodes, coincident actions, short pauses, disks of nodes, moderation | 80 of each from 73500000 | None |
+| Mirrors, moderation | 200 of each from 73600000 | None |
+| Low thresholds, nodes, coincident actions, moderation, moderation with disk faults | 100, 80, 60, 50 and 12 from 73700000 | Node seed 73700007, with `blocked_device_removed` |
