@@ -21,7 +21,7 @@
 
 **Cost.** 35 bytes in each repetition, and an entry in memory for it. A reverted kick holds the baseline as a ban does, and each event about its target starts a search.
 
-**What remains.** The resolution of version 2 cannot change, so a superseded repetition can be in force until the reversal's server has merged it, and a repeated ban or kick then ends its target's call.
+**What remains.** The resolution of version 2 cannot change, so a superseded repetition can be in force until the reversal's server has merged it, and a repeated ban or kick then [ends its target's call](../test/known-issues/repeated-ban-ends-a-call), unless that happens within the same heal.
 A server of release 0.2 repeats no reversal, and acknowledges requests by the resolved state alone.
 
 **Tests.** `internal/core/superseded_repetitions_test.go`. On four real servers, one of them of release 0.2, the unlock, the unban, the join and the invite were each overridden without the fix, and kept with it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -17,10 +18,15 @@ import (
 // repetitionReason marks the member events that no user has requested.
 const repetitionReason = "written by the server, to repeat an event that was undone"
 
+// contentionTimeout bounds the wait for another server's repetition; see room.RevertedEvent.IsContended. It exceeds the
+// longest supported round trip.
+const contentionTimeout = 5 * time.Second
+
 // repeatRevertedEvents follows each resolution of peers' events in the same turn, so that no request or device sees the
 // state without them. It also runs in each seal of a dirty room, and at each tick for as long as it reports that the room waits.
 func (e *Engine) repeatRevertedEvents(r *room) (isWaiting bool) {
 	if !r.getState().MayHaveRevertedEvents() || !r.Own.IsParticipant {
+		r.contendedAt = 0
 		return false
 	}
 	// A part of this server's own history can show an event as reverted that the rest repeats or replaces.
@@ -62,7 +68,14 @@ func (e *Engine) commitRepetitions(r *room) {
 	if err != nil {
 		return
 	}
+	isWaiting := false
 	for _, reverted := range found {
+		if reverted.IsContended {
+			if r.contendedAt = cmp.Or(r.contendedAt, e.now); e.now.Sub(r.contendedAt) < contentionTimeout {
+				isWaiting = true
+				continue
+			}
+		}
 		repetition := r.control.BuildRepetition(reverted.ID)
 		if repetition == nil {
 			return
@@ -75,7 +88,10 @@ func (e *Engine) commitRepetitions(r *room) {
 			e.options.Logger.Warn("a concurrent event has undone a membership or a moderator's event, which cannot be repeated", "room", r.ID, "event", reverted.ID, "error", err)
 		}
 	}
-	r.getState().FinishRepetitions()
+	if !isWaiting {
+		r.contendedAt = 0
+		r.getState().FinishRepetitions()
+	}
 }
 
 // commitRepetition writes repetition in the name of its sender, or of substitute if the sender has lost the permission.

@@ -39,7 +39,9 @@ type room struct {
 	hasFailedUpgrade bool
 	// restoreSource is a peer that has returned or offered a lost control event of this server, until no further one is expected.
 	restoreSource *replication.Origin
-	usedAt        clock.Time
+	// contendedAt is the start of the wait for another server's repetition, or zero.
+	contendedAt clock.Time
+	usedAt      clock.Time
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {

@@ -10,9 +10,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// startExclusionFork returns an invite-only room of version 2, in which b is cut off with a join, and @moderator:c has
-// concurrently applied action to @guest:b. The history makes the merge undo that action.
-func (f *testFederation) startExclusionFork(action requests.MemberAction) string {
+// createRevertingRoom returns a public room of version 2, whose history makes a merge undo a ban or kick of @guest:b by @moderator:c.
+func (f *testFederation) createRevertingRoom() string {
 	a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()
 	f.keepRoomVersion2()
 	roomID := f.shareRoom(abc...)
@@ -27,7 +26,14 @@ func (f *testFederation) startExclusionFork(action requests.MemberAction) string
 	c.leaveRoom("moderator", roomID)
 	must(0, c.joinRoom("moderator", roomID))
 	time.Sleep(time.Second)
-	must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+	return roomID
+}
+
+// startExclusionFork returns an invite-only room of createRevertingRoom, in which b is cut off with a join, and
+// @moderator:c has concurrently applied action to @guest:b.
+func (f *testFederation) startExclusionFork(action requests.MemberAction) string {
+	a, b, c, roomID := f.servers["a"], f.servers["b"], f.servers["c"], f.createRevertingRoom()
+	must(a.engine.SetJoinRule(context.Background(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
 	a.applyMemberAction("owner", roomID, "@newcomer:b", requests.ActionInvite)
 	time.Sleep(time.Second)
 	b.isolate()
@@ -165,5 +171,74 @@ func TestRevertedBanRefusesAnInviteUntilItIsLifted(t *testing.T) {
 		must(0, b.joinRoom("guest", roomID))
 		f.servers["c"].start()
 		f.expectGuestAfterHeal(roomID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	})
+}
+
+// Each merge of a lock by a and a ban by c undoes both, and so does each merge of their repetitions.
+func TestConcurrentRepetitionsTerminate(t *testing.T) {
+	for name, isCrashing := range map[string]bool{"both servers run": false, "the preceding server crashes": true} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, c, ctx, roomID := f.servers["a"], f.servers["c"], context.Background(), f.createRevertingRoom()
+				must(f.servers["b"].engine.SetJoinRule(ctx, roomID, "@guest:b", pb.JoinRule_JOIN_RULE_PUBLIC))
+				time.Sleep(time.Second)
+				previousCount := c.countStoredEvents(roomID)
+				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+				c.applyMemberAction("moderator", roomID, "@guest:b", requests.ActionBan)
+				if time.Sleep(3 * linkDelay / 2); isCrashing {
+					f.dropMessages("c", "a")
+					f.cut("a", "b")
+					time.Sleep(linkDelay)
+					a.crash()
+				}
+				time.Sleep(contentionTimeout + time.Second)
+				if actual := c.countStoredEvents(roomID) - previousCount; actual > 6 {
+					t.Errorf("the two requests have led to %d events, expected at most 6", actual)
+				}
+				c.expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+				if !isCrashing {
+					f.expectJoinRule(roomID, abc, pb.JoinRule_JOIN_RULE_INVITE)
+				}
+			})
+		})
+	}
+}
+
+// startCallAfterUnban returns the device of @guest:b, whom @owner:a has unbanned and invited. Server c is cut off, and has
+// concurrently repeated the ban.
+func (f *testFederation) startCallAfterUnban() (roomID string, device *testDevice) {
+	a, b := f.servers["a"], f.servers["b"]
+	roomID = f.startExclusionFork(requests.ActionBan)
+	a.isolate()
+	f.connect("b", "c")
+	f.dropMessages("c", "b")
+	must(0, f.injectEvents("b", "c", roomID, b.listHistory(roomID)...))
+	f.servers["c"].isolate()
+	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionUnban)
+	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionInvite)
+	f.connect("a", "b")
+	time.Sleep(10 * time.Second)
+	return roomID, b.join("guest", roomID)
+}
+
+// expectRejoin rejoins as an SDK does if the membership has ended, and fails if its reason forbids that.
+func (f *testFederation) expectRejoin(device *testDevice) {
+	f.t.Helper()
+	switch reason := device.getView().endReason; reason {
+	case pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
+	case pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED:
+		device.rejoinAfterEnd()
+		time.Sleep(time.Second)
+	default:
+		f.t.Fatalf("the device's call has ended with %v", reason)
+	}
+}
+
+func TestSupersededBanLetsTheDeviceRejoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, device := f.startCallAfterUnban()
+		f.expectGuestAfterHeal(roomID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+		f.expectRejoin(device)
+		f.expectRoster(roomID, abc, "@guest:b")
 	})
 }

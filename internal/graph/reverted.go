@@ -42,6 +42,10 @@ func (g *Graph) BuildRepetition(id event.ID) *pb.Event {
 	if levels := body.GetPowerLevels(); levels != nil {
 		repetition = state.BuildLevelChange(string(body.IntentUserId), levels.Users[string(body.IntentUserId)])
 	}
+	// If the ban is reverted too, a kick has the effect of both.
+	if body.Intent == pb.Intent_INTENT_UNBAN && state.GetMembership(body.GetMember().GetUserId()) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+		repetition.Intent = pb.Intent_INTENT_KICK
+	}
 	repetition.Sender, repetition.RepeatedEvent = body.Sender, id[:]
 	return repetition
 }

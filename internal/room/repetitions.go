@@ -30,6 +30,8 @@ func (g *Graph) getOriginal(index nodeIndex) nodeIndex {
 	return cmp.Or(g.reverted.originals[index], index)
 }
 
+func (g *Graph) isRepetition(index nodeIndex) bool { return g.getOriginal(index) != index }
+
 // isSuperseded reports whether index is a repetition whose original a kept event replaces, other than a descendant of
 // index. It adds the undecided candidates to awaited.
 func (r *resolution) isSuperseded(index nodeIndex, awaited *dependencies) bool {
@@ -54,11 +56,11 @@ func (r *resolution) isSuperseded(index nodeIndex, awaited *dependencies) bool {
 }
 
 // listPrerequisites returns the events to repeat ahead of the reverted event at index, if the resolved state has a
-// superseded ban of its target: the last unban, and for a join the invite that it accepted.
+// ban of its target that was lifted: the last unban, and for a join the invite that it accepted.
 func (r *resolution) listPrerequisites(index nodeIndex) []nodeIndex {
 	source := *r.nodes.At(index)
 	current := r.keys.At(source.key).current
-	if r.nodes.At(current).getMembership() != membershipBan || r.getOriginal(current) == current {
+	if r.nodes.At(current).getMembership() != membershipBan {
 		return nil
 	}
 	unban := index
@@ -66,7 +68,7 @@ func (r *resolution) listPrerequisites(index nodeIndex) []nodeIndex {
 		r.countStep()
 		unban = r.nodes.At(unban).auth[authTarget]
 	}
-	if unban == noNode || unban == index || source.getMembership() == membershipBan || r.getStatus(unban) != statusKept {
+	if unban == noNode || unban == index || source.getMembership() == membershipBan || r.getStatus(unban) != statusKept || !r.descendsFrom(unban, r.getOriginal(current)) {
 		return nil
 	}
 	if previous := source.auth[authTarget]; source.getMembership() == membershipJoin && r.nodes.At(previous).getMembership() == membershipInvite {

@@ -25,6 +25,9 @@ type RevertedEvent struct {
 	// Substitute is a user of LocalServer whose later event took the sender's permission, or "". It is set only for a
 	// join, where it is the sender of the lock, and for a ban, kick, lock or demotion.
 	Substitute string
+	// IsContended is set for a repetition, if one of a server whose name precedes LocalServer is reverted too. Concurrent
+	// repetitions can undo each other without end, so that server goes first.
+	IsContended bool
 }
 
 // revertedEvents is the search for reverted events.
@@ -34,7 +37,7 @@ type revertedEvents struct {
 	// found is the result of FindRevertedEvents, when the graph had nodeCount nodes.
 	found     []RevertedEvent
 	nodeCount nodeIndex
-	// restrictions has the reverted locks, bans and kicks of every origin, and the events that a superseded ban blocks.
+	// restrictions has the reverted locks, bans and kicks of every origin, and the events that a lifted ban blocks.
 	restrictions []nodeIndex
 	// lastMerge is the last node with several parents.
 	lastMerge nodeIndex
@@ -128,7 +131,7 @@ func (g *Graph) GetRevertedExclusion(userID string) (event.ID, pb.RoomMembership
 func (g *Graph) findRevertedRestriction(key keyIndex) nodeIndex {
 	for _, index := range g.reverted.restrictions {
 		g.countStep()
-		if g.nodes.At(index).key == key && g.isRestriction(index) && g.hasForkSinceBaseline() {
+		if g.nodes.At(index).key == key && g.restrictsJoins(index) && g.hasForkSinceBaseline() {
 			return index
 		}
 	}
@@ -154,8 +157,7 @@ func (g *Graph) FindRevertedEvents() {
 	defer g.sets.release(expected)
 	g.sets.release(dropped)
 
-	var found []RevertedEvent
-	var restrictions []nodeIndex
+	var reverted, restrictions []nodeIndex
 	for _, index := range decided {
 		g.countStep()
 		if !g.sets.contains(expected, index) {
@@ -165,16 +167,24 @@ func (g *Graph) FindRevertedEvents() {
 			continue
 		}
 		prerequisites := r.listPrerequisites(index)
-		if len(prerequisites) > 0 || g.nodes.At(index).kind != kindPowerLevels && g.isRestriction(index) {
+		if len(prerequisites) > 0 || g.restrictsJoins(index) {
 			restrictions = append(restrictions, index)
 		}
-		for _, repeated := range append(prerequisites, index) {
-			if substitute := g.findSubstitute(repeated); isOwn && (substitute != "" || g.getOrigin(repeated) == g.LocalServer) {
-				found = append(found, RevertedEvent{ID: g.nodes.At(repeated).id, Substitute: substitute})
-			}
+		reverted = append(append(reverted, prerequisites...), index)
+	}
+	g.reverted.found, g.reverted.restrictions, g.reverted.nodeCount = g.selectOwnEvents(reverted, isOwn), restrictions, g.nodes.Len()
+}
+
+// selectOwnEvents returns those of reverted that concern LocalServer.
+func (g *Graph) selectOwnEvents(reverted []nodeIndex, hasOwnBaseline bool) (found []RevertedEvent) {
+	hasPrecedingServer := slices.ContainsFunc(reverted, func(index nodeIndex) bool { return g.isRepetition(index) && g.getOrigin(index) < g.LocalServer })
+	for _, index := range reverted {
+		g.countStep()
+		if substitute := g.findSubstitute(index); hasOwnBaseline && (substitute != "" || g.getOrigin(index) == g.LocalServer) {
+			found = append(found, RevertedEvent{ID: g.nodes.At(index).id, Substitute: substitute, IsContended: hasPrecedingServer && g.isRepetition(index)})
 		}
 	}
-	g.reverted.found, g.reverted.restrictions, g.reverted.nodeCount = found, restrictions, g.nodes.Len()
+	return found
 }
 
 // findRepeatedJoin returns the kept join of a local user that the invite at index directly follows, or noNode. Only a
@@ -221,7 +231,7 @@ func (g *Graph) isReverted(index nodeIndex) bool {
 		hasEffect = g.readJoinRule(index) == g.readJoinRule(current)
 	case source.kind == kindMember:
 		isOwnLeave := source.getMembership() == membershipLeave && source.sender == source.key
-		hasEffect = source.membership == g.nodes.At(current).membership || isOwnLeave && current == noNode
+		hasEffect = source.membership == g.nodes.At(current).membership || (isOwnLeave || g.isUnban(&source)) && current == noNode
 	default:
 		hasEffect = index == current
 	}
@@ -254,6 +264,16 @@ func (g *Graph) findSubstitute(index nodeIndex) string {
 		}
 	}
 	return ""
+}
+
+// restrictsJoins reports whether the reverted event at index is a lock, ban or kick. An unban that was reverted together
+// with its ban counts as a kick.
+func (g *Graph) restrictsJoins(index nodeIndex) bool {
+	source := *g.nodes.At(index)
+	if g.isUnban(&source) {
+		return g.nodes.At(g.keys.At(source.key).current).getMembership() != membershipBan
+	}
+	return source.kind != kindPowerLevels && g.isRestriction(index)
 }
 
 // isRestriction reports whether the event at index is a ban, kick, lock or demotion.
