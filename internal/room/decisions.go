@@ -33,7 +33,8 @@ func (g *Graph) GetCallEndDigest() uint64 { return g.callEndDigest }
 const maxComparedDigestCount = 1024
 
 // HasCallEndSince reports whether the resolved state has an end of the call that it lacked when GetCallEndDigest returned
-// digest. The digest also changes when an end is revoked, so each moderator's later events count as alternatives.
+// digest. The digest also changes when an end is revoked or repeated, so each moderator's later events, and the earlier
+// ones of the same decision, count as alternatives.
 func (g *Graph) HasCallEndSince(digest uint64) bool {
 	if digest == g.callEndDigest {
 		return false
@@ -41,7 +42,11 @@ func (g *Graph) HasCallEndSince(digest uint64) bool {
 	candidates := []uint64{g.callEndDigest}
 	for _, sender := range g.removalSenders {
 		key, previous := g.getRemovalKey(sender, ""), candidates
-		for index := key.latest; index > key.current && len(candidates) < maxComparedDigestCount; index = g.nodes.At(index).previousOfKey {
+		original := g.getOriginal(key.current)
+		for index := key.latest; index != noNode && index >= original && len(candidates) < maxComparedDigestCount; index = g.nodes.At(index).previousOfKey {
+			if index == key.current || index < key.current && g.getOriginal(index) != original {
+				continue
+			}
 			difference := g.getIDPrefix(index) ^ g.getIDPrefix(key.current)
 			for _, candidate := range previous {
 				candidates = append(candidates, candidate^difference)
