@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -85,24 +86,43 @@ func (a *authorizedClient) newPool() *http.Transport {
 	return pool
 }
 
-// Do sends request to the server's URLs in order. It tries the next one only if the request never had a
-// connection, so no request is executed twice. After any other failure of a node, the next request goes to another.
-func (a *authorizedClient) Do(request *http.Request) (response *http.Response, err error) {
+// Do adds the token to request, and the epoch if it is a write.
+func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 	token, err := a.options.Token(request.Context())
 	if err != nil {
 		return nil, fmt.Errorf("get token: %w", err)
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	if writeepoch.IsWrite(request.URL.Path) {
-		query, abandon := writeEpoch.BeginWrite()
-		request = request.Clone(request.Context())
-		request.URL.RawQuery = query
-		defer func() {
-			if err != nil || response.StatusCode >= http.StatusInternalServerError {
-				abandon()
-			}
-		}()
+	if !writeepoch.IsWrite(request.URL.Path) {
+		return a.sendToAnyURL(request)
 	}
+	request = request.Clone(request.Context())
+	if request.ContentLength > 0 {
+		// Connect's GetBody rewinds one reader, which the previous attempt may still be reading.
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return nil, err
+		}
+		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	}
+	for {
+		query, abandon := writeEpoch.BeginWrite()
+		request.URL.RawQuery = query
+		response, err := a.sendToAnyURL(request)
+		if current, _ := writeEpoch.BeginWrite(); err == nil && current != query && response.Header.Get(writeepoch.StaleHeader) != "" {
+			response.Body.Close()
+			continue
+		}
+		if err != nil || response.StatusCode >= http.StatusInternalServerError {
+			abandon()
+		}
+		return response, err
+	}
+}
+
+// sendToAnyURL sends request to the server's URLs in order. It tries the next one only if the request never had a
+// connection, so no request is executed twice. After any other failure of a node, the next request goes to another.
+func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.Response, err error) {
 	for _, serverURL := range a.addresses.ListURLs() {
 		var wasConnected bool
 		pool := a.pool.Load()

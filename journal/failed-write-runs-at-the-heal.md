@@ -21,7 +21,7 @@ executed the first unban, and the user joined (P8, R1). With the whole machine c
 | A header for the epoch | A server of release 0.2 fails the CORS preflight for it. It ignores a query. |
 
 **Cost.** One more round trip between nodes for a forwarded write. Its 503 comes up to 2 s later if the leader is lost after the "100 Continue". A write that overlaps another's
-failure, and is then overtaken by a third, must be retried.
+failure, and is then overtaken by a third, is sent twice. The first version failed it instead, and a model tester saw that in 7 of 1,600 writes to a healthy server while another was down.
 
 **Not covered.** A request that got no answer is concurrent with every later request of other programs, and of its own unless it states an epoch. The epochs are in the leader's memory,
 so a second failover before the heal forgets them.

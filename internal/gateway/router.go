@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
@@ -31,13 +32,13 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	crossOrigin := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodPost},
 		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent"},
-		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin", limits.WatchKeepAliveHeader},
+		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin", limits.WatchKeepAliveHeader, writeepoch.StaleHeader},
 		MaxAge:         int(2 * time.Hour / time.Second),
 	})
 	path, rooms := rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize))
-	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(attachWriteEpoch(rooms)), maxRoomRequestSize))))
+	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(g.attachWriteEpoch(rooms)), maxRoomRequestSize))))
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
-	admin = limitBody(g.forwardToLeader(announceKeepAlives(attachWriteEpoch(admin))), maxAdminRequestSize)
+	admin = limitBody(g.forwardToLeader(announceKeepAlives(g.attachWriteEpoch(admin))), maxAdminRequestSize)
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
 	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
 

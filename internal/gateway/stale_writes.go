@@ -75,14 +75,24 @@ func bufferBody(request *http.Request) error {
 // readStartKey holds a clock.Time before the first read of a request's body, which sends the "100 Continue".
 type readStartKey struct{}
 
-// writeEpochKey holds the url.Values with a request's client and epoch.
+// writeEpochKey holds a func() error, which admits or refuses a request by its epoch.
 type writeEpochKey struct{}
 
 // attachWriteEpoch sets writeEpochKey. connect.Peer has no query in gRPC and gRPC-Web.
-func attachWriteEpoch(next http.Handler) http.Handler {
+func (g *Gateway) attachWriteEpoch(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		query := (&url.URL{RawQuery: cmp.Or(request.Header.Get(writeEpochHeader), request.URL.RawQuery)}).Query()
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), writeEpochKey{}, query)))
+		admitWrite := func() error {
+			switch err := g.writeEpochs.AdmitWrite(auth.GetIdentity(request.Context()).UserID, query); {
+			case errors.Is(err, writeepoch.ErrSuperseded):
+				writer.Header().Set(writeepoch.StaleHeader, "1")
+				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
+			case err != nil:
+				return newInvalidError("%v", err)
+			}
+			return nil
+		}
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), writeEpochKey{}, admitWrite)))
 	})
 }
 
@@ -93,12 +103,9 @@ func (g *Gateway) refuseStaleWrites(next connect.UnaryFunc) connect.UnaryFunc {
 		if hasNodes && request.Header().Get(fenceHeader) != "" && g.options.Clock.Now().Sub(startedAt) >= fenceTimeout {
 			return nil, errLateBody
 		}
-		query, _ := ctx.Value(writeEpochKey{}).(url.Values)
-		switch err := g.writeEpochs.AdmitWrite(auth.GetIdentity(ctx).UserID, query); {
-		case errors.Is(err, writeepoch.ErrSuperseded):
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
-		case err != nil:
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
+		admitWrite := ctx.Value(writeEpochKey{}).(func() error)
+		if err := admitWrite(); err != nil {
+			return nil, err
 		}
 		return next(ctx, request)
 	}

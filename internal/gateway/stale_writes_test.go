@@ -130,26 +130,27 @@ func (r delayedReader) Read(buffer []byte) (int, error) {
 	return r.source.Read(buffer)
 }
 
+func (h *harness) setRoomName(name string, dial func(context.Context, string, string) (net.Conn, error)) error {
+	services, err := client.NewServices(client.Options{ServerURL: "http://127.0.0.1", Token: client.NewStaticToken(h.issueToken("alice", time.Hour)), Dial: dial})
+	checkNoError(h, err)
+	defer services.Close()
+	ctx, cancel := context.WithTimeout(h.Context(), time.Second)
+	defer cancel()
+	_, err = services.Rooms.SetRoomName(ctx, &pb.SetRoomNameRequest{Name: name})
+	return err
+}
+
 func TestWriteThatTheSDKHasGivenUpUndoesNoLaterOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rooms := &nameRecorder{}
 		h := startHarness(t, func(o *Options) { o.Rooms = rooms })
-		setName := func(name string, dial func(context.Context, string, string) (net.Conn, error)) error {
-			services, err := client.NewServices(client.Options{ServerURL: "http://127.0.0.1", Token: client.NewStaticToken(h.issueToken("alice", time.Hour)), Dial: dial})
-			checkNoError(t, err)
-			defer services.Close()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			_, err = services.Rooms.SetRoomName(ctx, &pb.SetRoomNameRequest{Name: name})
-			return err
-		}
 		socket, err := h.listener.dial(t.Context(), "", "")
 		checkNoError(t, err)
 		cut := &cutConnection{Conn: socket, isTrigger: func([]byte) bool { return true }}
-		if setName("stale", func(context.Context, string, string) (net.Conn, error) { return cut, nil }) == nil {
+		if h.setRoomName("stale", func(context.Context, string, string) (net.Conn, error) { return cut, nil }) == nil {
 			t.Error("a write succeeded across the cut")
 		}
-		checkNoError(t, setName("later", h.listener.dial))
+		checkNoError(t, h.setRoomName("later", h.listener.dial))
 		cut.healAndClose()
 		rooms.checkNames(t, "later")
 	})
@@ -190,4 +191,22 @@ func TestWriteEpochAppliesInEveryProtocol(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWriteThatTheSDKStillAwaitsSurvivesTheFailureOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rooms := &nameRecorder{}
+		h := startHarness(t, func(o *Options) { o.Rooms = rooms })
+		runOtherWrites := sync.OnceFunc(func() {
+			failure := h.setRoomName("failed", func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
+			if err := h.setRoomName("faster", h.listener.dial); failure == nil || err != nil {
+				t.Errorf("the other writes returned %v and %v, expected only the first to fail", failure, err)
+			}
+		})
+		checkNoError(t, h.setRoomName("awaited", func(ctx context.Context, _, _ string) (net.Conn, error) {
+			runOtherWrites()
+			return h.listener.dial(ctx, "", "")
+		}))
+		rooms.checkNames(t, "faster", "awaited")
+	})
 }

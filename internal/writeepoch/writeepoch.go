@@ -18,6 +18,9 @@ import (
 )
 
 const (
+	// StaleHeader marks the refusal of a write for its epoch. A client that still awaits the write repeats it with the current one.
+	StaleHeader = "Rollcall-Stale-Epoch"
+
 	clientParameter, epochParameter = "client", "epoch"
 	// minClientCount is how many of the latest clients a Table keeps at least. It needs none that has had no failure.
 	minClientCount = 1 << 16

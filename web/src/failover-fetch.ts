@@ -23,7 +23,7 @@ const unavailableStatuses = [502, 503, 504];
  * say whether a failed request was sent, so only the next one goes to another URL.
  */
 export function createFailoverFetch(urls: ServerUrls): typeof fetch {
-  return async (input, init = {}) => {
+  const sendRequest: typeof fetch = async (input, init = {}) => {
     const serverUrl = urls.getFirst();
     const { pathname } = new URL(input instanceof Request ? input.url : input);
     const avoidUrl = () => urls.avoid(serverUrl);
@@ -41,6 +41,10 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
     const url = serverUrl + pathname + (write?.query ?? "");
     try {
       const response = await fetchUntilSilent(url, init, avoidUrl, detectSilence);
+      if (write?.hasStaleEpoch(response)) {
+        await response.body?.cancel();
+        return await sendRequest(input, init);
+      }
       if (response.status >= 500) write?.abandon();
       if (unavailableStatuses.includes(response.status)) avoidUrl();
       return response;
@@ -52,6 +56,7 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
       clearTimeout(failoverTimer);
     }
   };
+  return sendRequest;
 }
 
 /**

@@ -10,6 +10,8 @@ export interface Write {
   readonly query: string;
   /** Must be called if the result is unknown. */
   readonly abandon: () => void;
+  /** Whether `response` refuses the write only because the epoch has risen since, so that it can be repeated. */
+  readonly hasStaleEpoch: (response: Response) => boolean;
 }
 
 /** Returns undefined if the procedure at `pathname` changes nothing. */
@@ -20,5 +22,6 @@ export function beginWrite(pathname: string): Write | undefined {
   const abandon = (): void => {
     currentEpoch = Math.max(currentEpoch, epoch + 1);
   };
-  return { query: `?client=${clientId}&epoch=${epoch}`, abandon };
+  const hasStaleEpoch = ({ headers }: Response): boolean => epoch < currentEpoch && headers.has("Rollcall-Stale-Epoch");
+  return { query: `?client=${clientId}&epoch=${epoch}`, abandon, hasStaleEpoch };
 }

@@ -153,3 +153,18 @@ test("raises the epoch of later writes after one with an unknown result", async 
   assert.deepEqual(epochs, ["0", "0", "0", "1", "2"]);
   assert.equal(new Set(queries.map((query) => query.get("client"))).size, 1);
 });
+
+test("repeats a write that it still awaits if another's failure has made its epoch stale", async (context) => {
+  const failing = createServices({
+    serverUrl: await startNode(context, (response) => response.destroy()),
+    token: "token",
+  });
+  const epochs: number[] = [];
+  const serverUrl = await startNode(context, (response) => {
+    epochs.push(Number(new URLSearchParams(response.req.url?.split("?")[1]).get("epoch")));
+    if (epochs.length > 1) answer(response);
+    else failing.rooms.banUser({}).catch(() => response.writeHead(503, { "Rollcall-Stale-Epoch": "1" }).end());
+  });
+  await createServices({ serverUrl, token: "token" }).rooms.banUser({});
+  assert.deepEqual(epochs, [epochs[0], Number(epochs[0]) + 1]);
+});
