@@ -250,6 +250,12 @@ func (e *Engine) ListPendingErasures() (pending []*pb.Erasure, err error) {
 	return pending, err
 }
 
+// TakeOldestArrivalMs implements retention.Engine.
+func (e *Engine) TakeOldestArrivalMs() (oldestMs *int64, err error) {
+	err = e.stage(func() error { oldestMs = e.erasures.TakeOldestArrivalMs(); return nil })
+	return oldestMs, err
+}
+
 // FinishErasures implements retention.Engine.
 func (e *Engine) FinishErasures(finished []*pb.Erasure) error {
 	return e.update(func() error {

@@ -42,6 +42,8 @@ type Engine interface {
 	ListPendingErasures() ([]*pb.Erasure, error)
 	// FinishErasures confirms those of erasures that have not changed since.
 	FinishErasures(erasures []*pb.Erasure) error
+	// TakeOldestArrivalMs returns the earliest date of the call events that were stored since the last call, or nil.
+	TakeOldestArrivalMs() (*int64, error)
 	// SetTimeReference has reference confirm the server's later call events. It does not block.
 	SetTimeReference(reference TimeReference)
 }
@@ -64,6 +66,9 @@ type Worker struct {
 	unfinished map[*pb.Erasure]bool
 	retryDelay time.Duration
 	retryAt    clock.Time
+	// earlySweepDelay is the last delay of scheduleEarlySweep, which chose it at earlySweepScheduledAt.
+	earlySweepDelay       time.Duration
+	earlySweepScheduledAt clock.Time
 }
 
 // Run returns nil when ctx ends. It logs and retries a cycle that fails, because every step can be repeated.
@@ -157,12 +162,44 @@ func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error)
 	if w.Period == 0 {
 		return s, nil
 	}
+	if err := w.scheduleEarlySweep(now); err != nil {
+		return nil, err
+	}
 	sweptAt, err := w.Store.ReadSweepTime()
-	if s.now.Sub(sweptAt).Abs() >= min(w.Period/cyclesPerPeriod, maxCycleInterval) {
+	if s.now.Sub(sweptAt).Abs() >= w.getCycleInterval() {
 		s.expiredBeforeMs = s.now.Add(-w.Period).UnixMilli()
 		s.maxConfirmedAtMs = max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli()) + w.Period.Milliseconds()
 	}
 	return s, err
+}
+
+func (w *Worker) getCycleInterval() time.Duration {
+	return min(w.Period/cyclesPerPeriod, maxCycleInterval)
+}
+
+// scheduleEarlySweep backdates the stored sweep time if an event has arrived that had expired by then. The delay doubles
+// while such events keep arriving, so that a peer cannot cause a sweep in every cycle.
+func (w *Worker) scheduleEarlySweep(now time.Time) error {
+	oldestMs, err := w.Engine.TakeOldestArrivalMs()
+	if oldestMs == nil {
+		return err
+	}
+	sweptAt, err := w.Store.ReadSweepTime()
+	if err != nil || *oldestMs >= sweptAt.Add(-w.Period).UnixMilli() {
+		return err
+	}
+	delay := minRetryDelay
+	if w.Clock.Now().Sub(w.earlySweepScheduledAt) < 2*maxRetryDelay {
+		delay = min(max(2*w.earlySweepDelay, minRetryDelay), maxRetryDelay)
+	}
+	backdated := now.Add(delay - w.getCycleInterval())
+	if !backdated.Before(sweptAt) {
+		return nil
+	}
+	w.earlySweepDelay, w.earlySweepScheduledAt = delay, w.Clock.Now()
+	batch := w.Store.NewBatch()
+	batch.PutSweepTime(backdated)
+	return w.Store.Apply(batch)
 }
 
 func (w *Worker) waitForPurge(ctx context.Context) error {

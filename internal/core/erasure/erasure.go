@@ -50,6 +50,8 @@ type Table struct {
 	hasReplayed bool
 	// askedDirectory is the directory of the last AskNewServers.
 	askedDirectory *directory.Directory
+	// oldestArrivalMs is the result of TakeOldestArrivalMs.
+	oldestArrivalMs *int64
 }
 
 // New returns a Table with the stored erasures.
@@ -171,6 +173,10 @@ func (t *Table) commitErasure(requested *pb.Erasure) {
 // ObserveEvent must be called for each newly stored event. If an erasure covers the event, that erasure becomes
 // pending again.
 func (t *Table) ObserveEvent(stored *event.Event) {
+	datedAtMs := max(stored.Body.CreatedAtMs, stored.Body.ConfirmedAtMs)
+	if stored.Stream.Class == event.ClassCall && (t.oldestArrivalMs == nil || datedAtMs < *t.oldestArrivalMs) {
+		t.oldestArrivalMs = new(datedAtMs)
+	}
 	if stored.Stream.Class != event.ClassCall || stored.Body.CreatedAtMs >= t.latestBeforeMs[stored.Stream.Origin] {
 		return
 	}
@@ -180,6 +186,12 @@ func (t *Table) ObserveEvent(stored *event.Event) {
 		t.pending[key] = proto.CloneOf(erasure)
 		t.options.Pipeline.GetWrites().PutErasure(erasure)
 	}
+}
+
+// TakeOldestArrivalMs returns the earliest date of the call events that were stored since the last call, or nil.
+func (t *Table) TakeOldestArrivalMs() (oldestMs *int64) {
+	oldestMs, t.oldestArrivalMs = t.oldestArrivalMs, nil
+	return oldestMs
 }
 
 func (t *Table) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
