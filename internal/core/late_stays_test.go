@@ -3,6 +3,9 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/retention"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func TestExpiredStayThatArrivesAfterASweepIsDeletedAtOnce(t *testing.T) {
@@ -19,5 +22,24 @@ func TestExpiredStayThatArrivesAfterASweepIsDeletedAtOnce(t *testing.T) {
 		b.start()
 		time.Sleep(10 * time.Second)
 		f.expectCallEventCounts(roomID, b.getUserID("u"), map[string]int{"a": 0, "b": 2})
+	})
+}
+
+// No server runs a retention.Worker, so the erasure stays pending.
+func TestExportsOmitTheStaysOfAPendingErasure(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b, roomID, ctx := f.servers["a"], f.servers["b"], f.shareRoom("b", "a"), f.t.Context()
+		b.visitCall("u", roomID)
+		b.eraseUser("u")
+		time.Sleep(time.Second)
+		b.visitCall("u", roomID)
+		f.expectCallEventCounts(roomID, b.getUserID("u"), map[string]int{"a": 4})
+		if page := must(retention.ListUserEvents(ctx, a.engine.options.Store, []string{b.getUserID("u")}, nil)); len(page.Events) != 2 {
+			f.t.Errorf("the export has %d events, expected the 2 of the later stay", len(page.Events))
+		}
+		history := must(a.engine.ListRoomEvents(ctx, &pb.ListEventsRequest{RoomId: roomID}))
+		if expected := a.countStoredEvents(roomID) - 2; len(history.Events) != expected || !history.HasDeletedEvents {
+			f.t.Errorf("the history has %d events and HasDeletedEvents %t, expected %d and true", len(history.Events), history.HasDeletedEvents, expected)
+		}
 	})
 }

@@ -96,5 +96,28 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 		}
 		return page.NextToken == nil, err
 	})
+	if err == nil {
+		page.Events, err = OmitErasedEvents(source, page.Events)
+	}
 	return page, err
+}
+
+// OmitErasedEvents removes the events that a pending erasure covers, and that its sweep has yet to delete. It modifies events.
+func OmitErasedEvents(source *store.Store, events []*event.Event) ([]*event.Event, error) {
+	kept, erasures := events[:0], map[string]*pb.Erasure{}
+	for _, listed := range events {
+		erasure, isCached := erasures[listed.Body.Sender]
+		if !isCached {
+			userHash := HashUserID(listed.Body.Sender)
+			var err error
+			if erasure, err = source.FindErasure(listed.Stream.Origin, userHash[:]); err != nil {
+				return nil, err
+			}
+			erasures[listed.Body.Sender] = erasure
+		}
+		if listed.Stream.Class != event.ClassCall || erasure.GetIsDone() || !IsCovered(listed, erasure) {
+			kept = append(kept, listed)
+		}
+	}
+	return kept, nil
 }

@@ -106,6 +106,11 @@ func (b *Batch) PutErasure(erasure *pb.Erasure) {
 	b.putMessage(append(encodeUserKey(prefixErasure, erasure.Origin), erasure.UserHash...), erasure)
 }
 
+// FindErasure returns the erasure of a user of origin, or nil.
+func (s *Store) FindErasure(origin string, userHash []byte) (*pb.Erasure, error) {
+	return findMessage(s, append(encodeUserKey(prefixErasure, origin), userHash...), &pb.Erasure{})
+}
+
 // ListErasures returns every erasure, finished ones included.
 func (s *Store) ListErasures() (erasures []*pb.Erasure, err error) {
 	prefix := []byte{prefixErasure}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -130,6 +131,10 @@ func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsRes
 		s.host.CheckStore(err)
 		response.HasDeletedEvents = slices.ContainsFunc(positions, func(position *stream.Position) bool { return position.Deletion.HasRangeAfter(0) })
 	}
+	storedCount := len(events)
+	events, err = retention.OmitErasedEvents(s.host.GetStore(), events)
+	s.host.CheckStore(err)
+	response.HasDeletedEvents = response.HasDeletedEvents || len(events) < storedCount
 	for _, listed := range events {
 		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.Signed, Event: listed.Body}
 		if listed.Stream.Class == event.ClassCall {
