@@ -96,14 +96,20 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Attendance exports listed a user who never joined](attendance-of-a-cancelled-join.md)
 - [The test of a throttled tab failed now and then](background-tab-test.md)
 - [`backup` and `restore` exited 0 with a damaged table or log](backup-of-a-damaged-database.md)
+- [After the return of a bare majority, one silent device muted its call for too long](bare-majority-holds-its-calls.md)
+- [After the return of a bare majority, devices listed a silent member for too long](bare-majority-keeps-a-silent-device.md)
 - [One entry into a room with a long history stopped every other call on the link](bootstrap-blocks-events-lane.md)
 - [A bootstrap never left a source that had died](bootstrap-stuck-on-dead-source.md)
+- [After its server's power loss, a browser reconnected too late](browser-misses-grace-after-power-loss.md)
 - [What the checker excused, and what the schedules never drew](checker-excuses.md)
 - [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
+- [Every command failed while the first node of `--server` was cut off](cli-stays-on-isolated-node.md)
 - [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
 - [Conflicting settings in two letter cases passed `config check`](config-letter-case.md)
 - [Copies of all nodes served without their mirrors](copied-nodes-serve-without-mirrors.md)
+- [Copied nodes confirmed a leader that they had deposed](copies-confirm-a-paused-leader.md)
+- [Copied nodes elected a stale original, which served without its mirrors](copies-elect-a-stale-original.md)
 - [Two copies of a server of several nodes both kept serving](copy-of-several-nodes.md)
 - [An acknowledged ban or demotion was dropped because somebody else joined](core-ban-dropped-by-join.md)
 - [`CompareRosters` called healthy servers silent](core-compare-idle-room.md)
@@ -122,6 +128,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A later directory that omitted a revocation was installed](directory-omits-a-revocation.md)
 - [A distant browser lost its membership in a restart](distant-browser.md)
 - [A distant device lost its membership beside a server of release 0.1](distant-device-beside-an-old-peer.md)
+- [`doctor` failed for a healthy peer with one node down](doctor-dials-one-node.md)
+- [A kicked moderator's acts outlived its revoked return](dropped-join-keeps-moderation.md)
 - [A server with new mirrors served an empty database](empty-restore.md)
 - [An erasure deleted the user's later stays](erasure-clock.md)
 - [An erasure never reached a server that was added later](erasure-new-server.md)
@@ -129,12 +137,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A node kept erased data in its Raft log](erasure-raft-log.md)
 - [After a mirror was revoked, every erasure failed until a restart](erasure-revoked-mirror.md)
 - [A restore under an old release undid an erasure](erasure-rollback.md)
+- [After a restore, a device was told that its user had been removed from the room](expiry-before-a-restored-join.md)
 - [A server outside a room exports a stay without its end](export-outside-a-room.md)
 - [An exported key outlived a leave by over 15 s](exported-key-validity.md)
+- [A failed unban ran at the heal, and undid a later ban](failed-write-runs-at-the-heal.md)
 - [A new leader dropped members that only partial renewals covered](failover-drops-partially-renewed-member.md)
+- [A failover restarted a join's wait for a mirror](failover-restarts-the-mirror-wait.md)
 - [A series of failovers kept silent devices](failover-series.md)
 - [`backup` saved the empty database of a server that had not recovered](field-backup-of-unrecovered-server.md)
+- [The call page's redials of a dead forwarder blocked its resume](firefox-forwarder-dial-blocks-resume.md)
 - [A flood of joiners mutes the members](flood-of-joiners.md)
+- [A former server's history stayed unavailable after an interrupted fetch](former-server-history-after-interrupted-fetch.md)
 - [The Go example of the manual never hung up](gosdk-example-never-leaves.md)
 - [A join with the wrong user ID failed, and left a member](gosdk-failed-join-leaves-member.md)
 - [`rollcall join` stalled for 1 s for each active sender](gosdk-join-command-stalls.md)
@@ -144,6 +157,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [The SDKs dialled a hung node again](gosdk-redial-paused-node.md)
 - [Overlapping requests kept the Go SDK on a cut-off node](gosdk-services-stay-on-busy-connection.md)
 - [Behind a load balancer, a Go watch needed 18 s to leave a hung node](gosdk-watch-waits-for-a-handshake.md)
+- [gRPC and gRPC-Web ignored a write's epoch](grpc-ignores-write-epoch.md)
 - [A heal of a room of version 2 dropped earlier joins and bans](heal-of-a-version-2-room.md)
 - [A history stayed unavailable after an interrupted first entry, and then was cut short](history-after-an-interrupted-entry.md)
 - [`WatchRosters` reported live members as removed](history-false-leave-in-watch.md)
@@ -158,6 +172,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A device's earlier join replaced its later one](join-order-after-restart.md)
 - [A joiner of a paused server took its two pending dials for an overload](joiner-backs-off-after-a-pause.md)
 - [A member within the key rate limit muted another sender](key-flood.md)
+- [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
 - [A leader loss delayed a distant peer's join beyond 5 s](known-K29.md)
 - [A heal dropped earlier joins and bans](known-K5.md)
 - [A compaction deleted the only current copy of the log](last-copy-released.md)
@@ -168,6 +183,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A late node that crashed again lost its writes](late-node-that-crashes-again.md)
 - [A late node with a higher term stopped the server for good](late-node-with-a-higher-term.md)
 - [A late replay gave an erased user a new stay](late-replay-of-an-erased-join.md)
+- [A late replay undid a suspension if the lost rule's clock was ahead](late-replay-undoes-a-suspension.md)
 - [A server that learned of its rollback late ended the lease of an offline device](late-rollback-ended-a-lease.md)
 - [An account's `Leave` messages had no rate limit](leave-flood.md)
 - [A lobby could join a call after its token had expired](lobby-joins-after-token-expiry.md)
@@ -177,6 +193,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two lost memberships, and one return, that stay](memberships-that-cannot-be-kept.md)
 - [A watch missed the leave of an absent member](missed-leave-of-an-absent-member.md)
 - [A move of a server ended its memberships](move-ends-memberships.md)
+- [Two servers that were moved together waited for each other](moved-mirrors-wait-for-each-other.md)
 - [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)
 - [A deposed leader gave final refusals from old state](nodes-deposed-leader-refusals.md)
 - [A dead node had a false lag](nodes-false-lag-of-a-dead-node.md)
@@ -197,6 +214,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [After `replace-authority`, a server that the thief had added broke rooms and links](operator-replace-authority.md)
 - [After `restore`, exports omitted peers' stays](operator-restore-idle-room.md)
 - [Recovery from a lost disk loaded every room, and their summaries closed the link](operator-restore-loads-all-rooms.md)
+- [A late node's records could keep erased stays on disk](orphaned-records-keep-erased-stays.md)
 - [An outage after a crash loop hid live members](outage-after-a-crash-loop.md)
 - [A returning server never accepted a newcomer's events](outsider-quota-splits-room.md)
 - [A record of over 15 MiB stopped mirroring](oversized-log-record.md)
@@ -209,25 +227,34 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A reload undid a removal, and a second reload left the call](page-reload-undoes-removal.md)
 - [The call page's requests stayed on a dead node](page-requests-stay-on-dead-node.md)
 - [The roster could not be reached in a short window](page-roster-unreachable.md)
+- [A member read hidden events from page tokens](page-token-reveals-hidden-events.md)
 - [Withdraw ejected a participant](page-withdraw-ejects-participant.md)
 - [GetRoster omitted live members after a restart](partial-roster-reads.md)
 - [Nodes that were once stopped as a duplicate never served again](permanent-duplicate-proof.md)
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
 - [A follower preloaded a room that its store no longer listed](preload-after-import.md)
 - [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
+- [Expired stays returned after a disk loss until the next sweep](refetched-stays-outlast-retention.md)
 - [A restore and its keys queued behind a refill](refill-delays-restore.md)
 - [An automatic rejoin undid the end of a call, or a removal](rejoin-undoes-removal.md)
 - [The release of a full copy overtook its refused pushes](release-overtakes-push.md)
 - [A reload during a reload's join lost a removal](reload-chain-loses-removal.md)
 - [A reload restarted a call that was ended during it](reload-restarts-ended-call.md)
+- [A removal after a revoked one missed an expired device](removal-reuses-a-revoked-marker.md)
 - [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
+- [The repetition of an end of a call ended later rejoins](repeated-end-call-ejects-a-rejoin.md)
 - [A repeated room join forbade a device's automatic rejoin](repeated-join-refuses-rejoin.md)
 - [Repeated short pauses of leaders delayed joins and keys](repeated-leader-pauses.md)
 - [Servers repeated revoked events, and forgot to repeat a lock](repetition-from-transient-state.md)
+- [A repetition overrode a later acknowledged decision](repetition-overrides-later-decision.md)
+- [Two servers' repetitions undid each other without end](repetitions-undo-each-other.md)
 - [A delayed join undid a ban that arrived together with its unban](replaced-kick-admits-delayed-join.md)
+- [A token under a replaced key still joined calls](replaced-token-key-joins.md)
 - [A late mirror's records were never replayed after a compaction](replay-livelock.md)
 - [A lost removal that a device reported was undone by the automatic rejoin](reported-removal-undone-by-a-rejoin.md)
 - [A restore went back to an old directory](restore-drops-directory.md)
+- [A restored server exported an erased user's stays](restore-exports-erased-stays.md)
+- [A restored server never got the stays of a room that it had left](restore-omits-stays-of-left-rooms.md)
 - [A restore applied an old kick again](restore-reapplied-an-old-kick.md)
 - [A restore waited for a linked mirror whose copy predated the key](restore-with-an-unreadable-mirror.md)
 - [A pipelined `is_resume` skipped the connection count of the other nodes](resume-skips-connection-count.md)
@@ -236,13 +263,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A stolen key signs room events after its rotation](retired-key-signs-events.md)
 - [A lock that was already reversed ended a joiner's membership during a heal](reversed-lock-ejects-during-heal.md)
 - [A lock had no effect during a join storm, or while its server was down](reverted-lock-admits-users.md)
+- [An unban that a merge had undone was not repeated](reverted-unban-is-not-repeated.md)
+- [A revoked end of a call ended later rejoins](revoked-call-end-ends-rejoins.md)
 - [A server whose first join arrived already revoked was never told](revoked-first-join-not-told.md)
 - [Rosters differed for 30 s after a revocation and a restart](revoked-members-after-restart.md)
 - [`EndCall` counted the expired members of a revoked server](revoked-members-counted.md)
 - [A rolled-back server served while its mirrors were sending](rollback-during-a-slow-fetch.md)
 - [A server went on serving after a peer had shown its rollback](rollback-shown-by-a-late-peer.md)
 - [A room was upgraded while one of its servers was stopped for a rollback](rollback-splits-upgraded-room.md)
+- [Servers without a link missed a peer's rollback to release 0.2](rollback-unseen-by-idle-peer.md)
 - [A room whose last members were on a revoked server could not be entered](room-of-a-revoked-server.md)
+- [A membership returned after its user had left the room and joined it again](room-rejoin-revives-a-membership.md)
 - [Room version 3](room-version-3.md)
 - [Smaller leads in the SDKs](sdk-leads.md)
 - [A second removal undid that of another device](second-removal-readmits-device.md)
