@@ -21,12 +21,12 @@ func (n *Node) inheritCopyMark(message *pb.NodeMessage) error {
 // mayLackLatestTerm reports whether this node is marked, and hears no majority of unmarked voters. A leader among those that it
 // hears may then have been deposed in a term that the copies have forgotten, so the node must force an election.
 func (n *Node) mayLackLatestTerm() bool {
-	voters, unmarkedCount := n.listVoters(), 0
-	for _, address := range voters {
-		p := n.peers[address]
-		unmarkedCount += countTrue(p != nil && n.isInGroup(p) && !p.hasCopyMark)
+	unmarkedCount := 0
+	for _, member := range n.group.Members {
+		p := n.findPeerByID(member.NodeId) // A node with a new database at a voter's address knows none of that voter's terms.
+		unmarkedCount += countTrue(member.IsVoter && p != nil && n.isInGroup(p) && !p.hasCopyMark)
 	}
-	return n.guard.hasCopyMark && n.hasGroupState() && unmarkedCount <= len(voters)/2
+	return n.guard.hasCopyMark && n.hasGroupState() && unmarkedCount <= len(n.listVoters())/2
 }
 
 // coversUnmarkedMajority reports whether a majority of the voters have no mark, and no log that is ahead of this node's. One of

@@ -140,3 +140,28 @@ func TestCopiesOfAMinorityDeposeNoLeader(t *testing.T) {
 		g.requireCopyMarks(false, g.machines...)
 	})
 }
+
+// A node without a database adopts the group of any leader that it hears, and has no mark.
+func TestEmptyNodeDoesNotMakeACopyConfirmAPausedLeader(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, paused *machine, followers []*machine) {
+		paused.commitRows("shared")
+		g.requireRows([]string{"shared"}, g.machines...)
+		copiedDisk, deposed := followers[0].createMarkedCopy(), paused.getLeadership()
+		paused.host.Pause()
+		g.waitForLeader(maxElectionDuration, followers...).commitRows("forgotten")
+		for _, m := range followers {
+			m.cutPower()
+		}
+		g.areMirrorsDown.Store(true)
+		followers[1].restartWith(vfs.NewCrashableMem())
+		time.Sleep(time.Second)
+		paused.host.Resume()
+		time.Sleep(100 * time.Millisecond)
+		followers[0].restartWith(copiedDisk)
+		if err := deposed.Confirm(); !errors.Is(err, ErrDeposed) {
+			g.t.Fatalf("Confirm returned %v, expected ErrDeposed", err)
+		}
+		time.Sleep(time.Second)
+		g.requireCopyMarks(true, g.waitForLeader(guardTimeout+maxElectionDuration, g.machines...))
+	})
+}
