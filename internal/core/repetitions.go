@@ -62,6 +62,13 @@ func (r *room) checkRevertedRestrictions(userID string) error {
 	return r.getState().CheckRevertedRestrictions(userID)
 }
 
+// HasRevertedExclusion reports whether a ban or kick of userID awaits its repetition. It is false until the search is
+// finished and a heal is over, because a part of the history can show an event as reverted that the rest replaces.
+func (r *room) HasRevertedExclusion(userID string) bool {
+	_, membership := r.getState().GetRevertedExclusion(userID)
+	return membership != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !r.getState().MayHaveRevertedEvents() && !r.DeferDecision()
+}
+
 // commitRepetitions leaves the rest to the next call if the graph becomes busy.
 func (e *Engine) commitRepetitions(r *room) {
 	found, err := r.control.FindRevertedEvents()
@@ -91,6 +98,9 @@ func (e *Engine) commitRepetitions(r *room) {
 	if !isWaiting {
 		r.contendedAt = 0
 		r.getState().FinishRepetitions()
+		if r.getState().HasRevertedRestrictions() {
+			e.calls.RecheckRoom(r.call)
+		}
 	}
 }
 

@@ -24,12 +24,19 @@ func (e *Engine) joinRoom(r *room, userID string, isRejoin bool) (*event.Event, 
 	if err := r.checkRevertedRestrictions(userID); err != nil {
 		return nil, err
 	}
-	if r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	switch _, reverted := r.getState().GetRevertedExclusion(userID); {
+	case r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN:
 		if err := e.checkRoomCount(userID); err != nil {
 			return nil, err
 		}
-	} else if _, reverted := r.getState().GetRevertedExclusion(userID); isRejoin || reverted != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
+	case reverted == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED:
 		return nil, nil
+	case r.DeferDecision():
+		return nil, newBusyError(r.ID)
+	case !r.HasRevertedExclusion(userID):
+		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "room %s is repeating the events that a fork has undone, among them a kick of %s", r.ID, userID)
+	case isRejoin:
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was kicked from room %s, and a concurrent event has undone that until it is repeated", userID, r.ID)
 	}
 	e.calls.EndExcludedMembershipsOf(userID)
 	committed, err := e.commitEvent(r, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))

@@ -146,7 +146,7 @@ func TestRevertedKickIsReplacedOnlyByARequestedJoin(t *testing.T) {
 				expected := pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 				if isRejoin {
 					expected = pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
-					must(0, inspectRoom(b, roomID, func(r *room) error { _, err := b.engine.joinRoom(r, "@guest:b", true); return err }))
+					f.expectRevertedRefusal(0, inspectRoom(b, roomID, func(r *room) error { _, err := b.engine.joinRoom(r, "@guest:b", true); return err }))
 				} else {
 					must(0, b.joinRoom("guest", roomID))
 				}

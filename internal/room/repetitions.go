@@ -56,10 +56,21 @@ func (r *resolution) isSuperseded(index nodeIndex, awaited *dependencies) bool {
 }
 
 // listPrerequisites returns the events to repeat ahead of the reverted event at index, if the resolved state has a
-// ban of its target that was lifted: the last unban, and for a join the invite that it accepted.
+// ban of its target that was lifted: the last unban, and for a join the invite that it accepted. If it has a join that
+// was ended ahead of an invite, that is the kick, unban or leave.
 func (r *resolution) listPrerequisites(index nodeIndex) []nodeIndex {
 	source := *r.nodes.At(index)
 	current := r.keys.At(source.key).current
+	if r.isInviteOfMember(index) {
+		departure := source.auth[authTarget]
+		for r.nodes.At(departure).getMembership() == membershipInvite {
+			r.countStep()
+			departure = r.nodes.At(departure).auth[authTarget]
+		}
+		if r.nodes.At(departure).getMembership() == membershipLeave && r.getStatus(r.getOriginal(departure)) == statusKept && r.descendsFrom(departure, current) {
+			return []nodeIndex{departure}
+		}
+	}
 	if r.nodes.At(current).getMembership() != membershipBan {
 		return nil
 	}
@@ -75,4 +86,10 @@ func (r *resolution) listPrerequisites(index nodeIndex) []nodeIndex {
 		return []nodeIndex{unban, previous}
 	}
 	return []nodeIndex{unban}
+}
+
+// isInviteOfMember reports whether the event at index invites a user who is joined in the resolved state.
+func (g *Graph) isInviteOfMember(index nodeIndex) bool {
+	source := *g.nodes.At(index)
+	return source.getMembership() == membershipInvite && g.nodes.At(g.keys.At(source.key).current).getMembership() == membershipJoin
 }

@@ -16,7 +16,7 @@ import (
 // The answer depends only on the graph, so a restart loses none and a replay invents none. What had lost at the baseline
 // stays lost, and a server of an earlier release has no baseline.
 //
-// A repetition can lose again, and its server can be down. So until a reverted lock, ban or kick of any origin is back, the
+// A repetition can lose again, and its server can be down. So until a reverted lock, ban, kick or demotion of any origin is back, the
 // server answers requests as if it were in force, and keeps its baseline.
 
 // RevertedEvent is a member event or a moderator's event whose value is to be written again.
@@ -37,7 +37,7 @@ type revertedEvents struct {
 	// found is the result of FindRevertedEvents, when the graph had nodeCount nodes.
 	found     []RevertedEvent
 	nodeCount nodeIndex
-	// restrictions has the reverted locks, bans and kicks of every origin, and the events that a lifted ban blocks.
+	// restrictions has the reverted locks, bans, kicks and demotions of every origin, and the events that have prerequisites.
 	restrictions []nodeIndex
 	// lastMerge is the last node with several parents.
 	lastMerge nodeIndex
@@ -99,6 +99,9 @@ func (g *Graph) mayBeBaseline() bool {
 	return !isPending && (g.GetVersion() == event.RoomVersion || baseline != noNode)
 }
 
+// HasRevertedRestrictions reports whether the last FindRevertedEvents found a lock, ban, kick or demotion.
+func (g *Graph) HasRevertedRestrictions() bool { return len(g.reverted.restrictions) > 0 }
+
 // CheckRevertedRestrictions fails if a lock, ban or kick that the last FindRevertedEvents found forbids userID to join.
 func (g *Graph) CheckRevertedRestrictions(userID string) error {
 	if len(g.reverted.restrictions) == 0 {
@@ -109,7 +112,7 @@ func (g *Graph) CheckRevertedRestrictions(userID string) error {
 	switch source := *g.nodes.At(exclusion); {
 	case source.getMembership() == membershipBan:
 		return newForbiddenError("%s has banned %s from the room, and a concurrent event has undone that ban until it is repeated", g.copyKeyName(source.sender), userID)
-	case exclusion != noNode && (isLockReverted || g.GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC):
+	case source.getMembership() == membershipLeave && (isLockReverted || g.GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC):
 		return newForbiddenError("%s has kicked %s from the invite-only room, and a concurrent event has undone that kick until it is repeated", g.copyKeyName(source.sender), userID)
 	case isLockReverted && membership != membershipInvite && membership != membershipJoin:
 		return newForbiddenError("%s is not invited, and a concurrent event has undone the room's lock until it is repeated or a moderator sets the join rule", userID)
@@ -118,7 +121,7 @@ func (g *Graph) CheckRevertedRestrictions(userID string) error {
 }
 
 // GetRevertedExclusion returns the ban or kick of userID that the last FindRevertedEvents found, and the membership
-// that it sets. Without one, the membership is UNSPECIFIED.
+// that it sets. If an invite has followed, it returns that. Without either, the membership is UNSPECIFIED.
 func (g *Graph) GetRevertedExclusion(userID string) (event.ID, pb.RoomMembership) {
 	index := g.findRevertedRestriction(g.findKey(userID))
 	if index == noNode {
@@ -127,11 +130,31 @@ func (g *Graph) GetRevertedExclusion(userID string) (event.ID, pb.RoomMembership
 	return g.nodes.At(index).id, g.nodes.At(index).getMembership()
 }
 
-// findRevertedRestriction returns the reverted lock, ban or kick of key, or noNode.
+// CheckRevertedDemotion fails if the level that a reverted demotion gives the sender of body does not permit body.
+func (g *Graph) CheckRevertedDemotion(body *pb.Event) error {
+	position := slices.IndexFunc(g.reverted.restrictions, func(index nodeIndex) bool { return g.readLevelUser(index) == body.Sender })
+	if position < 0 || !g.hasForkSinceBaseline() {
+		return nil
+	}
+	checked, demotion := describeBody(body), g.reverted.restrictions[position]
+	auth := g.findAuthEvents(&checked, g.current)
+	if !g.isVersion3(g.current) {
+		auth[authTargetLevel] = auth[authPowerLevels]
+	}
+	if auth[authPowerLevels] = demotion; checked.getSubject() == body.Sender {
+		auth[authTargetLevel] = demotion
+	}
+	if err := g.checkRules(&checked, auth, true); err != nil {
+		return newForbiddenError("%s has demoted %s, and a concurrent event has undone that demotion until it is repeated: %v", g.copyKeyName(g.nodes.At(demotion).sender), body.Sender, err)
+	}
+	return nil
+}
+
+// findRevertedRestriction returns the reverted lock, ban or kick of key, the invite that followed such a kick, or noNode.
 func (g *Graph) findRevertedRestriction(key keyIndex) nodeIndex {
 	for _, index := range g.reverted.restrictions {
 		g.countStep()
-		if g.nodes.At(index).key == key && g.restrictsJoins(index) && g.hasForkSinceBaseline() {
+		if g.nodes.At(index).key == key && (g.restrictsJoins(index) || g.isInviteOfMember(index)) && g.hasForkSinceBaseline() {
 			return index
 		}
 	}
@@ -167,21 +190,21 @@ func (g *Graph) FindRevertedEvents() {
 			continue
 		}
 		prerequisites := r.listPrerequisites(index)
-		if len(prerequisites) > 0 || g.restrictsJoins(index) {
+		if len(prerequisites) > 0 || g.restrictsJoins(index) || g.isRestriction(index) {
 			restrictions = append(restrictions, index)
 		}
 		reverted = append(append(reverted, prerequisites...), index)
 	}
-	g.reverted.found, g.reverted.restrictions, g.reverted.nodeCount = g.selectOwnEvents(reverted, isOwn), restrictions, g.nodes.Len()
+	g.reverted.found, g.reverted.restrictions, g.reverted.nodeCount = r.selectOwnEvents(reverted, isOwn), restrictions, g.nodes.Len()
 }
 
 // selectOwnEvents returns those of reverted that concern LocalServer.
-func (g *Graph) selectOwnEvents(reverted []nodeIndex, hasOwnBaseline bool) (found []RevertedEvent) {
-	hasPrecedingServer := slices.ContainsFunc(reverted, func(index nodeIndex) bool { return g.isRepetition(index) && g.getOrigin(index) < g.LocalServer })
+func (r *resolution) selectOwnEvents(reverted []nodeIndex, hasOwnBaseline bool) (found []RevertedEvent) {
+	hasPrecedingServer := slices.ContainsFunc(reverted, func(index nodeIndex) bool { return r.isRepetition(index) && r.getOrigin(index) < r.LocalServer })
 	for _, index := range reverted {
-		g.countStep()
-		if substitute := g.findSubstitute(index); hasOwnBaseline && (substitute != "" || g.getOrigin(index) == g.LocalServer) {
-			found = append(found, RevertedEvent{ID: g.nodes.At(index).id, Substitute: substitute, IsContended: hasPrecedingServer && g.isRepetition(index)})
+		r.countStep()
+		if substitute := r.findSubstitute(index); hasOwnBaseline && (substitute != "" || r.getOrigin(index) == r.LocalServer) {
+			found = append(found, RevertedEvent{ID: r.nodes.At(index).id, Substitute: substitute, IsContended: hasPrecedingServer && r.isRepetition(index)})
 		}
 	}
 	return found
@@ -249,18 +272,25 @@ func (g *Graph) findCurrentLevelEvent(userID string) nodeIndex {
 }
 
 // findSubstitute returns RevertedEvent.Substitute for the event at index.
-func (g *Graph) findSubstitute(index nodeIndex) string {
-	source := *g.nodes.At(index)
+func (r *resolution) findSubstitute(index nodeIndex) string {
+	source := *r.nodes.At(index)
 	var causes []nodeIndex
 	switch {
 	case source.getMembership() == membershipJoin:
-		causes = []nodeIndex{g.keys.At(joinRulesKey).current}
-	case g.isRestriction(index):
-		causes = []nodeIndex{g.keys.At(source.sender).current, g.findCurrentLevelEvent(g.copyKeyName(source.sender))}
+		causes = []nodeIndex{r.keys.At(joinRulesKey).current}
+	case r.isRestriction(index):
+		sender := r.copyKeyName(source.sender)
+		causes = []nodeIndex{r.keys.At(source.sender).current, r.findCurrentLevelEvent(sender)}
+		// The resolved state lacks a cause that was replaced, and a demotion that was undone together with the promotion.
+		for _, key := range []keyIndex{source.sender, r.findKey(formatLevelKey(sender))} {
+			causes = append(causes, slices.DeleteFunc(r.listKeyEvents(key, r.ancestors), func(other nodeIndex) bool { return r.getStatus(other) != statusKept })...)
+		}
 	}
 	for _, cause := range causes {
-		if cause != index && g.descendsFrom(cause, index) && g.isRestriction(cause) && g.getOrigin(cause) == g.LocalServer {
-			return g.copyKeyName(g.nodes.At(cause).sender)
+		r.countStep()
+		isOwnDecision := source.isPowerEvent() && r.nodes.At(cause).sender == source.sender
+		if !isOwnDecision && r.descendsFrom(cause, index) && r.isRestriction(cause) && r.getOrigin(cause) == r.LocalServer {
+			return r.copyKeyName(r.nodes.At(cause).sender)
 		}
 	}
 	return ""

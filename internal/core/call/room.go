@@ -28,6 +28,8 @@ type RoomState interface {
 	DeferDecision() bool
 	// FindLastJoin returns the user's last join of the room, even if the resolved state has dropped or replaced it.
 	FindLastJoin(userID string) event.ID
+	// HasRevertedExclusion reports whether a user is joined only because a ban or kick awaits its repetition.
+	HasRevertedExclusion(userID string) bool
 	// FindDenial returns why a user is outside the room, or nil.
 	FindDenial(userID string) *pb.Denial
 	// MayJoin is false only if a current copy of the room refuses the user.

@@ -24,7 +24,7 @@ func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, cmp.Or(r.CheckIdle(), r.CheckEntries())
+	return r, cmp.Or(r.CheckIdle(), r.checkRevertedExclusion(userID), r.CheckEntries())
 }
 
 // findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
@@ -58,16 +58,21 @@ func (s *Service) commitControl(ctx context.Context, roomID, userID string, buil
 func (s *Service) commitControls(ctx context.Context, roomID, userID string, change func(r *Room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
 	return s.commitRequest(ctx, func() (committed *event.Event, err error) {
 		r, err := s.findJoinedRoom(roomID, userID)
+		if err == nil {
+			err = r.refreshRevertedEvents()
+		}
 		if err != nil {
 			return nil, err
 		}
 		err = change(r, func(body *pb.Event, err error) error {
-			if err != nil {
+			if err == nil {
+				body.Sender = userID
+			}
+			if err = cmp.Or(r.checkRevertedAuthority(userID, body), err); err != nil {
 				// While the room's state is being resolved, err may be based on a stale state. The busy error
 				// makes the request run again afterwards.
 				return cmp.Or(r.CheckIdle(), err)
 			}
-			body.Sender = userID
 			committed, err = r.CommitEvent(body)
 			return err
 		})
@@ -157,11 +162,13 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
 		relation := r.getState().GetMembership(targetID)
 		if action == ActionUnban {
-			ban, err := r.buildRevertedBan(targetID)
+			exclusion, err := r.buildRevertedExclusion(targetID)
 			if err != nil {
 				return nil, err
 			}
-			relation = cmp.Or(ban.GetMember().GetMembership(), relation)
+			if exclusion.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+				relation = pb.RoomMembership_ROOM_MEMBERSHIP_BAN
+			}
 		}
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:

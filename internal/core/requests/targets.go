@@ -59,7 +59,7 @@ func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID 
 		for index, targetID := range result.UserIds {
 			body, err := build(r, targetID)
 			if err == nil {
-				err = r.applyRevertedBan(body, commit)
+				err = r.applyRevertedExclusion(userID, body, commit)
 			}
 			err = commit(body, err)
 			if index > 0 && apierror.IsFinal(err) { // A final refusal means that nothing has changed.
@@ -96,7 +96,8 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 		body, err := build(r, targetID)
 		isInvite := body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
 		if !isInvite && targetID != userID && !r.isModerator(userID) { // err could reveal whether targetID has attended.
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s does not have the power level of a moderator in room %s", userID, r.ID)
+			return nil, cmp.Or[error](r.getState().CheckRevertedDemotion(newCallEndBody(userID)),
+				apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s does not have the power level of a moderator in room %s", userID, r.ID))
 		}
 		if err != nil {
 			buildError = cmp.Or(buildError, err)
