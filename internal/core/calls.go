@@ -210,6 +210,10 @@ func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
 	return member.Membership, member.ID
 }
 
+func (r roomState) GetRepetitionDelay(body *pb.Event) time.Duration {
+	return r.getState().GetRepetitionDelay(body)
+}
+
 func (r roomState) FindLastJoin(userID string) event.ID {
 	return r.getState().FindOriginalJoin(userID, repetitionReason)
 }

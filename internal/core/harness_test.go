@@ -386,6 +386,8 @@ type testDevice struct {
 	userID, roomID string
 	publicKey      []byte
 	unconfirmedMs  uint32
+	// ageMs is Join.age_ms.
+	ageMs          uint32
 	session        gateway.Session
 	stopKeepAlives context.CancelFunc
 	// previousPublicKey is set for an automatic rejoin.
@@ -411,7 +413,7 @@ func (s *testServer) join(user, roomID string) *testDevice {
 }
 
 func (d *testDevice) newJoin(isResume bool) *pb.ClientMessage {
-	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs}
+	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs, AgeMs: d.ageMs}
 	join.IsRejoin, join.PreviousPublicKey = d.previousPublicKey != nil, d.previousPublicKey
 	return &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: join}}
 }

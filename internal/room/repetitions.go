@@ -2,27 +2,37 @@ package room
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A repetition is no new decision. In the search for reverted events it has the causal position of its original, so an
 // event that replaces the original supersedes the repetition too, even if it is concurrent with it or precedes it.
 
-// linkRepetition records that the accepted event at index repeats repeatedID. It ignores an ID that is not that of an
-// earlier event of the same key.
-func (g *Graph) linkRepetition(index nodeIndex, repeatedID []byte) {
+// findOriginal returns getOriginal of the event repeatedID, or noNode unless the graph has that event with key.
+func (g *Graph) findOriginal(key keyIndex, repeatedID []byte) nodeIndex {
 	if len(repeatedID) != len(event.ID{}) {
-		return
+		return noNode
 	}
 	repeated, isPresent := g.findNode(event.ID(repeatedID))
-	if !isPresent || g.nodes.At(repeated).key != g.nodes.At(index).key {
+	if !isPresent || g.nodes.At(repeated).key != key {
+		return noNode
+	}
+	return g.getOriginal(repeated)
+}
+
+// linkRepetition records that the accepted event at index repeats repeatedID, if that is an earlier event of the same key.
+func (g *Graph) linkRepetition(index nodeIndex, repeatedID []byte) {
+	original := g.findOriginal(g.nodes.At(index).key, repeatedID)
+	if original == noNode {
 		return
 	}
 	if g.reverted.originals == nil {
 		g.reverted.originals = make(map[nodeIndex]nodeIndex)
 	}
-	g.reverted.originals[index] = g.getOriginal(repeated)
+	g.reverted.originals[index] = original
 }
 
 // getOriginal returns the requested event that the event at index repeats, or index if that is no repetition.
@@ -31,6 +41,16 @@ func (g *Graph) getOriginal(index nodeIndex) nodeIndex {
 }
 
 func (g *Graph) isRepetition(index nodeIndex) bool { return g.getOriginal(index) != index }
+
+// GetRepetitionDelay returns the time from the requested event that body repeats to body, by their timestamps. It is 0 if
+// body is no repetition, or the graph lacks that event.
+func (g *Graph) GetRepetitionDelay(body *pb.Event) time.Duration {
+	original := g.findOriginal(g.findKey(describeBody(body).keyName), body.RepeatedEvent)
+	if original == noNode {
+		return 0
+	}
+	return max(time.UnixMilli(body.CreatedAtMs).Sub(time.UnixMilli(g.nodes.At(original).createdAtMs)), 0)
+}
 
 // isSuperseded reports whether index is a repetition whose original a kept event replaces, other than a descendant of
 // index. It adds the undecided candidates to awaited.

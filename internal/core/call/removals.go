@@ -39,6 +39,7 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore 
 	} else if notBefore == 0 {
 		return
 	}
+	decidedAt = decidedAt.Add(-r.state.GetRepetitionDelay(observed.Body)) // A repetition is no new decision.
 	r.pendingRemovals = r.pendingRemovals[max(len(r.pendingRemovals)+1-maxPendingRemovalCount, 0):]
 	r.pendingRemovals = append(r.pendingRemovals, removal{eventID: observed.ID, userID: userID, reason: reason, decidedAt: decidedAt})
 }

@@ -1,6 +1,8 @@
 package call
 
 import (
+	"time"
+
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -30,6 +32,8 @@ type RoomState interface {
 	FindLastJoin(userID string) event.ID
 	// HasRevertedExclusion reports whether a user is joined only because a ban or kick awaits its repetition.
 	HasRevertedExclusion(userID string) bool
+	// GetRepetitionDelay returns the time from the event that body repeats to body, or 0 if the graph has no such event.
+	GetRepetitionDelay(body *pb.Event) time.Duration
 	// FindDenial returns why a user is outside the room, or nil.
 	FindDenial(userID string) *pb.Denial
 	// MayJoin is false only if a current copy of the room refuses the user.
