@@ -31,7 +31,7 @@ func (f *testFederation) forkPromotion(roomID string, moderate func(a *testServe
 	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@moderator:a", 75))
 	moderate(a)
 	time.Sleep(time.Second)
-	must(b.engine.SetPowerLevel(ctx, roomID, "@u:b", "@u:c", 10))
+	must(b.engine.SetPowerLevel(ctx, roomID, "@u:b", "@other:a", 10))
 }
 
 // mergeWithoutOrigin merges the fork of forkPromotion while a is down.
