@@ -42,3 +42,26 @@ func TestReadFilterEndsAtTheExitOfAServer(t *testing.T) {
 		}
 	}
 }
+
+func TestReadFilterHidesConcurrentEventsDatedAfterTheExit(t *testing.T) {
+	for name, exit := range map[string]*pb.Event{"ban": ban(creator, member), "leave": leave(member)} {
+		f := newFixture(t)
+		before := f.send(setName(creator, "before"))
+		f.send(exit)
+		exitAtMs := f.events[len(f.events)-1].Body.CreatedAtMs
+		// Neither a later leave on old parents nor a ban of a user who never joined moves the exit.
+		futureDated := leave(member)
+		futureDated.CreatedAtMs = exitAtMs + 1000
+		f.sendAt(futureDated, before)
+		f.send(ban(creator, "@other:c"))
+		for _, check := range []struct {
+			createdAtMs, confirmedAtMs int64
+			expected                   bool
+		}{{exitAtMs, 0, true}, {exitAtMs + 1, 0, false}, {exitAtMs, exitAtMs + 1, false}} {
+			call := &event.Event{Body: &pb.Event{ControlParents: [][]byte{before[:]}, CreatedAtMs: check.createdAtMs, ConfirmedAtMs: check.confirmedAtMs}}
+			if actual := f.BuildReadFilter("c")(call); actual != check.expected {
+				t.Errorf("after a %s at %d ms, isReadable is %t for %+v", name, exitAtMs, actual, check)
+			}
+		}
+	}
+}
