@@ -45,10 +45,9 @@ const (
 	// firstDialSpacing replaces limits.HandshakeSpacing without a lease. An overloaded server ends a dial after 7 s.
 	// P5: a dial that a host has lost with its power is replaced in time.
 	firstDialSpacing = 8500 * time.Millisecond
-	// secondLossSpacing replaces limits.HandshakeSpacing once, for a server of twoLossNodeCount or more nodes. P8: it may
-	// have lost two, and the kernel of a paused one accepts connections. A device needs 6.5 s to notice the first.
+	// secondLossSpacing replaces limits.HandshakeSpacing for each node after the first that a server may have lost. P8: the
+	// kernel of a paused one accepts connections, and a device needs up to 6.5 s to notice the first.
 	secondLossSpacing = 1500 * time.Millisecond
-	twoLossNodeCount  = 5
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
 	// maxFirstDialBackoff bounds the pause between the dials of a call that has no lease.
@@ -98,12 +97,12 @@ type connector struct {
 	// previous is a silent connection that active replaced. It gets keep-alives until active has
 	// been read from, because a device that only stops reading must keep its lease.
 	previous *connection
-	// dials are the handshakes in progress, oldest first: at most three.
+	// dials are the handshakes in progress, oldest first: at most three, and one for each use of secondLossSpacing.
 	dials []*connection
 	// history has what the call has dialled or lost since a connection last answered.
 	history transport.History
-	// reachedDialCount counts the dials that got a TCP connection since the call last had a responsive connection.
-	reachedDialCount int
+	// hungDialCount counts the dials that had a TCP connection and outlasted their spacing, since the last responsive connection.
+	hungDialCount int
 	// mayHaveLease is true from a connection on, unless its Join is shed. Without a lease to lose, dials can be rare.
 	mayHaveLease bool
 	// queuedDuration is how long the server has left this call's first dials without an answer.
@@ -189,13 +188,18 @@ func drawKeepAliveTime(now clock.Time) clock.Time {
 }
 
 func (c *connector) checkDials(now clock.Time) clock.Time {
-	if count := len(c.dials); count > 0 && c.dials[count-1].isReached {
+	count := len(c.dials)
+	isNewestReached := count > 0 && c.dials[count-1].isReached
+	if isNewestReached {
 		if at := c.dials[count-1].startedAt.Add(c.getHandshakeSpacing(c.dials[count-1])); now < at {
 			return at
 		}
 	}
 	if now < c.dialAt {
 		return c.dialAt
+	}
+	if isNewestReached {
+		c.hungDialCount++
 	}
 	for index, dialled := range c.dials {
 		if index > 0 && now >= dialled.replaceableAt {
@@ -227,10 +231,13 @@ func (c *connector) avoidNode(tried *connection) {
 
 // getHandshakeSpacing returns how long the newest dial runs alone once it has its TCP connection.
 func (c *connector) getHandshakeSpacing(newest *connection) time.Duration {
-	// A device whose connection was reset has time for the longer wait, and dials together with thousands of others.
-	wasReset := c.mayHaveLease && c.active == nil
+	// A device whose connection was reset has time for one longer wait, and dials together with thousands of others.
+	lostNodeCount, minoritySize := c.hungDialCount, (len(c.addresses.ListURLs())-1)/2
+	if wasReset := c.mayHaveLease && c.active == nil; !wasReset {
+		lostNodeCount++
+	}
 	switch {
-	case c.reachedDialCount == 1 && !wasReset && len(c.addresses.ListURLs()) >= twoLossNodeCount:
+	case lostNodeCount > 0 && lostNodeCount < minoritySize:
 		return secondLossSpacing
 	case !c.mayHaveLease && !newest.hasAlternative:
 		return firstDialSpacing
@@ -253,7 +260,7 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 		return
 	}
 	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
-	c.reachedDialCount++
+	reached.replaceableAt = reached.startedAt.Add(limits.HandshakeSpacing)
 	c.avoidNode(reached)
 	for _, dialled := range c.dials {
 		if !dialled.isReached {
@@ -271,7 +278,7 @@ func (c *connector) cancelDials() {
 	for _, dialled := range c.dials {
 		dialled.close(errSuperseded)
 	}
-	c.dials, c.reachedDialCount = nil, 0
+	c.dials, c.hungDialCount = nil, 0
 }
 
 // checkTimer runs the call's timer on its own goroutine, since that waits for the call's lock.

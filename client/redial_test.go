@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"net"
 	"slices"
 	"testing"
@@ -104,4 +106,64 @@ func TestRedialOutlastsASlowTokenFunction(t *testing.T) {
 			t.Errorf("the second TCP connection followed the first after %v, expected at most %v", delay, limits.HandshakeSpacing)
 		}
 	})
+}
+
+// P8: after a reset, the first dials may reach every node of a hung minority.
+func TestRedialAfterAResetPassesAHungMinorityInTime(t *testing.T) {
+	for _, test := range []struct{ nodeCount, closedDialCount int }{{3, 0}, {5, 0}, {5, 1}, {7, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				call := newOfflineCall(t)
+				defer call.Close()
+				sockets := acceptRedials(call, test.nodeCount)
+				startedAt := time.Now()
+				for range test.closedDialCount {
+					_ = (<-sockets).Close()
+				}
+				for range test.nodeCount/2 + 1 {
+					<-sockets
+				}
+				if delay := time.Since(startedAt); delay > 9*time.Second {
+					t.Errorf("the dial after the hung minority began %v after the reset, expected at most 9s", delay)
+				}
+				startedAt = time.Now()
+				<-sockets
+				if spacing := time.Since(startedAt); spacing != limits.HandshakeSpacing {
+					t.Errorf("the next dial followed after %v, expected %v", spacing, limits.HandshakeSpacing)
+				}
+			})
+		})
+	}
+}
+
+// The second dial may have reached a working node over a long round trip.
+func TestEarlyRedialCancelsNoHandshakeInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := newOfflineCall(t)
+		defer call.Close()
+		sockets := acceptRedials(call, 5)
+		<-sockets
+		second := <-sockets
+		startedAt := time.Now()
+		_, _ = io.Copy(io.Discard, second)
+		if duration := time.Since(startedAt); duration < limits.HandshakeSpacing {
+			t.Errorf("the second dial was cancelled after %v, expected at least %v", duration, limits.HandshakeSpacing)
+		}
+	})
+}
+
+// acceptRedials resets the connection of call to a server of nodeCount nodes, and returns the server's socket of each later dial.
+func acceptRedials(call *Call, nodeCount int) <-chan net.Conn {
+	sockets := make(chan net.Conn, 16)
+	call.client.options.Dial = func(context.Context, string, string) (net.Conn, error) {
+		dialled, accepted := net.Pipe()
+		sockets <- accepted
+		return dialled, nil
+	}
+	welcome := &pb.Welcome{}
+	for index := range nodeCount - 1 {
+		welcome.NodeUrls = append(welcome.NodeUrls, fmt.Sprintf("https://node%d.test", index))
+	}
+	loseConnection(call, welcome)
+	return sockets
 }
