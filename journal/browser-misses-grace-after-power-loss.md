@@ -10,12 +10,12 @@ or behind six connection attempts, all in TCP's backoff. An abort closes none of
 **Fix.** While the probes to a URL time out, a WebSocket starts every 4.5 s without one, since closing that does end its connection attempt. Each lasts 9.4 s, so one is always
 connecting, even when Chromium delays them by 5 s. A probe that is answered or refused ends this.
 
-[An earlier fix](web-probe-reuses-hung-connection.md) had rejected this because of that delay, and its test allowed 10 WebSockets in a minute of hung probes. That bound was the bug. The test now bounds
+[An earlier fix](web-probe-reuses-hung-connection.md) had rejected this because of that delay, and its test allowed 10 WebSockets in a minute of hung probes. That bound avoided a real delay, but conflicts with P6. The test now bounds
 the wait for the next SYN, the rate of WebSockets, and their number once probes are refused.
 
 **Cost.**
 
-- After about a minute of such an outage, Chromium delays each WebSocket by up to 5 s, for a few minutes. If the machine then refuses dials while the probes still hang, two can be 8.5 s apart, of a grace period of 9 s.
+- After about a minute of such an outage, Chromium delays each WebSocket by up to 5 s, for a few minutes. A machine that then refuses dials needed [a further fix](chromium-redials-rarely-after-refusals.md).
 - These WebSockets use the plain name, not the resume mark's subdomain.
 - A page's API requests still wait for the browser's pooled connections.
 

@@ -60,7 +60,7 @@ A further model, which had written none of them, read each changed or deleted te
 | Shared helpers in the tests of failover series, moves and a stolen authority key, and the new signature of the key lookup | The same timing and assertions, or more |
 | `TestRoomSupportIsLearnedWithoutALink` expects `SupportOutdated` | It asserts the exact new behaviour |
 | `TestFormerServersHistoryRecoversFromAnInterruptedFetch` was lost when other tests replaced its file | **Weaker, and corrected.** It is back, and passes 15 of 15 runs |
-| A browser whose probes hang may open 55 WebSockets in 200 s, instead of 10 in about a minute | **Looser**, since the fix for P6 must keep dialling. The new test also bounds the gap between SYNs, but only with a model of Chromium's delay |
+| A browser whose probes hang may open 55 WebSockets in 200 s, instead of 10 in about a minute | **Looser**, since the fix for P6 must keep dialling. The new test also bounds the gap between SYNs, but only with a model of Chromium's delay. [The old bound conflicts with P6](chromium-redials-rarely-after-refusals.md), which needs 17 WebSockets in 65 s if probes hang and dials are refused. The model had omitted that case. `throttling.test.ts` now asserts P6 in it, and 10 WebSockets in 200 s where probes work |
 
 ## Still weaker
 
