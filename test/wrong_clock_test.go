@@ -2,6 +2,7 @@ package test
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -79,4 +80,39 @@ func TestStaysExpireOnlyByAConfirmedClock(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One mirror has only the reinstatement, and the other only the later suspension.
+func TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 3).Servers
+	home, firstMirror, secondMirror := servers[0], servers[1], servers[2]
+	operator, userID := newServerShell(t, home), home.FormatUserID("zoe")
+	setClockOffset(t, home, 8*time.Hour)
+	operator.runCommand("room", "create", "On one server", "--as", "zoe")
+	operator.waitForOutput(secondMirror.Name+" true 0", "status")
+	secondMirror.Kill()
+	operator.runCommand("user", "suspend", userID)
+	operator.runCommand("user", "reinstate", userID)
+	operator.waitForOutput(firstMirror.Name+" true 0", "status")
+	setClockOffset(t, home, 0)
+	firstMirror.Kill()
+	restoreWithMirror := func(mirror *cluster.Server) {
+		home.Kill()
+		requireSuccess(t, os.RemoveAll(home.Config.DataDirectory))
+		requireSuccess(t, mirror.Start())
+		requireSuccess(t, home.Start())
+	}
+
+	restoreWithMirror(secondMirror)
+	waitUntil(t, stepTimeout, func() error {
+		_, _ = operator.tryCommand("accept-loss", firstMirror.Name) // It fails until the server waits for that mirror.
+		_, err := operator.tryCommand("user", "suspend", userID)
+		return err
+	})
+	operator.waitForOutput(secondMirror.Name+" true 0", "status")
+
+	restoreWithMirror(firstMirror)
+	operator.waitForOutput(firstMirror.Name+" true 0", "status")
+	operator.waitForOutput(userID, "user", "suspensions")
 }

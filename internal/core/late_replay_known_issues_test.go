@@ -6,13 +6,17 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestReplayOfTwoConcurrentRulesUndoesNoSuspension(t *testing.T) {
+func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a, now := f.servers["a"], f.clock.WallTime()
 		f.startCall(abc[:1])
-		must(0, a.engine.Replay(encodeAccessRecord(false, now.Add(time.Hour).UnixMilli(), 0), encodeAccessRecord(true, now.UnixMilli(), 0)))
+		lost := wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: now.Add(time.Hour).UnixMilli()}}})
+		must(0, a.engine.Replay(lost, encodeAccessRecord(true, now.UnixMilli(), 0)))
 		if len(must(a.engine.ListDenials(context.Background()))) == 0 {
 			t.Error("the lost reinstatement has undone the later suspension")
 		}

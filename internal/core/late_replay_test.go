@@ -11,9 +11,45 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// encodeAccessRecord returns a log record with one rule for @u:a.
-func encodeAccessRecord(isDenied bool, revision, replacedRevision int64) []byte {
-	return wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", IsDenied: isDenied, Revision: revision, ReplacedRevision: &replacedRevision}}})
+// encodeAccessRecord returns a log record with one rule for @u:a, whose writer knew only the denial replacedID, or none if that is 0.
+func encodeAccessRecord(isDenied bool, revision, replacedID int64) []byte {
+	rule := &pb.AccessRule{UserId: "@u:a", IsDenied: isDenied, Revision: revision, ReplacedIds: []int64{replacedID}, ReplacedThroughId: new(int64)}
+	if isDenied {
+		rule.DenialIds = []int64{revision}
+	}
+	return wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{rule}})
+}
+
+// Each run starts with an empty disk, so its rules are concurrent with the other's. The reinstatement has the highest revision.
+func TestReplayOfTwoConcurrentRulesUndoesNoSuspension(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {1, 2, 0}, {2, 0, 1}} {
+		runFederation(t, abc[:1], func(f *testFederation) {
+			a := f.servers["a"]
+			var records [][]byte
+			for _, decisions := range [][]bool{{true}, {true, false}} {
+				f.startCall(abc[:1])
+				for _, isDenied := range decisions {
+					must(a.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@u:a", IsDenied: isDenied}))
+					records = append(records, wire.Encode(&pb.LogRecord{AccessRules: must(a.engine.options.Store.ListAccessRules())}))
+				}
+				a.restartWithEmptyDisk()
+				time.Sleep(time.Minute)
+			}
+			for _, index := range order {
+				must(0, a.engine.Replay(records[index]))
+			}
+			if len(must(a.engine.ListDenials(context.Background()))) == 0 {
+				t.Errorf("order %v: the reinstatement has undone a suspension that its writer did not know", order)
+			}
+			must(a.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@u:a"}))
+			a.restart()
+			time.Sleep(time.Minute)
+			must(0, a.engine.Replay(records...))
+			if denials := must(a.engine.ListDenials(context.Background())); len(denials) > 0 {
+				t.Errorf("order %v: the denials are %v after a further reinstatement and replay, expected none", order, denials)
+			}
+		})
+	}
 }
 
 func TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule(t *testing.T) {

@@ -20,24 +20,8 @@ type accessKey struct{ userID, deviceID string }
 // accessRule is the rule in force for an accessKey. The zero value denies nothing.
 type accessRule struct {
 	*pb.AccessRule
-	source ruleSource
-}
-
-// ruleSource says how this run got an accessRule.
-type ruleSource int
-
-const (
-	sourceReplay ruleSource = iota
-	sourceStore
-	sourceRequest
-)
-
-// outranksRule reports whether r stays in force although replayed has no lower revision, as happens if its writer's clock was
-// ahead. A request of this run is certainly later. A stored rule need not be, so it stays only if it is a denial that the
-// writer of replayed did not know.
-func (r accessRule) outranksRule(replayed *pb.AccessRule) bool {
-	isConcurrent := replayed.ReplacedRevision != nil && replayed.GetReplacedRevision() < r.GetRevision()
-	return r.source == sourceRequest || r.source == sourceStore && r.IsDenied && isConcurrent
+	// isRequested is set if a request of this run decided IsDenied. That is later than any replayed rule.
+	isRequested bool
 }
 
 // checkAccess refuses a suspended user, and a revoked device unless deviceID is empty.
@@ -62,13 +46,8 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 		for _, userID := range result.UserIds {
 			s.options.Calls.EndExcludedMembershipsOf(userID)
 			previousCount := s.countPermittedMemberships(userID)
-			// The revision is at least the wall clock time, so that the new rule also overrides one that was lost
-			// with the disk and is restored from a mirror later.
-			replacedRevision := s.accessRules[accessKey{userID, request.DeviceId}].GetRevision()
-			revision := max(replacedRevision+1, s.options.Clock.WallTime().UnixMilli())
-			s.writeAccessRule(accessRule{&pb.AccessRule{
-				UserId: userID, DeviceId: request.DeviceId, IsDenied: request.IsDenied, Revision: revision, ReplacedRevision: &replacedRevision,
-			}, sourceRequest})
+			key := accessKey{userID, request.DeviceId}
+			s.decideAccess(key, s.accessRules[key].AccessRule, request.IsDenied)
 			result.EndedMembershipCount += uint32(max(previousCount-s.countPermittedMemberships(userID), 0))
 		}
 		return nil, nil
@@ -149,19 +128,32 @@ func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, 
 	return denials, err
 }
 
-// replayAccessRule applies a rule of an earlier run. If the present rule outranks it, that one gets a higher revision, so that
-// a later replay of the whole log has the same result.
+// decideAccess writes a rule that replaces previous, which may be nil.
+func (s *Service) decideAccess(key accessKey, previous *pb.AccessRule, isDenied bool) {
+	history := decodeAccessHistory(previous).addDecision(isDenied, s.options.Clock.WallTime().UnixMilli())
+	s.writeAccessRule(accessRule{history.encodeRule(key), true})
+}
+
+// replayAccessRule merges a rule of an earlier run into the present one.
 func (s *Service) replayAccessRule(replayed *pb.AccessRule) {
 	key := accessKey{replayed.UserId, replayed.DeviceId}
-	switch current := s.accessRules[key]; {
-	case replayed.Revision < current.GetRevision(), replayed.Revision == current.GetRevision() && replayed.IsDenied == current.GetIsDenied():
-	case current.outranksRule(replayed):
-		s.writeAccessRule(accessRule{&pb.AccessRule{
-			UserId: key.userID, DeviceId: key.deviceID, IsDenied: current.IsDenied, Revision: replayed.Revision + 1, ReplacedRevision: proto.Int64(replayed.Revision),
-		}, current.source})
-	case replayed.Revision > current.GetRevision():
-		s.storeAccessRule(accessRule{replayed, sourceReplay})
+	current := s.accessRules[key]
+	history := decodeAccessHistory(current.AccessRule)
+	switch merged := history.mergeHistory(decodeAccessHistory(replayed)).encodeRule(key); {
+	case proto.Equal(merged, history.encodeRule(key)):
+	case current.isRequested && merged.IsDenied != current.IsDenied:
+		s.decideAccess(key, merged, current.IsDenied)
+	case contradictsRevision(merged, replayed) || contradictsRevision(merged, current.AccessRule):
+		merged.Revision++ // Version 0.2 then has the same result.
+		s.writeAccessRule(accessRule{merged, current.isRequested})
+	default:
+		s.storeAccessRule(accessRule{merged, current.isRequested})
 	}
+}
+
+// contradictsRevision reports whether input, which may be nil, has the revision of merged and the opposite effect.
+func contradictsRevision(merged, input *pb.AccessRule) bool {
+	return merged.Revision == input.GetRevision() && merged.IsDenied != input.GetIsDenied()
 }
 
 // writeAccessRule stores rule, and logs it unless the server is still recovering.

@@ -137,7 +137,7 @@ func New(options Options, rules []*pb.AccessRule) (*Service, Hooks) {
 		options: options, host: options.Host, accessRules: make(map[accessKey]accessRule), watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
 	}
 	for _, rule := range rules {
-		s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = accessRule{rule, sourceStore}
+		s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = accessRule{AccessRule: rule}
 	}
 	return s, Hooks{s.checkAccess, s.replayAccessRule, s.notifyWatchers, s.handleRosterReport}
 }

@@ -2337,17 +2337,23 @@ func (x *LastRemoval) GetDecidedAtUnixUs() int64 {
 	return 0
 }
 
-// AccessRule suspends a user or revokes a device. The highest revision wins.
+// AccessRule suspends a user or revokes a device. A denial is in force until a rule whose writer knew it replaces it.
+// Its ID is its writer's Unix time in milliseconds, raised until it is unused.
 type AccessRule struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	UserId   string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	DeviceId string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	IsDenied bool                   `protobuf:"varint,3,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
-	Revision int64                  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The highest revision that the writer knew, or 0. Version 0.2 does not set it.
-	ReplacedRevision *int64 `protobuf:"varint,5,opt,name=replaced_revision,json=replacedRevision,proto3,oneof" json:"replaced_revision,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// At least each ID in the rule. Version 0.2 applies the highest revision, and sets none of the following fields.
+	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The denials in force, in ascending order.
+	DenialIds []int64 `protobuf:"varint,6,rep,packed,name=denial_ids,json=denialIds,proto3" json:"denial_ids,omitempty"`
+	// The denials above replaced_through_id that this rule or an earlier one has replaced, in ascending order.
+	ReplacedIds []int64 `protobuf:"varint,7,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
+	// Every denial up to this ID counts as replaced.
+	ReplacedThroughId *int64 `protobuf:"varint,8,opt,name=replaced_through_id,json=replacedThroughId,proto3,oneof" json:"replaced_through_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *AccessRule) Reset() {
@@ -2408,9 +2414,23 @@ func (x *AccessRule) GetRevision() int64 {
 	return 0
 }
 
-func (x *AccessRule) GetReplacedRevision() int64 {
-	if x != nil && x.ReplacedRevision != nil {
-		return *x.ReplacedRevision
+func (x *AccessRule) GetDenialIds() []int64 {
+	if x != nil {
+		return x.DenialIds
+	}
+	return nil
+}
+
+func (x *AccessRule) GetReplacedIds() []int64 {
+	if x != nil {
+		return x.ReplacedIds
+	}
+	return nil
+}
+
+func (x *AccessRule) GetReplacedThroughId() int64 {
+	if x != nil && x.ReplacedThroughId != nil {
+		return *x.ReplacedThroughId
 	}
 	return 0
 }
@@ -2596,15 +2616,18 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fcall_end_digest\x18\x06 \x01(\x06R\rcallEndDigest\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
-	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\xc3\x01\n" +
+	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\x90\x02\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12\x1b\n" +
 	"\tis_denied\x18\x03 \x01(\bR\bisDenied\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevision\x120\n" +
-	"\x11replaced_revision\x18\x05 \x01(\x03H\x00R\x10replacedRevision\x88\x01\x01B\x14\n" +
-	"\x12_replaced_revisionB\xab\x01\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1d\n" +
+	"\n" +
+	"denial_ids\x18\x06 \x03(\x03R\tdenialIds\x12!\n" +
+	"\freplaced_ids\x18\a \x03(\x03R\vreplacedIds\x123\n" +
+	"\x13replaced_through_id\x18\b \x01(\x03H\x00R\x11replacedThroughId\x88\x01\x01B\x16\n" +
+	"\x14_replaced_through_idJ\x04\b\x05\x10\x06B\xab\x01\n" +
 	"\x0fcom.rollcall.v1B\x10ReplicationProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (

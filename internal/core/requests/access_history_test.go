@@ -1,0 +1,55 @@
+package requests
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Each writer knows a random subset of the earlier rules, and has a random clock. The model denies access if and only if
+// a denial is no other rule's ancestor.
+func TestAccessHistoryMatchesTheCausalModel(t *testing.T) {
+	const ruleCount = 8
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var rules []*pb.AccessRule
+		var denialMask, replacedMask uint
+		for index, hour := range random.Perm(ruleCount) {
+			var known accessHistory
+			for knownIndex, rule := range rules {
+				if random.IntN(3) == 0 {
+					known, replacedMask = known.mergeHistory(decodeAccessHistory(rule)), replacedMask|1<<knownIndex
+				}
+			}
+			isDenied := random.IntN(2) == 0
+			if isDenied {
+				denialMask |= 1 << index
+			}
+			rules = append(rules, known.addDecision(isDenied, int64(hour+1)*3_600_000).encodeRule(accessKey{}))
+		}
+		var merged accessHistory
+		for _, index := range random.Perm(2 * ruleCount) {
+			merged = merged.mergeHistory(decodeAccessHistory(rules[index%ruleCount]))
+		}
+		if actual, expected := merged.encodeRule(accessKey{}).IsDenied, denialMask&^replacedMask != 0; actual != expected {
+			t.Fatalf("seed %d: is_denied is %t, expected %t after %v", seed, actual, expected, rules)
+		}
+	}
+}
+
+func TestAccessHistoryIsBoundedAndRevivesNoDenial(t *testing.T) {
+	legacy := decodeAccessHistory(&pb.AccessRule{IsDenied: true, Revision: 5})
+	history := decodeAccessHistory(&pb.AccessRule{Revision: 10})
+	earlier := []accessHistory{legacy}
+	for index := range int64(maxReplacedIDCount + 10) {
+		history = history.addDecision(true, index)
+		earlier = append(earlier, history)
+	}
+	history = history.addDecision(false, 1)
+	for index, replayed := range earlier {
+		if history = history.mergeHistory(replayed); len(history.denialIDs) > 0 || len(history.replacedIDs) != maxReplacedIDCount {
+			t.Fatalf("after rule %d: denials %v and %d replaced IDs, expected none and %d", index, history.denialIDs, len(history.replacedIDs), maxReplacedIDCount)
+		}
+	}
+}
