@@ -8,14 +8,17 @@
 
 - With no join attached, `FindOriginalJoin` returned the ID of the create event instead of the zero ID. That call came with [the fix for heals](reversed-lock-ejects-during-heal.md).
 - For a user who had left and joined again, the `Expiry` could name the earlier join.
-- Likewise it could lack the end of an earlier call, and the device was told `CALL_ENDED`.
+- Likewise it could lack the end of an earlier call, and the device was told `CALL_ENDED`. An earlier removal of its user gave `REMOVED_FROM_CALL`.
 
 **Fix.** `FindOriginalJoin` returns the zero ID. The `Expiry` of a restored membership names no join while the graph may lack it. The seed then passed 30 of 30 runs.
-It takes the ends of calls from the mirrored `JoinRecord`, which now has their digest at the admission.
+It takes the ends of calls and the user's removals from the mirrored `JoinRecord`, which now has them as of the admission.
+A membership that version 0.2 admitted, or that only a peer returns, has no such record. Its `Expiry` is provisional: it follows the resolved state until the stored events are attached, or until a further end or removal
+arrives. It thus ends up as if the resolution had preceded the lease.
 
-**Cost.** Such a device also rejoins if its user is kicked and invited again before that. A kick or ban that stands still refuses it. A `JoinRecord` grows by 9 bytes in a room
+**Cost.** Such a device also rejoins if its user is kicked and invited again before that. A kick or ban that stands still refuses it. A `JoinRecord` grows by 2 bytes, and by 9 more in a room
 whose call was once ended.
 
-**What remains.** A membership that version 0.2 admitted, or that only a peer returns, has no such digest: `test/known-issues/restore-ends-a-later-call`. Ignoring the ends of calls for it would let its rejoin undo a later one.
+**What remains.** Without that record, an earlier end or removal still counts as later if it arrives after the lease has fired: `test/known-issues/restore-ends-a-later-call`. So it does if a restart, the rejoin or a further
+such event precedes its attachment. Ignoring those events would let the rejoin undo a later one.
 
-**Tests.** `TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin` and `TestDeviceRejoinsAfterAnExpiryThatPrecedesTheRestoredEndOfAnEarlierCall`. Each case fails without the fix.
+**Tests.** The three `TestDeviceRejoinsAfterAnExpiryThatPrecedes…` and `TestFinalizedExpirySurvivesARestart` fail without the fix. `TestProvisionalExpiryUndoesNoLaterCallEnd` fails if a further end leaves the `Expiry` provisional.

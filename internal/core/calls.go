@@ -222,6 +222,10 @@ func (r roomState) GetModeration(userID string, id event.MembershipID) pb.LeaveR
 	return r.control.GetExclusion(userID, id)
 }
 
+func (r roomState) GetAttachedModeration(userID string, id event.MembershipID) pb.LeaveReason {
+	return r.getState().GetRemovalReason(userID, id)
+}
+
 func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
 	return r.engine.recovery.GetAudience(r.engine.now, absence, absence == roster.Unresumed && r.engine.canListUnresumed(r.Room))
 }

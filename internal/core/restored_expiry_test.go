@@ -10,9 +10,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// verifyRejoinAfterSlowRestore wipes the server of d. Its lease fires before a job has attached the events that isDelayed selects.
-func (d *testDevice) verifyRejoinAfterSlowRestore(hasJoinRecord bool, isDelayed func(*pb.Event) bool) {
-	s, f := d.server, d.server.federation
+// expireDuringRestore wipes the server of d, and lets its lease fire. The events that isDelayed selects are attached only after release.
+func (d *testDevice) expireDuringRestore(hasJoinRecord bool, isDelayed func(*pb.Event) bool) (release func()) {
+	s := d.server
 	time.Sleep(time.Second)
 	var attached, delayed []*event.Event
 	for _, stored := range s.listHistory(d.roomID) {
@@ -31,11 +31,21 @@ func (d *testDevice) verifyRejoinAfterSlowRestore(hasJoinRecord bool, isDelayed 
 
 	s.restartWithEmptyDisk()
 	must(0, s.engine.Replay(wire.Encode(record)))
-	release := s.suspendGraph(d.roomID)
+	release = s.suspendGraph(d.roomID)
 	must(0, s.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(delayed)})))
 	time.Sleep(limits.GracePeriod + time.Second)
-	release()
+	return release
+}
 
+func (d *testDevice) verifyRejoinAfterSlowRestore(hasJoinRecord bool, isDelayed func(*pb.Event) bool) {
+	d.expireDuringRestore(hasJoinRecord, isDelayed)()
+	d.verifyRejoinAfterExpiry()
+}
+
+func isCallRemoval(body *pb.Event) bool { return body.GetCallRemoval() != nil }
+
+func (d *testDevice) verifyRejoinAfterExpiry() {
+	s, f := d.server, d.server.federation
 	d.connect(true)
 	time.Sleep(time.Second)
 	if reason := d.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
@@ -71,15 +81,68 @@ func TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin(t *testing.T)
 
 // P6: the end of an earlier call precedes the membership.
 func TestDeviceRejoinsAfterAnExpiryThatPrecedesTheRestoredEndOfAnEarlierCall(t *testing.T) {
-	verifyRejoinAfterEarlierCall(t, true)
+	for _, hasJoinRecord := range []bool{true, false} {
+		runFederation(t, abc[:1], func(f *testFederation) {
+			f.joinAfterCallEnd().verifyRejoinAfterSlowRestore(hasJoinRecord, isCallRemoval)
+		})
+	}
 }
 
-func verifyRejoinAfterEarlierCall(t *testing.T, hasJoinRecord bool) {
+func (f *testFederation) joinAfterCallEnd() *testDevice {
+	roomID, _ := f.startCall(abc[:1])
+	must(f.servers["a"].engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+	time.Sleep(2 * time.Second)
+	return f.servers["a"].join("u", roomID)
+}
+
+func TestFinalizedExpirySurvivesARestart(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		device := f.joinAfterCallEnd()
+		device.expireDuringRestore(false, isCallRemoval)()
+		device.server.restart()
+		time.Sleep(5 * time.Second)
+		device.verifyRejoinAfterExpiry()
+	})
+}
+
+// The second end arrives after the lease has fired, while the first is still unattached. It names no membership.
+func TestProvisionalExpiryUndoesNoLaterCallEnd(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		roomID, _ := f.startCall(abc[:2])
+		must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@u:b", 50))
+		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+		time.Sleep(2 * time.Second)
+		f.muteServer("b")
+		device := a.join("u", roomID)
+		release := device.expireDuringRestore(false, isCallRemoval)
+		end := &pb.Event{Sender: "@u:b", Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}
+		must(0, f.injectEvents("b", "a", roomID, b.newForger(roomID).signEvent(end, b.listHeads(roomID)...)))
+		release()
+		device.connect(true)
+		time.Sleep(5 * time.Second)
+		if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_CALL_ENDED {
+			t.Errorf("the membership ended with %v, expected LEAVE_REASON_CALL_ENDED", reason)
+		}
+	})
+}
+
+// P6: the user's removal from the call precedes the membership. Without its sender's promotion, it does not apply while it waits.
+func TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredEarlierRemoval(t *testing.T) {
+	verifyRejoinAfterEarlierRemoval(t, true)
+	verifyRejoinAfterEarlierRemoval(t, false)
+}
+
+func verifyRejoinAfterEarlierRemoval(t *testing.T, hasJoinRecord bool) {
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a := f.servers["a"]
 		roomID, _ := f.startCall(abc[:1])
-		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+		must(0, a.joinRoom("moderator", roomID))
+		must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@moderator:a", 50))
+		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@moderator:a", "@u:a", ""))
 		time.Sleep(2 * time.Second)
-		a.join("u", roomID).verifyRejoinAfterSlowRestore(hasJoinRecord, func(body *pb.Event) bool { return body.GetCallRemoval() != nil })
+		a.join("u", roomID).verifyRejoinAfterSlowRestore(hasJoinRecord, func(body *pb.Event) bool {
+			return isCallRemoval(body) || body.Intent == pb.Intent_INTENT_PROMOTE
+		})
 	})
 }

@@ -84,8 +84,12 @@ func computeRemovalMarker(roomID, userID string, index uint32) event.MembershipI
 }
 
 // countUserRemovals returns how often all devices of userID were removed from the call.
-func (r *Room) countUserRemovals(userID string) (removalCount uint32) {
-	for r.state.GetModeration(userID, computeRemovalMarker(r.ID, userID, removalCount)) == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
+func (r *Room) countUserRemovals(userID string) uint32 {
+	return r.countMarkers(userID, r.state.GetModeration)
+}
+
+func (r *Room) countMarkers(userID string, getModeration func(string, event.MembershipID) pb.LeaveReason) (removalCount uint32) {
+	for getModeration(userID, computeRemovalMarker(r.ID, userID, removalCount)) == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
 		removalCount++
 	}
 	return removalCount
@@ -126,7 +130,12 @@ func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
 // findExpiry returns the last Expiry of the join's device in its room, or nil.
 func (m *Machine) findExpiry(j *Join) *pb.Expiry {
 	deviceKey := ComputeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
-	return m.host.FindExpiry(deviceKey[:])
+	expiry := m.host.FindExpiry(deviceKey[:])
+	r := m.rooms[j.message.RoomId]
+	for _, provisional := range m.provisionalExpiries[r] {
+		provisional.updateExpiry(r, expiry)
+	}
+	return expiry
 }
 
 // findEndReason returns why the membership of j is over or must not start, or UNSPECIFIED. The room may be nil.

@@ -22,7 +22,9 @@ const maxPredecessorCount = 1024
 // recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has
 // used or replaced.
 func (m *Machine) recordJoin(j *Join) {
-	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:]), CallEndDigest: j.room.state.GetCallEndDigest()}
+	record := &pb.JoinRecord{
+		MembershipId: bytes.Clone(j.id[:]), CallEndDigest: j.room.state.GetCallEndDigest(), UserRemovalCount: new(j.room.countUserRemovals(j.session.userID)),
+	}
 	if j.decidedAt.wallTimeUs != 0 {
 		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
 	}
@@ -110,9 +112,14 @@ func (m *Machine) recordExpiry(expired *membership) {
 	deviceKey, expiry := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
 	expiry.DeviceKey = deviceKey[:]
 	if !expired.isNew && m.recovery.HasLostEvents() && m.mayAttachLostJoin(r) {
-		// The graph may lack a room join or an end of the call that precedes the membership. Neither is a later decision.
+		// The graph may lack a room join, an end of the call or a removal that precedes the membership. None is a later decision.
 		expiry.RoomJoinEventId = nil
-		expiry.CallEndDigest = cmp.Or(m.host.FindJoinRecord(entry.ID).GetCallEndDigest(), expiry.CallEndDigest)
+		record := cmp.Or(m.host.FindJoinRecord(entry.ID), &pb.JoinRecord{})
+		expiry.CallEndDigest = cmp.Or(record.CallEndDigest, expiry.CallEndDigest)
+		expiry.UserRemovalCount = max(record.GetUserRemovalCount(), expiry.UserRemovalCount)
+		if record.UserRemovalCount == nil && expired.predecessor == nil {
+			m.provisionalExpiries[r] = append(m.provisionalExpiries[r], provisionalExpiry{entry.UserID, expiry.DeviceKey, expiry.MembershipId})
+		}
 	} else if len(expiry.RoomJoinEventId) == 0 {
 		// During a heal, a membership can outlive its user's join of the room.
 		if joinID := r.state.FindLastJoin(entry.UserID); joinID != (event.ID{}) {

@@ -26,6 +26,8 @@ type RoomState interface {
 	// membership of a joined user. Both return UNSPECIFIED otherwise.
 	GetExclusion(*roster.Entry) pb.LeaveReason
 	GetModeration(userID string, id event.MembershipID) pb.LeaveReason
+	// GetAttachedModeration is GetModeration without the events that apply by a proof.
+	GetAttachedModeration(userID string, id event.MembershipID) pb.LeaveReason
 	// DeferDecision reports whether the state may be an intermediate one of a heal. ResumeJoins then follows within a bounded time.
 	DeferDecision() bool
 	// FindLastJoin returns the user's last join of the room, even if the resolved state has dropped or replaced it.

@@ -99,6 +99,8 @@ func (*transcript) IsOmittedByPeers(event.MembershipID) bool                { re
 func (*transcript) GetAudience(roster.Absence) (audience roster.Audience)   { return audience }
 func (*transcript) DescribeOrigins() []*pb.RoomOrigin                       { return nil }
 
+func (*transcript) GetAttachedModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
+
 func formatUserID(number uint64) string { return fmt.Sprintf("@u%d:a", number%10) }
 
 func newPublicKey(key byte) []byte { return bytes.Repeat([]byte{key}, event.PublicKeySize) }

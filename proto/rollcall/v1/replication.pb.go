@@ -2206,8 +2206,10 @@ type JoinRecord struct {
 	UsedGraceMs uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
 	// Expiry.call_end_digest at the admission. Version 0.2 leaves it zero.
 	CallEndDigest uint64 `protobuf:"fixed64,6,opt,name=call_end_digest,json=callEndDigest,proto3" json:"call_end_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Expiry.user_removal_count at the admission. Only version 0.2 leaves it unset.
+	UserRemovalCount *uint32 `protobuf:"varint,7,opt,name=user_removal_count,json=userRemovalCount,proto3,oneof" json:"user_removal_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JoinRecord) Reset() {
@@ -2278,6 +2280,13 @@ func (x *JoinRecord) GetUsedGraceMs() uint32 {
 func (x *JoinRecord) GetCallEndDigest() uint64 {
 	if x != nil {
 		return x.CallEndDigest
+	}
+	return 0
+}
+
+func (x *JoinRecord) GetUserRemovalCount() uint32 {
+	if x != nil && x.UserRemovalCount != nil {
+		return *x.UserRemovalCount
 	}
 	return 0
 }
@@ -2605,7 +2614,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
 	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
 	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
-	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\x85\x02\n" +
+	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\xcf\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
@@ -2613,7 +2622,9 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x12decided_by_unix_us\x18\x03 \x01(\x03R\x0fdecidedByUnixUs\x125\n" +
 	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
 	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x12&\n" +
-	"\x0fcall_end_digest\x18\x06 \x01(\x06R\rcallEndDigest\"l\n" +
+	"\x0fcall_end_digest\x18\x06 \x01(\x06R\rcallEndDigest\x121\n" +
+	"\x12user_removal_count\x18\a \x01(\rH\x00R\x10userRemovalCount\x88\x01\x01B\x15\n" +
+	"\x13_user_removal_count\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\x90\x02\n" +
@@ -2759,6 +2770,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
+	file_rollcall_v1_replication_proto_msgTypes[25].OneofWrappers = []any{}
 	file_rollcall_v1_replication_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
