@@ -18,4 +18,7 @@ old probes, each wrong guess writes an event. The threat model lists it.
 every member the open invites. So a fix must drop one of them, which breaks programs written for release 0.2, or list a joined user as invited, which is a wrong answer. Hiding
 the list is not even enough, since `ListEvents` shows a member its own invite as a signed event, which the room's rules reject for a joined user.
 
+**Failed attempt.** A build answered the invite of a joined user with success, and wrote no event. `GetRoom` then listed an invited stranger and omitted the joined user, so one more request gave the same answer.
+The expected failure `invite-reveals-a-member` makes that request too.
+
 **Test.** `TestAnswersToANonModeratorRevealNoAttendance` in `internal/core`.

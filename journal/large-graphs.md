@@ -49,12 +49,15 @@ it has attached. After the heal, every honest server must attach `2.875 × (w �
 That is 66 quotas for 25 servers. The limit that keeps a resolution in memory is `2w − 1`, or 49, and is exceeded from `w = 6` on. So
 within it, no rule that keeps (1) and (2) prevents a split by two colluders. A higher limit only raises their number, by two for each doubling.
 
-The present rule is easier to split than this bound requires: `n` alone can use up the shared limit on one server. Two ways to narrow that were not built.
+The present rule is easier to split than this bound requires: `n` alone can use up the shared limit on one server. Two ways to narrow that were rejected.
 
 | Option | Why not |
 | --- | --- |
 | An account of size `B` for each origin that waits | `n` makes an honest server take `B` and a quota. What that server builds on then exceeds its own account on the others |
 | An account for each chain of origins | The honest server must show the chain, but `n` can keep its own event from being attached or accepted. Events would have to name rejected parents, and ancestors could not attach before their children are complete. The total would still exceed the limit |
+
+The first was built. Beyond the hard limit, it charged an awaited event to an unsuspended origin that waits for it, and `TestTwoColludersCannotSplitARoom` passed. The colluders then gave server `a` a chain
+of `B` and a quota in place of 10 events. With `B` at 1, 3 and 8 quotas, server `b` still lacked the join 120 s after the heal, and stored 6, 10 and 20 quotas of `m` instead of 4. Two tests of the hard limit failed as well.
 
 ## Measurements
 
