@@ -15,7 +15,7 @@ It takes the ends of calls and the user's removals from the mirrored `JoinRecord
 A membership that version 0.2 admitted, or that only a peer returns, has no such record. Its `Expiry` is provisional: it follows the resolved state until the stored events are attached, or until a further end or removal
 arrives. It thus ends up as if the resolution had preceded the lease.
 
-**Cost.** Such a device also rejoins if its user is kicked and invited again before that. A kick or ban that stands still refuses it. A `JoinRecord` grows by 2 bytes, and by 9 more in a room
+**Cost.** A device whose `Expiry` names no join [also rejoins](../test/known-issues/rejoin-after-a-restore-undoes-a-kick) if its user is kicked and invited again first. A kick or ban that stands still refuses it. A `JoinRecord` grows by 2 bytes, and by 9 more in a room
 whose call was once ended.
 
 **What remains.** Without that record, an earlier end or removal still counts as later if it arrives after the lease has fired: `test/known-issues/restore-ends-a-later-call`. So it does if a restart, the rejoin or a further

@@ -24,6 +24,6 @@ executed the first unban, and the user joined (P8, R1). With the whole machine c
 failure, and is then overtaken by a third, is sent twice. The first version failed it instead, and a model tester saw that in 7 of 1,600 writes to a healthy server while another was down.
 
 **Not covered.** A request that got no answer is concurrent with every later request of other programs, and of its own unless it states an epoch. The epochs are in the leader's memory,
-so a second failover before the heal forgets them.
+so a second failover before the heal [forgets them](../test/known-issues/abandoned-write-after-a-failover).
 
 **Tests.** `internal/gateway/stale_writes_test.go`, `internal/writeepoch`, and `web/test/unit/services.test.ts`.

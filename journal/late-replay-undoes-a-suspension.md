@@ -10,7 +10,7 @@
 A rule that the present run has committed is later than any replayed one, and is written again to replace that. Where the highest revision would give another result, the merged rule gets a higher one, so a node of release 0.2 keeps it.
 During a start the server only stores that rule, since it may not log yet.
 
-**Cost.** Of two rules whose writers did not know each other's, the suspension wins, also with correct clocks. So a lost suspension that returns after a reinstatement and then a restart or failover is in force again.
+**Cost.** Of two rules whose writers did not know each other's, the suspension wins, also with correct clocks. So a lost suspension that returns after a reinstatement and then a restart or failover is [in force again](../test/known-issues/lost-suspension-undoes-a-reinstatement).
 `user suspensions` lists it, and one more reinstatement ends it for good. A rule grows by 6 bytes for each earlier suspension of its user or device, up to 1,024. Beyond that, every ID below the kept ones counts as replaced.
 
 **What remains.** A rule of release 0.2 does not say what its writer knew, so it replaces every suspension below its revision. Otherwise each restore would undo that release's reinstatements.

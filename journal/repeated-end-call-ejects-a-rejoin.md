@@ -6,6 +6,6 @@
 
 **Fix.** A digest with the original, or with an earlier repetition of it, counts as the present one. The digest itself is unchanged, so stored ones stay valid.
 
-**Not followed up.** From the code, a repetition still counts as a new decision for a lease that expires between the loss and the repetition.
+**What remains.** A repetition still [counts as a new decision](../test/known-issues/expiry-before-a-repeated-call-end) for a lease that expires between the loss and the repetition.
 
 **Test.** `TestRepetitionIsNoNewEndOfTheCall`.

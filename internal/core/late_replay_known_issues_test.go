@@ -22,3 +22,20 @@ func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
 		}
 	})
 }
+
+// S5: the lost suspension precedes both acknowledged requests, and every clock is correct.
+func TestReplayedSuspensionUndoesNoLaterReinstatement(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, ctx := f.servers["a"], context.Background()
+		lost := encodeAccessRecord(true, f.clock.WallTime().UnixMilli(), 0)
+		f.startCall(abc[:1])
+		must(a.engine.SetAccess(ctx, &pb.SetAccessRequest{UserId: "@u:a", IsDenied: true}))
+		must(a.engine.SetAccess(ctx, &pb.SetAccessRequest{UserId: "@u:a"}))
+		a.restart()
+		time.Sleep(5 * time.Second)
+		must(0, a.engine.Replay(lost))
+		if len(must(a.engine.ListDenials(ctx))) > 0 {
+			t.Error("the lost suspension has undone the later reinstatement")
+		}
+	})
+}

@@ -1,0 +1,74 @@
+//go:build knownissues
+
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// startCallEndFork returns a room of version 2 in which a has ended the call. A merge with the isolated b undoes that.
+func (f *testFederation) startCallEndFork() string {
+	roomID := f.createPromotionRoom()
+	f.forkPromotion(roomID, func(a *testServer) {
+		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@moderator:a", "", ""))
+	})
+	return roomID
+}
+
+// P6: the lease fires while the state of c lacks the end of the earlier call.
+func TestRepeatedCallEndForbidsNoRejoinAfterAnExpiryInTheFork(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		device := f.servers["c"].join("u", f.startCallEndFork())
+		time.Sleep(time.Second)
+		f.connectAllExcept("a")
+		device.stopKeepAlives()
+		time.Sleep(limits.LeaseDelay + 2*limits.ResumeGrace)
+		if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+			f.t.Fatalf("the membership ended with %v, expected LEAVE_REASON_LEASE_EXPIRED", reason)
+		}
+		f.connectAllExcept("")
+		time.Sleep(10 * time.Second)
+		if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			f.t.Errorf("the rejoin ended with %v, expected no end", reason)
+		}
+	})
+}
+
+// R8: the join is requested after the end of the call, and before its repetition.
+func TestRepetitionOfAnUnattachedCallEndRefusesNoLaterJoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.startCallEndFork()
+		time.Sleep(10 * time.Second)
+		release := b.suspendGraph(roomID)
+		f.connectAllExcept("")
+		time.Sleep(3 * time.Second)
+		release()
+		delayed := &testDevice{server: b, userID: "@u:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int), ageMs: 8000}
+		delayed.connect(false)
+		time.Sleep(10 * time.Second)
+		if reason := delayed.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			f.t.Errorf("the pending join ended with %v, expected no end", reason)
+		}
+	})
+}
+
+// R9: the Expiry names no join of the room, because that was not yet attached.
+func TestRejoinAfterASlowRestoreUndoesNoKickThatAnInviteReplaced(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall(abc[:1])
+		device := a.join("u", roomID)
+		device.expireDuringRestore(true, func(body *pb.Event) bool { return body.GetMember().GetUserId() == device.userID })()
+		a.applyMemberAction("owner", roomID, device.userID, requests.ActionLeave)
+		a.applyMemberAction("owner", roomID, device.userID, requests.ActionInvite)
+		if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+			f.t.Errorf("the rejoin has the end reason %v, expected LEAVE_REASON_REMOVED_FROM_ROOM", reason)
+		}
+		f.expectRoster(roomID, abc[:1])
+	})
+}
