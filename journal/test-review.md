@@ -62,6 +62,25 @@ A further model, which had written none of them, read each changed or deleted te
 | `TestFormerServersHistoryRecoversFromAnInterruptedFetch` was lost when other tests replaced its file | **Weaker, and corrected.** It is back, and passes 15 of 15 runs |
 | A browser whose probes hang may open 55 WebSockets in 200 s, instead of 10 in about a minute | **Looser**, since the fix for P6 must keep dialling. The new test also bounds the gap between SYNs, but only with a model of Chromium's delay. [The old bound conflicts with P6](chromium-redials-rarely-after-refusals.md), which needs 17 WebSockets in 65 s if probes hang and dials are refused. The model had omitted that case. `throttling.test.ts` now asserts P6 in it, and 10 WebSockets in 200 s where probes work |
 
+## From 63cca1e to 27c8acc
+
+Another model, which had written none of them, read each changed test. No scenario file, checker rule or promise changed.
+
+| Change | Verdict |
+| --- | --- |
+| `TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin` restores a `JoinRecord` | **Weaker, and corrected.** It had lost the case without one, and now has both |
+| The mirror schedules wait 10 s instead of 5 s before a revocation | **Weaker, and corrected.** They do so only after a restart that lifts a quota |
+| The mirror schedules check the events only after a start | **Weaker, and corrected.** Idle rooms need that, but a third of the seeds, as many as there were, check at every step again. The checks of readiness are stricter |
+| `TestRoomSupportIsLearnedWithoutALink` expects `SupportOutdated` (79288e1) | As strict. Only a stated `SupportFull` leads to that value, the limit is still 1 s, and a new test requires `SupportFull` where no server blocks it |
+| `throttling.test.ts` | It asserts P6's 4 s, and fails with the earlier transport. Its four sequences of delays omit the worst, which is the expected failure `throttled-browser-dials-late`. It injects the estimator, so it does not cover the detection of Chromium |
+| `TestOverlappingNodeSchedules` has two narrow excuses for one wide one | Stricter, except that the second begins at the wipe, instead of at the node's fault that overlaps it |
+| The expected failure `clock-ahead-undoes-a-suspension` needs a record of release 0.2 | Its earlier text passes, 3 of 3 runs, and has a regular successor. But its description lost the opposite case, which is not fixed. That is now `lost-suspension-undoes-a-reinstatement` |
+| The expected failure `invite-reveals-a-member` also reads the room, an automatic rejoin over a reverted kick must be refused, and the moderation schedules have two more rounds | Stricter |
+| The dialogs' routes allow a query, and the other tests share helpers or follow new signatures | The same assertions |
+
+Six more remainders of fixes were only in the journal. Each is a known issue now, whose test fails in 40 of 40 runs and passes without its trigger. None was run on real processes, and no fix was tried:
+`abandoned-write-after-a-failover`, `rejoin-after-a-restore-undoes-a-kick`, `banned-server-reads-concurrent-stays`, `restore-omits-stays-of-a-left-room`, `expiry-before-a-repeated-call-end` and `join-before-a-repeated-call-end`.
+
 ## Still weaker
 
 - Overlapping faults of nodes have [two excuses](checker-excuses.md#overlapping-faults-of-nodes).

@@ -58,6 +58,11 @@ func (d *testDevice) verifyRejoinAfterExpiry() {
 
 // P6: the user has joined the room, left it and joined again. The lease fires while the restored graph has only some of those events.
 func TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin(t *testing.T) {
+	t.Run("with a join record", func(t *testing.T) { verifyRejoinBeforeRestoredRoomJoin(t, true) })
+	t.Run("without a join record", func(t *testing.T) { verifyRejoinBeforeRestoredRoomJoin(t, false) })
+}
+
+func verifyRejoinBeforeRestoredRoomJoin(t *testing.T, hasJoinRecord bool) {
 	for attachedCount, name := range []string{"no member event", "the first join", "the first join and the leave"} {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc[:1], func(f *testFederation) {
@@ -67,7 +72,7 @@ func TestDeviceRejoinsAfterAnExpiryThatPrecedesItsRestoredRoomJoin(t *testing.T)
 				a.leaveRoom("u", roomID)
 				device := a.join("u", roomID)
 				memberEventCount := 0
-				device.verifyRejoinAfterSlowRestore(true, func(body *pb.Event) bool {
+				device.verifyRejoinAfterSlowRestore(hasJoinRecord, func(body *pb.Event) bool {
 					if body.GetMember().GetUserId() != device.userID {
 						return false
 					}

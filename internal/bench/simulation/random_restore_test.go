@@ -28,6 +28,8 @@ type mirroredHistory struct {
 	isWiped, mayBeOld bool
 	// hasRestarted is set if serverA has started since the last requireMirroredEvents.
 	hasRestarted bool
+	// isCheckedAtEveryStep is set for only some seeds, since requireMirroredEvents leaves no room idle.
+	isCheckedAtEveryStep bool
 }
 
 // writeRoom creates a room with a stay and a ban, suspends a user, and may erase that user.
@@ -92,8 +94,9 @@ func (h *mirroredHistory) replaceMirror() {
 	}
 	if h.Servers[serverB].mirrorQuota != 0 {
 		h.setQuota(serverB, 0)
+		time.Sleep(5 * time.Second) // That restart begins an allowance of 10 s in all.
 	}
-	time.Sleep(10 * time.Second)
+	time.Sleep(5 * time.Second)
 	h.cluster.Directory = h.revokeServerC() // A simulated server saves no directory, and starts with this one.
 	_, err := h.newOperatorClient(serverA).PublishDirectory(h.Context(), &pb.PublishDirectoryRequest{Directory: h.cluster.Directory.Encode()})
 	h.requireNoError(err)
@@ -159,8 +162,7 @@ func (h *mirroredHistory) waitForOwner() bool {
 
 func (h *mirroredHistory) runStep(step int) {
 	isReady := h.waitForOwner()
-	// A check at every step would leave no room idle.
-	if isReady && h.hasRestarted {
+	if isReady && (h.hasRestarted || h.isCheckedAtEveryStep) {
 		h.requireMirroredEvents()
 	}
 	switch action := h.random.IntN(22); {
@@ -196,6 +198,7 @@ func TestRandomMirrorFaultsLoseNoEventOfAnIdleRoom(t *testing.T) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			simulate(t, Options{Seed: seed, ServerCount: 4, RoundTrip: defaultRoundTrip}, func(f *fixture) {
 				h := &mirroredHistory{fixture: f, random: rand.New(rand.NewPCG(uint64(seed), 2)), eventIDs: map[string][][]byte{}, isDown: map[int]bool{}}
+				h.isCheckedAtEveryStep = seed%seedCountFactor == 1
 				for _, s := range f.Servers {
 					s.SetSyncDelay(0) // A purge syncs while it holds a mutex of Pebble's, so virtual time could not advance.
 				}
