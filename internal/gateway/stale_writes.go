@@ -87,6 +87,8 @@ func (g *Gateway) attachWriteEpoch(next http.Handler) http.Handler {
 			case errors.Is(err, writeepoch.ErrSuperseded):
 				writer.Header().Set(writeepoch.StaleHeader, "1")
 				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
+			case errors.Is(err, writeepoch.ErrDuplicate):
+				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
 			case err != nil:
 				return newInvalidError("%v", err)
 			}

@@ -210,3 +210,20 @@ func TestWriteThatTheSDKStillAwaitsSurvivesTheFailureOfAnother(t *testing.T) {
 		rooms.checkNames(t, "faster", "awaited")
 	})
 }
+
+func TestWriteThatABrowserResendsIsExecutedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rooms := &nameRecorder{}
+		h := startHarness(t, func(o *Options) { o.Rooms = rooms })
+		var statuses []int
+		for _, requestID := range []string{"1", "2", "1"} {
+			path := rollcallv1connect.RoomServiceSetRoomNameProcedure + "?client=page&epoch=0&request=" + requestID
+			status, _ := h.postJSON(path, h.issueToken("alice", time.Hour), `{"name": "`+requestID+`"}`, http.Header{"Content-Type": {"application/json"}})
+			statuses = append(statuses, status)
+		}
+		if expected := []int{http.StatusOK, http.StatusOK, http.StatusServiceUnavailable}; !slices.Equal(statuses, expected) {
+			t.Errorf("statuses %v, expected %v", statuses, expected)
+		}
+		rooms.checkNames(t, "1", "2")
+	})
+}

@@ -21,8 +21,8 @@ const (
 	// StaleHeader marks the refusal of a write for its epoch. A client that still awaits the write repeats it with the current one.
 	StaleHeader = "Rollcall-Stale-Epoch"
 
-	clientParameter, epochParameter = "client", "epoch"
-	// minClientCount is how many of the latest clients a Table keeps at least. It needs none that has had no failure.
+	clientParameter, epochParameter, requestParameter = "client", "epoch", "request"
+	// minClientCount is how many of the latest clients, and of the latest requests, a Table keeps at least. It needs no client that has had no failure.
 	minClientCount = 1 << 16
 )
 
@@ -50,14 +50,35 @@ func (c *Counter) BeginWrite() (query string, abandon func()) {
 // ErrSuperseded marks a write from before the latest epoch of its client.
 var ErrSuperseded = errors.New("the request was not executed, because it arrived after a later request of the same client that followed a failure")
 
+// ErrDuplicate marks a write whose request ID has been seen. A browser sends a POST again if its connection is reset.
+var ErrDuplicate = errors.New("the request arrived twice, and its first copy may or may not have taken effect")
+
 // Table has the latest epoch of each client. It is safe for concurrent use.
 type Table struct {
-	mutex sync.Mutex // guards the fields below
+	mutex            sync.Mutex // guards the fields below
+	epochs, requests boundedMap
+}
+
+// boundedMap keeps at least the minClientCount keys that were set last.
+type boundedMap struct {
 	// recent replaces older when it is full.
 	recent, older map[[sha256.Size]byte]uint64
 }
 
-// AdmitWrite records the epoch in the query of a write by userID. It returns ErrSuperseded, or an error for a malformed epoch.
+// raiseValue sets the value of key to at least value, and returns its previous one. That of an absent key is 0.
+func (m *boundedMap) raiseValue(key string, value uint64) (previous uint64) {
+	digest := sha256.Sum256([]byte(key))
+	previous = max(m.recent[digest], m.older[digest])
+	if value > 0 && value >= previous {
+		if m.recent == nil || len(m.recent) == minClientCount {
+			m.older, m.recent = m.recent, map[[sha256.Size]byte]uint64{}
+		}
+		m.recent[digest] = value
+	}
+	return previous
+}
+
+// AdmitWrite records the epoch in the query of a write by userID. It returns ErrSuperseded, ErrDuplicate, or an error for a malformed epoch.
 func (t *Table) AdmitWrite(userID string, query url.Values) error {
 	clientID, text := query.Get(clientParameter), query.Get(epochParameter)
 	if clientID == "" && text == "" {
@@ -67,17 +88,15 @@ func (t *Table) AdmitWrite(userID string, query url.Values) error {
 	if err != nil || clientID == "" {
 		return fmt.Errorf("the query needs both a %s and a decimal %s, but has %.40q and %.40q", clientParameter, epochParameter, clientID, text)
 	}
-	key := sha256.Sum256([]byte(userID + "\x00" + clientID))
+	key := userID + "\x00" + clientID
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if epoch < max(t.recent[key], t.older[key]) {
-		return ErrSuperseded
+	// This check is first, because a client repeats a write after ErrSuperseded.
+	if requestID := query.Get(requestParameter); requestID != "" && t.requests.raiseValue(key+"\x00"+requestID, 1) > 0 {
+		return ErrDuplicate
 	}
-	if epoch > 0 {
-		if t.recent == nil || len(t.recent) == minClientCount {
-			t.older, t.recent = t.recent, map[[sha256.Size]byte]uint64{}
-		}
-		t.recent[key] = epoch
+	if t.epochs.raiseValue(key, epoch) > epoch {
+		return ErrSuperseded
 	}
 	return nil
 }

@@ -49,7 +49,7 @@ func TestTableKeepsTheLatestClientsInBoundedMemory(t *testing.T) {
 		}
 	}
 	err := admitQuery(t, &table, "alice", "epoch=0&client="+strconv.Itoa(clientCount-minClientCount))
-	if count := len(table.recent) + len(table.older); count > 2*minClientCount || !errors.Is(err, ErrSuperseded) {
+	if count := len(table.epochs.recent) + len(table.epochs.older); count > 2*minClientCount || !errors.Is(err, ErrSuperseded) {
 		t.Errorf("%d entries, and %v for a stale write", count, err)
 	}
 }

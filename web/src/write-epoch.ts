@@ -4,6 +4,7 @@ const readProcedurePattern = /\/(Get|List|Watch|Compare|Diagnose)\w+$/;
 
 let clientId: string | undefined;
 let currentEpoch = 0;
+let requestCount = 0;
 
 export interface Write {
   /** The query of the request's URL, with its question mark. */
@@ -23,5 +24,5 @@ export function beginWrite(pathname: string): Write | undefined {
     currentEpoch = Math.max(currentEpoch, epoch + 1);
   };
   const hasStaleEpoch = ({ headers }: Response): boolean => epoch < currentEpoch && headers.has("Rollcall-Stale-Epoch");
-  return { query: `?client=${clientId}&epoch=${epoch}`, abandon, hasStaleEpoch };
+  return { query: `?client=${clientId}&epoch=${epoch}&request=${++requestCount}`, abandon, hasStaleEpoch };
 }

@@ -152,6 +152,7 @@ test("raises the epoch of later writes after one with an unknown result", async 
   const epochs = queries.map((query) => query.get("epoch"));
   assert.deepEqual(epochs, ["0", "0", "0", "1", "2"]);
   assert.equal(new Set(queries.map((query) => query.get("client"))).size, 1);
+  assert.equal(new Set(queries.map((query) => query.get("request"))).size, queries.length);
 });
 
 test("repeats a write that it still awaits if another's failure has made its epoch stale", async (context) => {

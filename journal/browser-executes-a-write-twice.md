@@ -1,0 +1,16 @@
+# A browser executed one write twice
+
+**Found by** a model tester, with Chromium and Firefox on real servers.
+
+**How it showed.** A connection was reset between an unban and its response. The call then failed as "not banned", a final refusal, although it had lifted the ban. It could also lift a second ban (R1).
+
+**Cause.** A browser sends a `POST` again if a reused connection is reset. The SDK sees no failure, so the [epoch](failed-write-runs-at-the-heal.md) stays the same.
+
+**Fix.** The TypeScript SDK numbers each write, and the server refuses a number that it has seen as `UNAVAILABLE`, which says that the result is unknown. Go's HTTP client repeats no `POST` that may have
+been processed, so the Go SDK needs no number. Returning the first response was rejected: it may not exist yet, and the server would have to keep every one.
+
+**Cost.** At most 131,072 digests in the leader's memory.
+
+**Not covered.** [A copy that reaches another process](../test/known-issues/resent-write-reaches-a-new-leader), after a failover or restart. The numbers would have to be committed with each write.
+
+**Test.** `TestWriteThatABrowserResendsIsExecutedOnce`.
