@@ -55,25 +55,16 @@ func newCertificateReloader(options Options) (*certificateReloader, error) {
 }
 
 func (r *certificateReloader) newTLSConfig(limiter handshakeLimiter) *tls.Config {
-	settings := &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current.Load(), nil },
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS12,
+		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return r.current.Load(), nil },
+		GetConfigForClient: limiter.admitHandshake,
 		// Devices reconnect all at once only after a restart, which loses the ticket keys.
 		SessionTicketsDisabled: true,
 		// A frame of up to 16 KiB is then one record and one system call. A device can use nothing
 		// of a frame before its end, so smaller records would gain no latency.
 		DynamicRecordSizingDisabled: true,
 	}
-	http1Settings := settings.Clone()
-	http1Settings.NextProtos = []string{http1Protocol}
-	settings.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		selected, err := limiter.admitHandshake(hello)
-		if needsHTTP1(hello) {
-			selected = http1Settings
-		}
-		return selected, err
-	}
-	return settings
 }
 
 // run reloads the certificate until ctx ends.

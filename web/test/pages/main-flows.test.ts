@@ -154,19 +154,3 @@ for (const name of ["Firefox", "Chromium"] as const) {
     });
   }
 }
-
-// P8: after HTTP/2 is negotiated, Firefox's first WebSocket to a node needs a second connection.
-for (const [name, expected] of [
-  ["Firefox", "http/1.1"],
-  ["Chromium", "h2"],
-] as const) {
-  test(`the server selects ${expected} for ${name}`, async (context) => {
-    const cluster = await Cluster.start({ hasTls: true });
-    context.after(() => cluster.stop());
-    const browser = await launchBrowser(name);
-    context.after(() => browser.close());
-    const page = await browser.newPage();
-    await page.goto(await cluster.createCallLink(0, "alice"));
-    assert.equal(await page.evaluate(`performance.getEntriesByType("navigation")[0].nextHopProtocol`), expected);
-  });
-}
