@@ -70,6 +70,9 @@ type connection struct {
 	// silenceBackoff adds to the silence timeout for backoffDuration. It is set before the connection becomes active.
 	silenceBackoff time.Duration
 
+	// Call.mutex guards lateFrames.
+	lateFrames lateFrameBuffer
+
 	// mutex guards the fields below.
 	mutex      sync.Mutex
 	echo       clock.Echo

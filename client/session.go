@@ -151,6 +151,21 @@ func (c *Call) handleTimer() {
 func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	late, now := &source.lateFrames, c.connector.clock.Now()
+	if !late.mustBuffer(frame, dating, now) {
+		c.processFrame(source, frame, dating)
+		return
+	}
+	for _, released := range late.addFrame(frame, dating, now) {
+		c.processFrame(source, released.frame, released.dating)
+	}
+	if len(late.frames) == 1 {
+		c.connector.requestKeepAlive(now) // Its answer ends the wait.
+	}
+}
+
+// processFrame needs c.mutex.
+func (c *Call) processFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating) {
 	if source != c.connection || c.endErr != nil {
 		return
 	}

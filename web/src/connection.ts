@@ -10,6 +10,7 @@ import {
   type ServerFrame,
   ServerFrameSchema,
 } from "./generated/rollcall/v1/device_pb.js";
+import { LateFrameBuffer } from "./late-frames.js";
 
 const subprotocol = "rollcall.v1.proto";
 const maxServerFrameSize = 32 << 20;
@@ -51,6 +52,7 @@ export class Connection {
   hasSnapshot = false;
   hasFragments = false;
   keyRecordCount = 0;
+  readonly lateFrames = new LateFrameBuffer(maxServerFrameSize);
   readonly #socket: Socket;
   readonly #dating: Dating;
   readonly #replyHandlers = new Map<number, (reply: Reply) => void>();

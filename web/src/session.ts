@@ -173,6 +173,13 @@ export class Session implements TransportListener {
       queueMicrotask(() => connection.fail(new Error("the device is too far behind the server's messages")));
       return;
     }
+    const released = connection.lateFrames.addFrame({ frame, dates }, this.device.clock.getTime());
+    // The answer to this keep-alive ends the wait.
+    if (connection.lateFrames.frameCount === 1) this.transport.sendKeepAlive();
+    for (const dated of released) this.#enqueueFrame(connection, dated.frame, dated.dates);
+  }
+
+  #enqueueFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void {
     void this.#queue.add(async () => {
       for (const message of frame.messages) {
         if (this.stage !== "ended") await this.#handleMessage(connection, message, dates);
