@@ -92,6 +92,8 @@ type Node struct {
 	watchdog     watchdog
 	// problem is the argument of SetProblem.
 	problem atomic.Pointer[string]
+	// servedPurgeRequest is the last result of Store.FindServedPurgeRequest. Run owns it.
+	servedPurgeRequest []byte
 
 	log   *raftLog
 	group *pb.GroupState
@@ -163,6 +165,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 		}
 	})
 	n.goroutines.Go(n.runPurges)
+	n.goroutines.Go(n.pollServedPurgeRequest)
 	n.goroutines.Go(n.runCommitSyncs)
 	n.goroutines.Go(n.runWatchdog)
 	for _, address := range n.options.Addresses {

@@ -28,6 +28,8 @@ const (
 	minRetryDelay, maxRetryDelay = 2 * time.Second, time.Hour
 	// prologueRecordLength is how many deletions one record of a snapshot has.
 	prologueRecordLength = 64
+	// nodeWarningInterval is how often a wait for other nodes' purges is logged.
+	nodeWarningInterval = 30 * time.Second
 )
 
 // Engine is the part of the engine that decides and records deletions.
@@ -61,7 +63,12 @@ type Worker struct {
 	Logger     *slog.Logger
 	// ConfirmedClock decides which stays have expired.
 	ConfirmedClock ConfirmedClock
+	// ListUnpurgedNodes is node.Leadership.ListUnpurgedNodes, or nil on a single node.
+	ListUnpurgedNodes func(ctx context.Context) ([]string, error)
 
+	// purged has the erasures that are done on this node, and wait for the others. That wait is logged at warnAt.
+	purged []*pb.Erasure
+	warnAt clock.Time
 	// unfinished is the result of the last sweep.
 	unfinished map[*pb.Erasure]bool
 	retryDelay time.Duration
@@ -79,6 +86,9 @@ func (w *Worker) Run(ctx context.Context) error {
 	w.Engine.SetTimeReference(w.ConfirmedClock.getReference())
 	for delay := pollInterval; w.Clock.Sleep(ctx, delay) == nil; {
 		err := w.runCycle(ctx)
+		if err == nil {
+			err = w.finishErasures(ctx)
+		}
 		_, isRefusal := errors.AsType[*apierror.Error](err)
 		if err == nil || isRefusal || ctx.Err() != nil {
 			delay = pollInterval
@@ -96,6 +106,7 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	pending = slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return slices.Contains(w.purged, erasure) })
 	now, isBehind, err := w.ConfirmedClock.advance(ctx, w.Clock, w.Store)
 	if err != nil {
 		return err
@@ -143,7 +154,31 @@ func (w *Worker) runCycle(ctx context.Context) error {
 		w.retryDelay = minRetryDelay
 	}
 	w.unfinished, w.retryAt = s.unfinished, w.Clock.Now().Add(w.retryDelay)
-	return w.Engine.FinishErasures(slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return s.unfinished[erasure] }))
+	if len(w.purged) == 0 {
+		w.warnAt = w.Clock.Now().Add(nodeWarningInterval)
+	}
+	w.purged = append(w.purged, slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return s.unfinished[erasure] })...)
+	return nil
+}
+
+// finishErasures confirms w.purged if no node's files can have their stays. It does not wait, so a node that is down delays no other deletion.
+func (w *Worker) finishErasures(ctx context.Context) error {
+	if len(w.purged) == 0 {
+		return nil
+	}
+	if w.ListUnpurgedNodes != nil {
+		addresses, err := w.ListUnpurgedNodes(ctx)
+		if len(addresses) > 0 && w.Clock.Now() >= w.warnAt {
+			w.warnAt = w.Clock.Now().Add(nodeWarningInterval)
+			w.Logger.Warn("an erasure is not confirmed, because these nodes have not reported their purge; start, upgrade or remove them", "nodes", addresses)
+		}
+		if len(addresses) > 0 || err != nil {
+			return err
+		}
+	}
+	purged := w.purged
+	w.purged = nil
+	return w.Engine.FinishErasures(purged)
 }
 
 func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error) {

@@ -21,6 +21,9 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 		Store: r.store, Engine: r.engine, CompactLog: r.mirror.Compact, Clock: s.Clock, Logger: s.Logger,
 		ConfirmedClock: retention.ConfirmedClock{ListPeerTimes: r.listMirrorTimes},
 	}
+	if r.leadership != nil {
+		worker.ListUnpurgedNodes = r.leadership.ListUnpurgedNodes
+	}
 	var group errgroup.Group
 	group.Go(func() error { return worker.Run(ctx) })
 	if r.leadership == nil { // Each node of several purges its own store.

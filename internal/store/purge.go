@@ -49,6 +49,15 @@ func (s *Store) FindPurgeRequest() ([]byte, error) {
 	return request, nil
 }
 
+// FindServedPurgeRequest returns the latest request, which is the same on every node, or nil unless this node has served it.
+func (s *Store) FindServedPurgeRequest() ([]byte, error) {
+	request, requestError := s.getRow([]byte(purgeRequestKey))
+	if pending, err := s.FindPurgeRequest(); pending != nil || err != nil {
+		return nil, err
+	}
+	return request, requestError
+}
+
 // RunPurges serves requests until ctx ends, and then returns nil, or until the store fails. s must not be the result of
 // NewOverlay. prepare, which may be nil, runs before each purge; an error postpones it.
 func (s *Store) RunPurges(ctx context.Context, timer clock.Clock, prepare func() error) error {

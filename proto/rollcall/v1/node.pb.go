@@ -300,9 +300,11 @@ type NodeReport struct {
 	// The latest room version that the node's release supports. Zero means 2.
 	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// As in NodeState. Version 0.2 sends none.
-	TermStarts    []*LogPosition `protobuf:"bytes,31,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TermStarts []*LogPosition `protobuf:"bytes,31,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// The latest purge request that the node has applied, if it has also served it. Version 0.2 sends none.
+	ServedPurgeRequest []byte `protobuf:"bytes,40,opt,name=served_purge_request,json=servedPurgeRequest,proto3" json:"served_purge_request,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -450,6 +452,13 @@ func (x *NodeReport) GetRoomVersion() uint32 {
 func (x *NodeReport) GetTermStarts() []*LogPosition {
 	if x != nil {
 		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *NodeReport) GetServedPurgeRequest() []byte {
+	if x != nil {
+		return x.ServedPurgeRequest
 	}
 	return nil
 }
@@ -908,7 +917,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xfc\x04\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xae\x05\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -933,7 +942,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x12!\n" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x129\n" +
 	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
-	"termStarts\"\xf0\x02\n" +
+	"termStarts\x120\n" +
+	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\"\xf0\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
