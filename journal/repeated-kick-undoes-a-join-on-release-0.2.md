@@ -1,0 +1,13 @@
+# A repeated kick undoes a later join on a server of release 0.2
+
+**Found by** a model tester, on real servers, in 12 of 12 rooms of version 2. It is [open](../test/known-issues/repeated-kick-ejects-a-release-user).
+
+**How it showed.** A heal undid a kick while its server was down. The kicked user, on a server of release 0.2, joined the room and the call again.
+The kick's server returned and repeated it, and the device ended with `REMOVED_FROM_ROOM` (P6).
+
+**Cause.** Release 0.2 writes no event for the join of a joined user, so nothing supersedes the kick. Since two fixes, that also holds for [a kick with a later invite](lost-kick-not-repeated-before-invite.md)
+and for [a ban with its unban](reverted-unban-is-not-repeated.md). They stay, because without them a kicked device remains in the call.
+
+**Not tried.** The kick's server could take a call event that descends from the kick for a later join. But that release also admits automatic rejoins then, which must undo no kick.
+
+**Test.** `TestRepeatedKickUndoesNoLaterJoinOnAnEarlierRelease`, which is expected to fail.
