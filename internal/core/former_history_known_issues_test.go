@@ -55,3 +55,8 @@ func TestRestoredFormerServerFetchesEarlierStaysIfTheKicksClockWasBehind(t *test
 		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"b": 2, "c": 2})
 	})
 }
+
+// D3: the future-dated events exceed a history page.
+func TestRestoredFormerServerFetchesTheStaysAfterManyFutureDatedOnes(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) { f.checkRestoreAfterFutureDatedStays(1500) })
+}

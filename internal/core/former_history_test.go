@@ -1,10 +1,12 @@
 package core
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 func TestRestoredServerFetchesTheStaysUpToItsExitFromARoom(t *testing.T) {
@@ -64,4 +66,39 @@ func TestRestoredFormerServerListsNoStayThatOutlastedItsExit(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		f.expectRoster(roomID, abc[:2], b.getUserID("present"))
 	})
+}
+
+// adjustableWallClock adds offsetNs to the wall time of Clock.
+type adjustableWallClock struct {
+	clock.Clock
+	offsetNs atomic.Int64
+}
+
+func (c *adjustableWallClock) WallTime() time.Time {
+	return c.Clock.WallTime().Add(time.Duration(c.offsetNs.Load()))
+}
+
+func TestRestoredFormerServerFetchesTheStaysAfterAFutureDatedOne(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) { f.checkRestoreAfterFutureDatedStays(1) })
+}
+
+func (f *testFederation) checkRestoreAfterFutureDatedStays(stayCount int) {
+	a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
+	b.clock = wallClock
+	b.restart()
+	time.Sleep(time.Second)
+	roomID := f.shareRoom("b", "a")
+	wallClock.offsetNs.Store(int64(24 * time.Hour))
+	for range stayCount {
+		b.visitCall("future", roomID)
+	}
+	wallClock.offsetNs.Store(0)
+	b.visitCall("earlier", roomID)
+	a.leaveRoom("u", roomID)
+	time.Sleep(time.Second)
+	b.visitCall("later", roomID)
+	a.restartWithEmptyDisk()
+	time.Sleep(10 * time.Second)
+	f.expectCallEventCounts(roomID, b.getUserID("earlier"), map[string]int{"a": 2, "b": 2})
+	f.expectCallEventCounts(roomID, b.getUserID("later"), map[string]int{"a": 0, "b": 2})
 }

@@ -78,40 +78,61 @@ func (m *Machine) sendFinalSummary(recipient *Origin, isAnswer, needsAnswer bool
 	m.SendToPeer(recipient.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeWatermarks(), IsAnswer: isAnswer, NeedsAnswer: needsAnswer}))
 }
 
-// readFormerEvents returns a history page for a former server. It ends each call stream of another origin at the first
-// event that reader could not read before its last user left.
+// readFormerEvents returns a history page for a former server. It ends each call stream of another origin after the last
+// event that reader could read before its last user left.
 func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent) {
-	history, sizeLimit, cost := reader.Room.history, MaxPageSize, 0
-	var isReadable func(*event.Event) bool
-	isHidden := func(signed *pb.SignedEvent) bool {
-		decoded, err := event.Decode(signed)
-		if err != nil || decoded.Stream.Class == event.ClassControl || decoded.Stream.Origin == reader.Peer.Name {
-			return err != nil
+	history, sizeLimit, lookaheadLimit, cost := reader.Room.history, MaxPageSize, MaxPageSize, 0
+	var filter func(*event.Event) bool
+	isReadable := func(checked *event.Event) bool {
+		if checked.Stream.Class == event.ClassControl || checked.Stream.Origin == reader.Peer.Name {
+			return true
 		}
-		if isReadable == nil {
-			filter, filterCost := history.BuildReadFilter(reader.Peer.Name)
-			isReadable, cost = filter, cost+filterCost
+		if filter == nil {
+			built, filterCost := history.BuildReadFilter(reader.Peer.Name)
+			filter, cost = built, cost+filterCost
 		}
-		return !isReadable(decoded)
+		return filter(checked)
 	}
 	for _, cursor := range cursors {
 		if sizeLimit <= 0 {
 			break
 		}
-		// A stream without a readable event must not use up sizeLimit, because an empty page ends the fetch.
 		read, _ := history.ReadStream(cursor.Stream, cursor.Complete, 1)
-		if cost += len(read); slices.ContainsFunc(read, isHidden) {
+		cost += len(read)
+		if readableCount, isFinal := countReadableEvents(read, isReadable); readableCount == 0 && (isFinal || lookaheadLimit <= 0) {
 			continue
 		}
 		read, size := history.ReadStream(cursor.Stream, cursor.Complete, sizeLimit)
-		cost, sizeLimit = cost+len(read), sizeLimit-size
-		if endIndex := slices.IndexFunc(read, isHidden); endIndex >= 0 {
-			read = read[:endIndex]
+		readableCount, _ := countReadableEvents(read, isReadable)
+		// A stream without a readable event must not use up sizeLimit, because an empty page ends the fetch.
+		if readableCount == 0 {
+			lookaheadLimit -= size
+		} else {
+			sizeLimit -= size
 		}
-		events = append(events, read...)
+		cost, events = cost+len(read), append(events, read[:readableCount]...)
 	}
 	m.chargeWork(reader.Peer, cost)
 	return events
+}
+
+// countReadableEvents returns the length of the readable prefix of events, which are of one stream. If isFinal, no further event
+// can extend it. An event that isReadable refuses only for its date counts if a readable one follows, since its origin's clock was
+// then ahead. A leave is no such evidence, because an erasure can backdate it.
+func countReadableEvents(events []*pb.SignedEvent, isReadable func(*event.Event) bool) (readableCount int, isFinal bool) {
+	for index, signed := range events {
+		switch decoded, err := event.Decode(signed); {
+		case err != nil:
+			return readableCount, true
+		case isReadable(decoded):
+			if index == readableCount || decoded.Body.GetCallLeave() == nil {
+				readableCount = index + 1
+			}
+		case !isReadable(&event.Event{Stream: decoded.Stream, Body: &pb.Event{ControlParents: decoded.Body.ControlParents}}):
+			return readableCount, true
+		}
+	}
+	return readableCount, false
 }
 
 // isEmpty reports whether the resolved state has no joined user, except those of revoked peers. A graph without
