@@ -99,3 +99,51 @@ func TestReplayedReinstatementLiftsTheSuspensionThatItReplaced(t *testing.T) {
 		})
 	}
 }
+
+func (s *testServer) isAnyAccessDenied() bool {
+	return len(must(s.engine.ListDenials(context.Background()))) > 0
+}
+
+func TestDeferredSuspensionEndsAMembershipOnlyIfItIsNotSuperseded(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, roomID := f.servers["a"], f.shareRoom("a")
+		a.join("u", roomID)
+		must(0, a.engine.DeferRules(true, true))
+		must(0, a.engine.Replay(encodeAccessRecord(true, 1, 0)))
+		time.Sleep(time.Second)
+		must(0, a.engine.Replay(encodeAccessRecord(false, 2, 1)))
+		must(0, a.engine.DeferRules(false, false))
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:1], "@u:a")
+
+		must(0, a.engine.DeferRules(true, true))
+		must(0, a.engine.Replay(encodeAccessRecord(true, 3, 1)))
+		must(0, a.engine.DeferRules(false, true))
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:1])
+	})
+}
+
+func TestDeferralAppliesToReplayedReinstatementsAndNotToRequests(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		f.startCall(abc[:1])
+		expectDenial := func(step string, expected bool) {
+			if actual := a.isAnyAccessDenied(); actual != expected {
+				t.Errorf("%s: denial is %t, expected %t", step, actual, expected)
+			}
+		}
+		must(0, a.engine.Replay(encodeAccessRecord(true, 1, 0)))
+		must(0, a.engine.DeferRules(true, true))
+		must(0, a.engine.Replay(encodeAccessRecord(false, 2, 1)))
+		must(0, a.engine.DeferRules(false, true))
+		expectDenial("during the replay", true)
+		must(0, a.engine.DeferRules(false, false))
+		expectDenial("after the replay", false)
+		must(0, a.engine.DeferRules(true, true))
+		for _, isDenied := range []bool{true, false} {
+			must(a.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@u:a", IsDenied: isDenied}))
+			expectDenial("after a request", isDenied)
+		}
+	})
+}

@@ -38,6 +38,14 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 	return nil
 }
 
+// DeferRules sets which kinds of replayed access rules are stored without taking effect, and enforces the others.
+func (e *Engine) DeferRules(defersDenials, defersReinstatements bool) error {
+	return e.updateWhenIdle(context.Background(), writeLane, func() error {
+		e.requestHooks.DeferRules(defersDenials, defersReinstatements)
+		return nil
+	})
+}
+
 // Recommit replays records that only another node of this server has, and appends them to the log. It returns when
 // they are durable.
 func (e *Engine) Recommit(ctx context.Context, payloads [][]byte) error {

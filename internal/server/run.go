@@ -240,6 +240,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Directory:     s.Directory,
 		Require:       r.network.Require,
 		Replay:        func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
+		DeferRules:    func(denials, reinstatements bool) error { return r.engine.DeferRules(denials, reinstatements) },
 		Clock:         s.Clock,
 		Logger:        s.Logger,
 		Registerer:    r.registry,

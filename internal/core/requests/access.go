@@ -17,19 +17,24 @@ import (
 // accessKey names a device, or with an empty deviceID a user.
 type accessKey struct{ userID, deviceID string }
 
-// accessRule is the rule in force for an accessKey. The zero value denies nothing.
+// accessRule is the stored rule for an accessKey. The zero value denies nothing.
 type accessRule struct {
 	*pb.AccessRule
 	// isRequested is set if a request of this run decided IsDenied. That is later than any replayed rule.
 	isRequested bool
+	// isDeferred is set while the opposite of IsDenied stays in force, because the rest of a replay may supersede the rule.
+	isDeferred bool
 }
+
+// deniesAccess reports whether a denial is in force.
+func (r accessRule) deniesAccess() bool { return r.GetIsDenied() != r.isDeferred }
 
 // checkAccess refuses a suspended user, and a revoked device unless deviceID is empty.
 func (s *Service) checkAccess(userID, deviceID string) error {
 	switch {
-	case s.accessRules[accessKey{userID: userID}].GetIsDenied():
+	case s.accessRules[accessKey{userID: userID}].deniesAccess():
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is suspended", userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_SUSPENDED})
-	case s.accessRules[accessKey{userID, deviceID}].GetIsDenied():
+	case s.accessRules[accessKey{userID, deviceID}].deniesAccess():
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "device %s of user %s is revoked", deviceID, userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_DEVICE_REVOKED})
 	}
 	return nil
@@ -65,7 +70,7 @@ func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.Moderat
 	}
 	isKnown, likelyIDs := s.isInAnyRoom, s.options.Calls.ListUsers()
 	if !request.IsDenied {
-		isKnown = func(userID string) bool { return s.accessRules[accessKey{userID, request.DeviceId}].GetIsDenied() }
+		isKnown = func(userID string) bool { return s.accessRules[accessKey{userID, request.DeviceId}].deniesAccess() }
 		var ruleUserIDs []string
 		for key := range s.accessRules {
 			ruleUserIDs = append(ruleUserIDs, key.userID)
@@ -116,7 +121,7 @@ func (s *Service) countPermittedMemberships(userID string) (membershipCount int)
 func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, err error) {
 	err = s.host.Read(ctx, func() error {
 		for _, rule := range s.accessRules {
-			if rule.IsDenied {
+			if rule.deniesAccess() {
 				denials = append(denials, &pb.AccessDenial{UserId: rule.UserId, DeviceId: rule.DeviceId, DeniedAtMs: rule.Revision})
 			}
 		}
@@ -131,7 +136,7 @@ func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, 
 // decideAccess writes a rule that replaces previous, which may be nil.
 func (s *Service) decideAccess(key accessKey, previous *pb.AccessRule, isDenied bool) {
 	history := decodeAccessHistory(previous).addDecision(isDenied, s.options.Clock.WallTime().UnixMilli())
-	s.writeAccessRule(accessRule{history.encodeRule(key), true})
+	s.writeAccessRule(accessRule{AccessRule: history.encodeRule(key), isRequested: true})
 }
 
 // replayAccessRule merges a rule of an earlier run into the present one.
@@ -145,9 +150,9 @@ func (s *Service) replayAccessRule(replayed *pb.AccessRule) {
 		s.decideAccess(key, merged, current.IsDenied)
 	case contradictsRevision(merged, replayed) || contradictsRevision(merged, current.AccessRule):
 		merged.Revision++ // Version 0.2 then has the same result.
-		s.writeAccessRule(accessRule{merged, current.isRequested})
+		s.writeAccessRule(accessRule{AccessRule: merged, isRequested: current.isRequested})
 	default:
-		s.storeAccessRule(accessRule{merged, current.isRequested})
+		s.storeAccessRule(accessRule{AccessRule: merged, isRequested: current.isRequested})
 	}
 }
 
@@ -165,11 +170,29 @@ func (s *Service) writeAccessRule(rule accessRule) {
 	}
 }
 
-// storeAccessRule puts rule in force. The memberships that it denies end in the core's current batch.
+// storeAccessRule puts rule in force, unless it must be deferred. The memberships that it denies end in the core's current batch.
 func (s *Service) storeAccessRule(rule accessRule) {
-	s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = rule
+	key := accessKey{rule.UserId, rule.DeviceId}
+	rule.isDeferred = rule.IsDenied != s.accessRules[key].deniesAccess() && s.mustDeferRule(rule)
+	s.accessRules[key] = rule
 	s.options.Pipeline.GetWrites().PutAccessRule(rule.AccessRule)
 	s.options.Calls.RecheckUser(rule.UserId)
+}
+
+func (s *Service) mustDeferRule(rule accessRule) bool {
+	return !rule.isRequested && (rule.IsDenied && s.defersDenials || !rule.IsDenied && s.defersReinstatements)
+}
+
+func (s *Service) deferRules(defersDenials, defersReinstatements bool) {
+	if s.defersDenials == defersDenials && s.defersReinstatements == defersReinstatements {
+		return
+	}
+	s.defersDenials, s.defersReinstatements = defersDenials, defersReinstatements
+	for _, rule := range s.accessRules {
+		if rule.isDeferred && !s.mustDeferRule(rule) {
+			s.storeAccessRule(rule)
+		}
+	}
 }
 
 // LacksMembership reports whether a device is certain to be in no call. It is false if the server cannot answer.

@@ -66,6 +66,7 @@ type testServer struct {
 
 	mutex         sync.Mutex
 	replayed      []string
+	deferrals     []ruleDeferral
 	requiredCount map[string]int
 }
 
@@ -142,6 +143,12 @@ func (f *testFederation) startServer(s *testServer) {
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }
+		},
+		DeferRules: func(defersDenials, defersReinstatements bool) error {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.deferrals = append(s.deferrals, ruleDeferral{defersDenials, defersReinstatements, len(s.replayed)})
+			return nil
 		},
 		Replay: func(payloads ...[]byte) error {
 			s.mutex.Lock()

@@ -132,6 +132,7 @@ type recovery struct {
 	// progressedAt is when a fetch last brought a new record, or else when fetching became possible.
 	progressedAt  clock.Time
 	replayedCount uint64
+	lateReplay    *lateReplay
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {
@@ -159,6 +160,9 @@ func (r *recovery) advance() error {
 		if err := r.replayResult(source, result); err != nil {
 			return err
 		}
+	}
+	if err := r.updateRuleDeferral(); err != nil {
+		return err
 	}
 	r.mutex.Lock()
 	// A link's handshake installs the peer's directory if that is newer, and it may choose other mirrors.

@@ -34,6 +34,11 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 	isLastChunk := s.source.fetchedAt == 0
 	r.mutex.Unlock()
 
+	if len(runs) > 0 {
+		if err := r.extendLateReplay(s); err != nil {
+			return err
+		}
+	}
 	for _, run := range runs {
 		if err := r.replayRun(run); err != nil {
 			return err
