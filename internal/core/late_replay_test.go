@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/wire"
@@ -64,6 +65,7 @@ func TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule(t *testing.T) {
 					a.restart()
 					time.Sleep(5 * time.Second)
 				}
+				synctest.Wait() // The loop reads observeLogRecord.
 				var logged []*pb.AccessRule
 				a.observeLogRecord = func(payload []byte) { logged = append(logged, must(decodeRecord(payload)).AccessRules...) }
 				revision := f.clock.WallTime().Add(time.Hour).UnixMilli()
