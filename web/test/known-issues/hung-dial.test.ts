@@ -1,0 +1,50 @@
+// An expected failure: see test/known-issues/firefox-waits-for-a-hung-dial.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { second } from "../../src/clock.js";
+import { ServerUrls } from "../../src/server-urls.js";
+import { Transport } from "../../src/transport.js";
+import { createSocketClass, options, VirtualClock } from "../support/scripted-server.js";
+
+const gracePeriod = 9 * second;
+const outageDuration = 30 * second;
+const pollInterval = 0.1 * second;
+
+test("a browser reconnects within the grace period if its WebSocket hangs after an answered probe", async (context) => {
+  context.mock.method(Math, "random", () => 0.5);
+  const clock = new VirtualClock();
+  const { sockets, WebSocket: socketConstructor } = createSocketClass();
+  const reachableAt = clock.getTime() + outageDuration;
+  let answeredProbeCount = 0;
+  function probeServer(): Promise<void> {
+    if (clock.getTime() < reachableAt) return new Promise(() => undefined);
+    answeredProbeCount++;
+    return Promise.resolve();
+  }
+  const ignore = () => undefined;
+  new Transport(
+    { ...options, serverUrls: new ServerUrls(options.serverUrl), clock, socketConstructor, probeServer },
+    { needsRoster: false, handleConnection: ignore, handleFrame: ignore, handleStatus: ignore, handleSignOut: ignore },
+  );
+  await clock.advance(0);
+  sockets[0]?.dispatchEvent(new Event("open"));
+  sockets[0]?.deliver({ case: "welcome", value: {} });
+
+  async function advanceUntil(description: string, condition: () => boolean): Promise<void> {
+    while (!condition()) {
+      assert.ok(clock.getTime() < reachableAt + 60 * second, `timed out waiting for ${description}`);
+      await clock.advance(pollInterval);
+    }
+  }
+  await advanceUntil("an answered probe", () => answeredProbeCount > 0);
+  // Every WebSocket so far hangs, including that of the answered dial. The next one would open at once.
+  const hungSocketCount = sockets.length;
+  await advanceUntil("another WebSocket", () => sockets.length > hungSocketCount);
+
+  const delay = clock.getTime() - reachableAt;
+  assert.ok(
+    delay < gracePeriod,
+    `the hung WebSocket was replaced ${(delay / second).toFixed(1)} s after the server was reachable`,
+  );
+});
