@@ -15,7 +15,7 @@
 
 **Cost.** One more keep-alive, and up to a round trip, after such a frame.
 
-**Not covered.** A frame is applied at once if it could have taken its time at 16 kbit/s, which for 6.2 s means over 12 KB. A second delay of over 4 s, the end of the membership or an error ends the wait too.
+**Not covered.** A frame is [applied at once](../test/known-issues/large-late-frame-adds-a-leaver) if it could have taken its time at 16 kbit/s, which for 6.2 s means over 12 KB. A second delay of over 4 s, the end of the membership or an error ends the wait too.
 The SDKs of release 0.2 do not wait.
 
 **Tests.** `TestLateFrameAddsNoMemberThatHasLeft` and `web/test/unit/late-frames.test.ts`.
