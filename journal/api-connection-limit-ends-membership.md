@@ -14,7 +14,7 @@ leader knows that its device has no membership. The connection closes with `LIMI
 Doing so for every `Hello` was rejected: each lobby above the limit would have been welcomed and then closed.
 
 **Cost.** One read of the core, and one query of each node, for such a `Hello` above the limit. A lobby above the limit is welcomed and then closed if its device is in
-another call, or while the leader cannot know: during an election, and just after a start.
+another call, or while the leader cannot know: during an election, and [just after a start](../test/known-issues/connection-limit-after-a-start).
 
 **Rejected.** Closing an older connection with the same device ID. A device has one for each of its calls, so they would close each other
 without end, and the free slot may have gone to another device.

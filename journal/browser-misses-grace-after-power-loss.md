@@ -15,7 +15,7 @@ the wait for the next SYN, the rate of WebSockets, and their number once probes 
 
 **Cost.**
 
-- After about a minute of such an outage, Chromium delays each WebSocket by up to 5 s, for a few minutes. A machine that then refuses dials needed [a further fix](chromium-redials-rarely-after-refusals.md).
+- After about a minute of such an outage, Chromium delays each WebSocket by up to 5 s, for a few minutes. A machine that then refuses dials remains [an open bug](chromium-redials-rarely-after-refusals.md).
 - These WebSockets use the plain name, not the resume mark's subdomain.
 - A page's API requests still wait for the browser's pooled connections.
 

@@ -9,16 +9,14 @@ The page must be four minutes old, since Chromium counts its first WebSockets as
 **Cause.** A WebSocket began every 4.5 s, and Chromium delayed each by 1 to 5 s. TCP repeats a dropped SYN, which fills those gaps, but not a refused one.
 Once the probes were refused too, the first WebSocket began its delay only after a probe's answer.
 
-**Fix.** In Chromium, while dials are refused, each skips its probe if probes hang or the page is throttled already, when further failures add no delay. A probe's answer cancels no throttled WebSocket.
-The SDK estimates the throttling with Chromium's formula. In four real runs, dials were at most 3.8 s apart, and the page connected at most 1.6 s after it could.
+**Tried and undone.** The SDK estimated Chromium's throttling. While dials were refused, each skipped its probe if probes hung or the page was throttled already, and a probe's answer cancelled no throttled WebSocket.
+In four real runs, dials were at most 3.8 s apart. But a model tester then lost 10 of 29 memberships, against none before, behind nginx at a round trip of 700 to 900 ms.
+By the code, a 502 takes three round trips and Chromium connects one WebSocket at a time, so the dials queued and used up their timeouts. That is worse than this bug.
 
-Firefox keeps its schedule, because each refused WebSocket raises its delay, up to 60 s. After 60 s of drops and 30 s of refusals it connected within 0.9 s, in one run with HTTP/2 and one without.
+Firefox cannot dial more often, because each refused WebSocket raises its delay, up to 60 s. After 60 s of drops and 30 s of refusals it connected within 0.9 s, in one run with HTTP/2 and one without.
 
 **Why the bound of 10 WebSockets in 65 s cannot stay.** While probes hang they send no packet, and a refused WebSocket sends one SYN. P6 needs a SYN every 4 s, which is 17 WebSockets in 65 s.
 In the real runs the probes' sockets stayed in TCP's backoff for about 55 s after the refusals began. A dropped WebSocket covers at most 11 s, so a long power loss reaches Chromium's 16 failures in four minutes too.
 The bound holds where probes work: at most 10 WebSockets in 200 s.
 
-**Cost.** A throttled page opens about one WebSocket a second while it is refused, and stays throttled for up to four minutes, which can add 5 s to a failover in that time.
-[The worst sequence of delays](../test/known-issues/throttled-browser-dials-late) still exceeds 4 s.
-
-**Tests.** The three "after refused dials" in `web/test/unit/throttling.test.ts` assert P6's 4 s, and fail without the fix.
+**Test.** [An expected failure](../test/known-issues/throttled-browser-dials-late).

@@ -60,7 +60,7 @@ A further model, which had written none of them, read each changed or deleted te
 | Shared helpers in the tests of failover series, moves and a stolen authority key, and the new signature of the key lookup | The same timing and assertions, or more |
 | `TestRoomSupportIsLearnedWithoutALink` expects `SupportOutdated` | It asserts the exact new behaviour |
 | `TestFormerServersHistoryRecoversFromAnInterruptedFetch` was lost when other tests replaced its file | **Weaker, and corrected.** It is back, and passes 15 of 15 runs |
-| A browser whose probes hang may open 55 WebSockets in 200 s, instead of 10 in about a minute | **Looser**, since the fix for P6 must keep dialling. The new test also bounds the gap between SYNs, but only with a model of Chromium's delay. [The old bound conflicts with P6](chromium-redials-rarely-after-refusals.md), which needs 17 WebSockets in 65 s if probes hang and dials are refused. The model had omitted that case. `throttling.test.ts` now asserts P6 in it, and 10 WebSockets in 200 s where probes work |
+| A browser whose probes hang may open 55 WebSockets in 200 s, instead of 10 in about a minute | **Looser**, since the fix for P6 must keep dialling. The new test also bounds the gap between SYNs, but only with a model of Chromium's delay. [The old bound conflicts with P6](chromium-redials-rarely-after-refusals.md), which needs 17 WebSockets in 65 s if probes hang and dials are refused. The model had omitted that case. An expected failure now asserts P6 in it, and `throttling.test.ts` 10 WebSockets in 200 s where probes work |
 
 ## From 63cca1e to 27c8acc
 
@@ -72,7 +72,7 @@ Another model, which had written none of them, read each changed test. No scenar
 | The mirror schedules wait 10 s instead of 5 s before a revocation | **Weaker, and corrected.** They do so only after a restart that lifts a quota |
 | The mirror schedules check the events only after a start | **Weaker, and corrected.** Idle rooms need that, but a third of the seeds, as many as there were, check at every step again. The checks of readiness are stricter |
 | `TestRoomSupportIsLearnedWithoutALink` expects `SupportOutdated` (79288e1) | As strict. Only a stated `SupportFull` leads to that value, the limit is still 1 s, and a new test requires `SupportFull` where no server blocks it |
-| `throttling.test.ts` | It asserts P6's 4 s, and fails with the earlier transport. Its four sequences of delays omit the worst, which is the expected failure `throttled-browser-dials-late`. It injects the estimator, so it does not cover the detection of Chromium |
+| `throttling.test.ts` | It asserts P6's 4 s, and fails with the earlier transport. Its four sequences of delays omit the worst, which is the expected failure `throttled-browser-dials-late`. That fix was later [undone](chromium-redials-rarely-after-refusals.md), and its four tests moved to the expected failure unchanged |
 | `TestOverlappingNodeSchedules` has two narrow excuses for one wide one | Stricter, except that the second begins at the wipe, instead of at the node's fault that overlaps it |
 | The expected failure `clock-ahead-undoes-a-suspension` needs a record of release 0.2 | Its earlier text passes, 3 of 3 runs, and has a regular successor. But its description lost the opposite case, which is not fixed. That is now `lost-suspension-undoes-a-reinstatement` |
 | The expected failure `invite-reveals-a-member` also reads the room, an automatic rejoin over a reverted kick must be refused, and the moderation schedules have two more rounds | Stricter |

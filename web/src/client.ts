@@ -8,11 +8,6 @@ import { probeServer } from "./probe.js";
 import { ServerUrls } from "./server-urls.js";
 import type { ServerOptions } from "./services.js";
 import type { Device } from "./session.js";
-import { ThrottlingEstimator } from "./throttling.js";
-
-/** Chromium counts the WebSockets of all clients of a page together. */
-const throttling =
-  typeof navigator !== "undefined" && navigator.userAgent.includes("Chrome/") ? new ThrottlingEstimator() : undefined;
 
 const maxDeviceIdSize = 64;
 const identityKeySize = 32;
@@ -58,7 +53,6 @@ export class Client {
       // The health check avoids Chromium's delay of new WebSockets. A custom class has no such delay, and may have TLS
       // settings that `fetch` lacks.
       probeServer: options.WebSocket ? undefined : probeServer,
-      throttling: options.WebSocket ? undefined : throttling,
       getIdentityKey: () => (identityKey ??= generateIdentityKey()),
       findPin: (userId, deviceId) => this.#pins.get(formatPinKey(userId, deviceId)),
     };

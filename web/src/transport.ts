@@ -6,7 +6,6 @@ import type { ResumeMark, ServerFrame } from "./generated/rollcall/v1/device_pb.
 import type { ServerUrls } from "./server-urls.js";
 import { getToken, type ServerOptions } from "./services.js";
 import { SilencePolicy } from "./silence.js";
-import { maxThrottlingDelay, type ThrottlingEstimator } from "./throttling.js";
 
 /** The protocol's 4 s, less a margin for a late timer. */
 const keepAliveInterval = 3.9 * second;
@@ -40,6 +39,8 @@ const handshakeMargin = 0.5 * second;
 const minHandshakeTimeout = 2.5 * second;
 /** P6: covers four round trips of 1 s, for TCP, TLS 1.2 and the upgrade. */
 const maxHandshakeTimeout = 4.4 * second;
+/** The longest delay with which Chromium starts a WebSocket after many have failed or were cancelled. */
+const maxThrottlingDelay = 5 * second;
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
 export interface TransportOptions extends Pick<ServerOptions, "token"> {
@@ -53,8 +54,6 @@ export interface TransportOptions extends Pick<ServerOptions, "token"> {
    * another origin's answer, and so a proxy's error page, but it needs a server that allows it.
    */
   readonly probeServer: ((url: string, signal: AbortSignal, mode: "cors" | "no-cors") => Promise<void>) | undefined;
-  /** Only for Chromium. Firefox's delay grows to 60 s, so there a refused WebSocket is no reason for more. */
-  readonly throttling?: ThrottlingEstimator | undefined;
 }
 
 export interface TransportListener {
@@ -106,8 +105,6 @@ export class Transport implements ConnectionListener {
    * It is Infinity if a probe has been answered or refused since then.
    */
   readonly #unprobedDialTimes = new Map<string, number>();
-  /** For each `serverUrl`, when a dial last failed before its timeout, since the last frame. */
-  readonly #refusalTimes = new Map<string, number>();
   #earliestDialTime = 0;
   /** True from the first connection on, unless its Join is shed. */
   #mayHaveLease = false;
@@ -196,7 +193,6 @@ export class Transport implements ConnectionListener {
   handleOpen(connection: Connection): void {
     const dial = this.#findDial(connection);
     if (dial?.token === undefined) return;
-    this.options.throttling?.recordSuccess(this.options.clock.getTime());
     this.#endDial(dial);
     this.#cancelDials();
     // P6: the dial may have preceded a hint, which must not delay a resume.
@@ -242,7 +238,6 @@ export class Transport implements ConnectionListener {
     this.#standby = undefined;
     this.#dialCount = 0;
     this.#unprobedDialTimes.clear();
-    this.#refusalTimes.clear();
     this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
     this.#hasRedialPhase = false;
     if (this.#needsEcho) this.sendKeepAlive();
@@ -349,7 +344,6 @@ export class Transport implements ConnectionListener {
       if (!this.#dials.has(dial)) return;
       const url = `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#markQuery}`;
       dial.handshakeStartedAt = clock.getTime();
-      this.options.throttling?.recordAttempt(dial.handshakeStartedAt);
       dial.connection = new Connection(socketConstructor, url, clock, this);
     } catch (error) {
       if (!this.#dials.has(dial)) return;
@@ -384,24 +378,12 @@ export class Transport implements ConnectionListener {
    */
   #claimUnprobedDial(dial: Dial): boolean {
     const dueAt = this.#unprobedDialTimes.get(dial.serverUrl) ?? Infinity;
-    // P6: TCP does not repeat a refused SYN, and a throttled WebSocket must begin its delay before the server returns.
-    if (this.#followsRefusal(dial) && this.options.throttling && (dueAt < Infinity || this.#isThrottled())) return true;
     if (dueAt === Infinity || !this.#isLateDial(dial)) {
       return dial.index % unprobedDialPeriod < this.options.serverUrls.count;
     }
     if (dial.startedAt < dueAt) return false;
     this.#unprobedDialTimes.set(dial.serverUrl, dial.startedAt + maxHandshakeTimeout);
     return true;
-  }
-
-  /** Unless they are refused, frequent WebSockets would queue, and leave each other no time for a handshake. */
-  #followsRefusal({ serverUrl, startedAt }: Dial): boolean {
-    const refusedAt = this.#refusalTimes.get(serverUrl) ?? -Infinity;
-    return this.#mayHaveLease && startedAt - refusedAt <= maxThrottlingDelay + maxRedialInterval;
-  }
-
-  #isThrottled(): boolean {
-    return this.options.throttling?.isThrottled(this.options.clock.getTime()) ?? false;
   }
 
   #scheduleUnprobedDial(nodeUrl: string): void {
@@ -443,15 +425,12 @@ export class Transport implements ConnectionListener {
     kept.probe = "answered";
     if (kept === answered) this.#startDialTimeout(kept);
     if (kept.serverUrl === this.#addMark(kept.nodeUrl)) this.#redialTimer.stop();
-    // P6: a throttled WebSocket stays, because a new one would begin its delay again.
-    for (const dial of this.#dials)
-      if (dial !== kept && !(dial.connection && this.#isThrottled())) this.#cancelDial(dial);
+    for (const dial of this.#dials) if (dial !== kept) this.#cancelDial(dial);
   }
 
   #startDialTimeout(dial: Dial): void {
     // A throttled WebSocket must outlast the start of the next one, and have time for its handshake.
-    const mayBeThrottled =
-      dial.probe !== "pending" && (this.#isThrottled() || (this.#isLateDial(dial) && this.#unprobedDialTimes.size > 0));
+    const mayBeThrottled = dial.probe !== "pending" && this.#isLateDial(dial) && this.#unprobedDialTimes.size > 0;
     const timeout = mayBeThrottled ? maxThrottlingDelay + maxHandshakeTimeout : redialTimeout;
     dial.timeoutTimer.start(this.#mayHaveLease ? timeout : firstDialTimeout);
   }
@@ -462,7 +441,6 @@ export class Transport implements ConnectionListener {
 
   #failDial(dial: Dial, error: Error): void {
     this.#cancelDial(dial);
-    if (!(error instanceof DialTimeoutError)) this.#refusalTimes.set(dial.serverUrl, this.options.clock.getTime());
     // P6: a resolver or a Content-Security-Policy may block the subdomain.
     if (dial.serverUrl !== dial.nodeUrl) void this.#runDial(dial.index, dial.nodeUrl, dial.nodeUrl);
     else {

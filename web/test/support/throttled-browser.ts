@@ -3,7 +3,6 @@
 import { second } from "../../src/clock.js";
 import type { SocketConstructor } from "../../src/connection.js";
 import { ServerUrls } from "../../src/server-urls.js";
-import { ThrottlingEstimator } from "../../src/throttling.js";
 import { Transport } from "../../src/transport.js";
 import { options, ScriptedSocket, VirtualClock } from "./scripted-server.js";
 
@@ -77,7 +76,7 @@ export async function simulateOutage(outage: Outage): Promise<{ delay: number; s
   const serverUrls = new ServerUrls(options.serverUrl);
   const socketConstructor = ThrottledSocket as unknown as SocketConstructor;
   new Transport(
-    { ...options, serverUrls, clock, socketConstructor, probeServer, throttling: new ThrottlingEstimator() },
+    { ...options, serverUrls, clock, socketConstructor, probeServer },
     { needsRoster: false, handleConnection: ignore, handleFrame: ignore, handleStatus: ignore, handleSignOut: ignore },
   );
   await clock.advance(0);
