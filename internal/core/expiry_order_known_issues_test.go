@@ -72,3 +72,21 @@ func TestRejoinAfterASlowRestoreUndoesNoKickThatAnInviteReplaced(t *testing.T) {
 		f.expectRoster(roomID, abc[:1])
 	})
 }
+
+// P6: the kick precedes the device's first join.
+func TestRevertedKickForbidsNoRejoinAfterAnUnrecordedJoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		device := f.startUnrecordedJoin(requests.ActionLeave)
+		device.stopKeepAlives()
+		time.Sleep(limits.LeaseDelay + 2*limits.ResumeGrace)
+		if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+			f.t.Fatalf("the membership ended with %v, expected LEAVE_REASON_LEASE_EXPIRED", reason)
+		}
+		if err := inspectRoom(device.server, device.roomID, func(r *room) error {
+			_, err := device.server.engine.joinRoom(r, device.userID, true)
+			return err
+		}); err != nil {
+			f.t.Errorf("the rejoin returned %v, expected no error", err)
+		}
+	})
+}

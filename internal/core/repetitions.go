@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -67,6 +68,20 @@ func (r *room) checkRevertedRestrictions(userID string) error {
 func (r *room) HasRevertedExclusion(userID string) bool {
 	_, membership := r.getState().GetRevertedExclusion(userID)
 	return membership != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !r.getState().MayHaveRevertedEvents() && !r.DeferDecision()
+}
+
+// IsEndedByRevertedExclusion is HasRevertedExclusion for a local entry, which a kick spares if the entry may belong to a
+// later join that release 0.2 did not record.
+func (r *room) IsEndedByRevertedExclusion(entry *roster.Entry) bool {
+	if !r.HasRevertedExclusion(entry.UserID) {
+		return false
+	}
+	if !r.getState().MayHaveUnrecordedJoin(entry.UserID) {
+		return true
+	}
+	stored, err := r.engine.getStore().FindLiveEntry(r.hash, entry.ID)
+	r.engine.checkStore(err)
+	return stored == nil || !r.getState().FollowsRevertedExclusion(stored.Body)
 }
 
 // commitRepetitions leaves the rest to the next call if the graph becomes busy.

@@ -41,6 +41,8 @@ type revertedEvents struct {
 	restrictions []nodeIndex
 	// lastMerge is the last node with several parents.
 	lastMerge nodeIndex
+	// storedCount is the number of nodes at MarkStoredEvents.
+	storedCount nodeIndex
 	// originals maps each repetition to the requested event that it repeats, directly or through others.
 	originals map[nodeIndex]nodeIndex
 }
@@ -128,6 +130,27 @@ func (g *Graph) GetRevertedExclusion(userID string) (event.ID, pb.RoomMembership
 		return event.ID{}, membershipNone
 	}
 	return g.nodes.At(index).id, g.nodes.At(index).getMembership()
+}
+
+// MarkStoredEvents reports that every event so far is from the store, so that an earlier release may have attached it.
+func (g *Graph) MarkStoredEvents() { g.reverted.storedCount = g.nodes.Len() }
+
+// MayHaveUnrecordedJoin reports whether release 0.2 may have acknowledged a join of userID that replaces the result of
+// GetRevertedExclusion. That release writes no event for a user who is joined in the resolved state.
+func (g *Graph) MayHaveUnrecordedJoin(userID string) bool {
+	exclusion := g.findRevertedRestriction(g.findKey(userID))
+	_, hasOwnBaseline := g.findBaseline()
+	return exclusion != noNode && exclusion < g.reverted.storedCount && !hasOwnBaseline && g.CheckRevertedRestrictions(userID) == nil
+}
+
+// FollowsRevertedExclusion reports whether body descends from the result of GetRevertedExclusion for its sender.
+func (g *Graph) FollowsRevertedExclusion(body *pb.Event) bool {
+	exclusion := g.findRevertedRestriction(g.findKey(body.Sender))
+	return exclusion != noNode && slices.ContainsFunc(body.ControlParents, func(id []byte) bool {
+		// A node without a lineage was added after the search that found exclusion, and so was body.
+		parent, isPresent := g.findNode(event.ID(id))
+		return isPresent && (parent >= g.lineages.Len() || g.descendsFrom(parent, exclusion))
+	})
 }
 
 // CheckRevertedDemotion fails if the level that a reverted demotion gives the sender of body does not permit body.
@@ -234,7 +257,7 @@ func (g *Graph) GetRevertedEvents() (found []RevertedEvent, isCurrent bool) {
 // FinishRepetitions reports that each result of GetRevertedEvents has been repeated, or cannot be.
 func (g *Graph) FinishRepetitions() {
 	remaining := slices.DeleteFunc(g.reverted.restrictions, func(index nodeIndex) bool { return !g.isReverted(index) })
-	g.reverted = revertedEvents{isHandled: true, restrictions: remaining, lastMerge: g.reverted.lastMerge, originals: g.reverted.originals}
+	g.reverted = revertedEvents{isHandled: true, restrictions: remaining, lastMerge: g.reverted.lastMerge, storedCount: g.reverted.storedCount, originals: g.reverted.originals}
 }
 
 // isReverted reports whether the resolved state lacks the value of the event at index, which version 3 would select. A

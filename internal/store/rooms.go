@@ -168,6 +168,15 @@ func (s *Store) ReadLiveEntry(room RoomHash, id event.MembershipID) (*event.Even
 	return decodeEvent(value)
 }
 
+// FindLiveEntry is ReadLiveEntry, but returns nil if the entry is not stored.
+func (s *Store) FindLiveEntry(room RoomHash, id event.MembershipID) (*event.Event, error) {
+	value, err := s.getRow(encodeMembershipKey(prefixLive, room, id))
+	if value == nil {
+		return nil, err
+	}
+	return decodeEvent(value)
+}
+
 // Leave is the tombstone that keeps a membership from returning.
 type Leave struct {
 	Reason  pb.LeaveReason

@@ -188,7 +188,7 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 		return pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED
 	}
 	reason := member.room.state.GetExclusion(member.entry)
-	if member.room.state.HasRevertedExclusion(member.entry.UserID) {
+	if member.room.state.IsEndedByRevertedExclusion(member.entry) {
 		reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
 	if !member.isNew && m.mayAttachLostJoin(member.room) {

@@ -32,8 +32,8 @@ type RoomState interface {
 	DeferDecision() bool
 	// FindLastJoin returns the user's last join of the room, even if the resolved state has dropped or replaced it.
 	FindLastJoin(userID string) event.ID
-	// HasRevertedExclusion reports whether a user is joined only because a ban or kick awaits its repetition.
-	HasRevertedExclusion(userID string) bool
+	// IsEndedByRevertedExclusion reports whether a ban or kick that awaits its repetition ends a local entry.
+	IsEndedByRevertedExclusion(entry *roster.Entry) bool
 	// GetRepetitionDelay returns the time from the event that body repeats to body, or 0 if the graph has no such event.
 	GetRepetitionDelay(body *pb.Event) time.Duration
 	// FindDenial returns why a user is outside the room, or nil.

@@ -85,7 +85,7 @@ func (*transcript) HasCallEndSince(digest uint64) bool                      { re
 func (*transcript) ListRevokedPrefixes(string) []uint64                     { return nil }
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
-func (*transcript) HasRevertedExclusion(string) bool                        { return false }
+func (*transcript) IsEndedByRevertedExclusion(*roster.Entry) bool           { return false }
 func (*transcript) GetRepetitionDelay(*pb.Event) time.Duration              { return 0 }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
 func (*transcript) DeferDecision() bool                                     { return false }

@@ -25,7 +25,7 @@ func (r *Room) checkRevertedExclusion(userID string) error {
 	if err := r.refreshRevertedEvents(); err != nil {
 		return err
 	}
-	if _, membership := r.getState().GetRevertedExclusion(userID); membership != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED {
+	if _, membership := r.getState().GetRevertedExclusion(userID); membership != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !r.getState().MayHaveUnrecordedJoin(userID) {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s, and a concurrent event has undone that until it is repeated", userID, r.ID)
 	}
 	return nil
