@@ -6,6 +6,6 @@
 
 **Fix.** A digest with the original, or with an earlier repetition of it, counts as the present one. The digest itself is unchanged, so stored ones stay valid.
 
-**What remains.** A repetition still [counts as a new decision](../test/known-issues/expiry-before-a-repeated-call-end) for a lease that expires between the loss and the repetition.
+A lease that expires between the loss and the repetition needed [another fix](late-repeated-end-refuses-a-rejoin.md).
 
 **Test.** `TestRepetitionIsNoNewEndOfTheCall`.

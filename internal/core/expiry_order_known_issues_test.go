@@ -11,31 +11,16 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// startCallEndFork returns a room of version 2 in which a has ended the call. A merge with the isolated b undoes that.
-func (f *testFederation) startCallEndFork() string {
-	roomID := f.createPromotionRoom()
-	f.forkPromotion(roomID, func(a *testServer) {
-		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@moderator:a", "", ""))
-	})
-	return roomID
-}
-
-// P6: the lease fires while the state of c lacks the end of the earlier call.
-func TestRepeatedCallEndForbidsNoRejoinAfterAnExpiryInTheFork(t *testing.T) {
+// P6: the lease fires while the state of c lacks the earlier removal.
+func TestRepeatedRemovalForbidsNoRejoinAfterAnExpiryInTheFork(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		device := f.servers["c"].join("u", f.startCallEndFork())
+		roomID := f.createPromotionRoom()
+		f.servers["c"].join("u", roomID)
 		time.Sleep(time.Second)
-		f.connectAllExcept("a")
-		device.stopKeepAlives()
-		time.Sleep(limits.LeaseDelay + 2*limits.ResumeGrace)
-		if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
-			f.t.Fatalf("the membership ended with %v, expected LEAVE_REASON_LEASE_EXPIRED", reason)
-		}
-		f.connectAllExcept("")
-		time.Sleep(10 * time.Second)
-		if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-			f.t.Errorf("the rejoin ended with %v, expected no end", reason)
-		}
+		f.forkPromotion(roomID, func(a *testServer) {
+			must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@moderator:a", "@u:c", ""))
+		})
+		f.expectRejoinAfterRepetition(f.servers["c"].join("u", roomID))
 	})
 }
 

@@ -25,9 +25,18 @@ func (g *Graph) GetMemberEvent(userID string) MemberEvent {
 	return MemberEvent{ID: current.id, Membership: current.getMembership(), Sender: g.copyKeyName(current.sender), Reason: g.readText(index)}
 }
 
-// GetCallEndDigest returns a value that changes whenever a moderator ends the call for everyone. It depends
-// only on the resolved state.
-func (g *Graph) GetCallEndDigest() uint64 { return g.callEndDigest }
+// GetCallEndDigest returns a value that changes whenever a moderator ends the call for everyone. In version 2 it
+// includes the ends that a fork has undone, so that their repetitions do not count as new.
+func (g *Graph) GetCallEndDigest() uint64 {
+	digest := g.callEndDigest
+	if g.GetVersion() == event.RoomVersion {
+		for _, sender := range g.removalSenders {
+			key := g.getRemovalKey(sender, "")
+			digest ^= g.getIDPrefix(key.current) ^ g.getIDPrefix(key.latest)
+		}
+	}
+	return digest
+}
 
 // maxComparedDigestCount bounds the work of HasCallEndSince, which reports an end if it finds no match.
 const maxComparedDigestCount = 1024
@@ -36,7 +45,7 @@ const maxComparedDigestCount = 1024
 // digest. The digest also changes when an end is revoked or repeated, so each moderator's later events, and the earlier
 // ones of the same decision, count as alternatives.
 func (g *Graph) HasCallEndSince(digest uint64) bool {
-	if digest == g.callEndDigest {
+	if digest == g.callEndDigest || digest == g.GetCallEndDigest() {
 		return false
 	}
 	candidates := []uint64{g.callEndDigest}
