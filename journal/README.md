@@ -96,13 +96,16 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Attendance exports listed a user who never joined](attendance-of-a-cancelled-join.md)
 - [The test of a throttled tab failed now and then](background-tab-test.md)
 - [`backup` and `restore` exited 0 with a damaged table or log](backup-of-a-damaged-database.md)
+- [A banned server fetched stays that began after its ban](banned-server-fetches-later-stays.md)
 - [After the return of a bare majority, one silent device muted its call for too long](bare-majority-holds-its-calls.md)
 - [After the return of a bare majority, devices listed a silent member for too long](bare-majority-keeps-a-silent-device.md)
 - [One entry into a room with a long history stopped every other call on the link](bootstrap-blocks-events-lane.md)
 - [A bootstrap never left a source that had died](bootstrap-stuck-on-dead-source.md)
+- [A browser executed one write twice](browser-executes-a-write-twice.md)
 - [After its server's power loss, a browser reconnected too late](browser-misses-grace-after-power-loss.md)
 - [What the checker excused, and what the schedules never drew](checker-excuses.md)
 - [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
+- [Chromium redialled too rarely when refusals followed a power loss](chromium-redials-rarely-after-refusals.md)
 - [Every command failed while the first node of `--server` was cut off](cli-stays-on-isolated-node.md)
 - [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
@@ -122,16 +125,20 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A removed server never learnt of its removal from a third server](core-removed-server-not-told.md)
 - [Pinning a present member's correct key lost frames](correct-pin.md)
 - [A delayed first join undid a kick, and restarted an ended call](delayed-first-join.md)
+- [A device added a departed member from a delayed frame](delayed-frame-adds-departed-member.md)
 - [After `node detach`, the server served without its mirrors](detach-skips-mirror-wait.md)
 - [A directory from `directory_file` got no copy](directory-from-file-has-no-copy.md)
 - [A refused directory closed the link to the peer that ran it](directory-omission-flaps-links.md)
 - [A later directory that omitted a revocation was installed](directory-omits-a-revocation.md)
 - [A distant browser lost its membership in a restart](distant-browser.md)
 - [A distant device lost its membership beside a server of release 0.1](distant-device-beside-an-old-peer.md)
+- [Firefox with a long round trip left a hung node too late](distant-firefox-fails-over-late.md)
 - [`doctor` failed for a healthy peer with one node down](doctor-dials-one-node.md)
 - [A kicked moderator's acts outlived its revoked return](dropped-join-keeps-moderation.md)
+- [A copied node counted an empty node as an original](empty-node-confirms-a-deposed-leader.md)
 - [A server with new mirrors served an empty database](empty-restore.md)
 - [An erasure deleted the user's later stays](erasure-clock.md)
+- [An erasure was confirmed while a follower's files had the stays](erasure-confirmed-before-follower-purge.md)
 - [An erasure never reached a server that was added later](erasure-new-server.md)
 - [A stay that shares its sequence numbers could not be erased alone](erasure-of-a-forked-stay.md)
 - [A node kept erased data in its Raft log](erasure-raft-log.md)
@@ -146,8 +153,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A series of failovers kept silent devices](failover-series.md)
 - [`backup` saved the empty database of a server that had not recovered](field-backup-of-unrecovered-server.md)
 - [The call page's redials of a dead forwarder blocked its resume](firefox-forwarder-dial-blocks-resume.md)
+- [Firefox over HTTP/1.1 waited for a hung dial beyond the grace period](firefox-waits-for-a-hung-dial.md)
 - [A flood of joiners mutes the members](flood-of-joiners.md)
 - [A former server's history stayed unavailable after an interrupted fetch](former-server-history-after-interrupted-fetch.md)
+- [One future-dated stay hid the later ones from a restored server](future-dated-stay-truncates-a-restore.md)
 - [The Go example of the manual never hung up](gosdk-example-never-leaves.md)
 - [A join with the wrong user ID failed, and left a member](gosdk-failed-join-leaves-member.md)
 - [`rollcall join` stalled for 1 s for each active sender](gosdk-join-command-stalls.md)
@@ -175,6 +184,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
 - [A leader loss delayed a distant peer's join beyond 5 s](known-K29.md)
 - [A heal dropped earlier joins and bans](known-K5.md)
+- [Two expected-failure tests could bind the same socket](known-issue-tests-share-a-socket.md)
 - [A compaction deleted the only current copy of the log](last-copy-released.md)
 - [Times that a node loss can still miss](late-after-a-node-loss.md)
 - [Two attempts at late keys and late joiners](late-keys-and-joiners.md)
@@ -182,12 +192,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A node that returned late discarded an acknowledged write](late-node-records.md)
 - [A late node that crashed again lost its writes](late-node-that-crashes-again.md)
 - [A late node with a higher term stopped the server for good](late-node-with-a-higher-term.md)
+- [A late repetition refused the rejoin of a later membership](late-repeated-end-refuses-a-rejoin.md)
+- [A late replay enforces bans and unbans that the same log reverses](late-replay-enforces-superseded-bans.md)
+- [A late replay enforced access rules that the same log superseded](late-replay-enforces-superseded-rules.md)
 - [A late replay gave an erased user a new stay](late-replay-of-an-erased-join.md)
 - [A late replay undid a suspension if the lost rule's clock was ahead](late-replay-undoes-a-suspension.md)
 - [A server that learned of its rollback late ended the lease of an offline device](late-rollback-ended-a-lease.md)
 - [An account's `Leave` messages had no rate limit](leave-flood.md)
 - [A lobby could join a call after its token had expired](lobby-joins-after-token-expiry.md)
+- [A ban was lost if one cut spanned its sender's promotion and demotion](lost-ban-of-a-temporary-moderator.md)
 - [A late replay lost the request for a compaction](lost-compaction-request.md)
+- [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
 - [A server that had lost a peer's leave listed the member again](lost-leave-of-a-peer.md)
 - [The counter of marked connections included those without a mark](marked-connections-metric.md)
 - [Two lost memberships, and one return, that stay](memberships-that-cannot-be-kept.md)
@@ -234,6 +249,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
 - [A follower preloaded a room that its store no longer listed](preload-after-import.md)
 - [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
+- [After a reset, a Go device waited 11 s for two hung nodes](redial-waits-for-two-hung-nodes.md)
 - [Expired stays returned after a disk loss until the next sweep](refetched-stays-outlast-retention.md)
 - [A restore and its keys queued behind a refill](refill-delays-restore.md)
 - [An automatic rejoin undid the end of a call, or a removal](rejoin-undoes-removal.md)
@@ -243,7 +259,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A removal after a revoked one missed an expired device](removal-reuses-a-revoked-marker.md)
 - [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
 - [The repetition of an end of a call ended later rejoins](repeated-end-call-ejects-a-rejoin.md)
+- [The repetition of an end of a call refused a later join](repeated-end-call-refuses-a-pending-join.md)
 - [A repeated room join forbade a device's automatic rejoin](repeated-join-refuses-rejoin.md)
+- [A repeated kick undoes a later join on a server of release 0.2](repeated-kick-undoes-a-join-on-release-0.2.md)
 - [Repeated short pauses of leaders delayed joins and keys](repeated-leader-pauses.md)
 - [Servers repeated revoked events, and forgot to repeat a lock](repetition-from-transient-state.md)
 - [A repetition overrode a later acknowledged decision](repetition-overrides-later-decision.md)
@@ -262,6 +280,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Stays of a server whose clock was behind were deleted early](retention-origin-clock.md)
 - [A stolen key signs room events after its rotation](retired-key-signs-events.md)
 - [A lock that was already reversed ended a joiner's membership during a heal](reversed-lock-ejects-during-heal.md)
+- [A user whose ban awaited its repetition was served as a member](reverted-ban-target-moderates.md)
 - [A lock had no effect during a join storm, or while its server was down](reverted-lock-admits-users.md)
 - [An unban that a merge had undone was not repeated](reverted-unban-is-not-repeated.md)
 - [A revoked end of a call ended later rejoins](revoked-call-end-ends-rejoins.md)
@@ -300,6 +319,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
 - [An offline device rejoins after a disk loss with a short outage](unproven-leases.md)
 - [The server believed what a Join claimed](unverified-join-claims.md)
+- [An upgrade ejected a device for a kick that preceded its join](upgrade-enforces-an-old-kick.md)
 - [In a room of version 2, a lock was lost if its sender then left](version-2-lock-lost-after-leave.md)
 - [A partly upgraded server entered a room of version 3, and its old nodes exited](version-3-room-stops-old-nodes.md)
 - [`WatchRosters` sent keep-alives while its disk hung](watch-hides-a-hung-disk.md)

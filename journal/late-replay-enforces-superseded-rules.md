@@ -12,6 +12,6 @@
 
 **Cost.** A lost suspension takes effect up to 5 s later. The bound keeps a slow mirror from prolonging that user's access. A lost reinstatement waits for the whole replay, a restart, or the operator.
 
-**Not covered.** [A restart during the replay, or a suspension whose reversal takes over 5 s](../test/known-issues/restart-during-a-late-replay). By the code, room events and the records that another node returns are still applied one by one.
+**Not covered.** [A restart during the replay, or a suspension whose reversal takes over 5 s](../test/known-issues/restart-during-a-late-replay). [Room bans](late-replay-enforces-superseded-bans.md) are still applied one by one. By the code, so are the rules that another node returns.
 
 **Tests.** `TestSlowLateReplayDefersOnlyReinstatementsToItsEnd`, `TestDeferredSuspensionEndsAMembershipOnlyIfItIsNotSuperseded` and `TestDeferralAppliesToReplayedReinstatementsAndNotToRequests`.
