@@ -140,10 +140,13 @@ func (l *Link) HandleKeys(serverName string, payload []byte, writtenAt clock.Tim
 	if age := now.Sub(writtenAt); age >= backlogAge {
 		source.backloggedUntil.Store(int64(now.Add(min(age, maxRequestPause))))
 	}
+	// Before the first complete batch, a missing room may have members that are about to resume. A report would make
+	// the sender switch to a key that they lack. Without one, they request the key when they resume.
+	hasRosters := l.isSynchronized.Load()
 	err := keyroute.DecodePayload(payload, func(message *pb.KeyRouteMessage) error {
 		r := e.findRoom(message.RoomId)
 		if r == nil {
-			e.refuseMessage(source, message)
+			e.refuseMessage(source, message, hasRosters)
 			return nil
 		}
 		r.mutex.Lock()
@@ -156,11 +159,11 @@ func (l *Link) HandleKeys(serverName string, payload []byte, writtenAt clock.Tim
 	return nil
 }
 
-// refuseMessage drops a message for a room that this edge lacks. A bundle gets a report that confirms no
+// refuseMessage drops a message for a room that this edge lacks. With canReport, a bundle gets a report that confirms no
 // recipient, so that its sender does not wait.
-func (e *Edge) refuseMessage(source *server, message *pb.KeyRouteMessage) {
+func (e *Edge) refuseMessage(source *server, message *pb.KeyRouteMessage, canReport bool) {
 	e.metrics.countDrop(dropUnknownCall)
-	if message.Kind == kindBundle && message.ReportId != 0 && event.ValidateRoomID(message.RoomId) == nil {
+	if canReport && message.Kind == kindBundle && message.ReportId != 0 && event.ValidateRoomID(message.RoomId) == nil {
 		e.sendToServer(source, &pb.KeyRouteMessage{
 			Kind: kindReport, RoomId: message.RoomId, MembershipId: message.MembershipId, ReportId: message.ReportId, Targets: message.Targets,
 		}, false)

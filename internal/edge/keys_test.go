@@ -339,3 +339,22 @@ func BenchmarkRotation(b *testing.B) {
 	}
 	b.ReportMetric(float64(expectedCount*senderCount)/(readCPUTime()-startCPUTime).Seconds(), "deliveries/CPU-s")
 }
+
+// A report makes the sender switch keys, and a restarted server's members may be about to resume.
+func TestEdgeReportsAnUnknownRoomOnlyOnceItHasTheRosters(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		sender, recipient := c.addDevice("a"), c.addDevice("b")
+		restarted := recipient.server
+		restarted.edge = New(restarted.edge.options)
+		restarted.connectCore()
+		sender.sendBundle(1, 1, recipient)
+		if reports := sender.waitForView(2 * time.Second).reports; len(reports) > 0 {
+			c.Fatalf("reports = %v before the first complete batch, expected none", reports)
+		}
+		restarted.applyBatch(&pb.CoreBatch{IsComplete: true})
+		sender.sendBundle(1, 2, recipient)
+		if reports := sender.waitForView(2 * time.Second).reports; len(reports) != 1 || len(reports[0].UnconfirmedMembers) != 1 {
+			c.Errorf("reports = %v, expected one with an unconfirmed member", reports)
+		}
+	})
+}

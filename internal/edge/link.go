@@ -29,7 +29,7 @@ type Core struct {
 type Link struct {
 	edge *Edge
 	core Core
-	// isSynchronized is set by the first complete batch.
+	// isSynchronized is set once the rooms of the first complete batch are applied.
 	isSynchronized atomic.Bool
 	// applyMutex serialises the core's batches.
 	applyMutex sync.Mutex
@@ -209,6 +209,9 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 			e.ensureRoom(update.RoomId).applyUpdate(update, batch.IsComplete, convertTime)
 		}
 	}
+	if batch.IsComplete {
+		l.isSynchronized.Store(true)
+	}
 	for _, output := range batch.Outputs {
 		if open := e.findSession(output.Session); open != nil {
 			open.applyOutput(output)
@@ -239,7 +242,6 @@ func (l *Link) beginRun(batch *pb.CoreBatch) {
 	for roomID := range omitted {
 		e.removeRoom(roomID)
 	}
-	l.isSynchronized.Store(true)
 }
 
 // removeRoom closes the connections that are still attached, so that their devices resume.
