@@ -269,6 +269,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A delayed join undid a ban that arrived together with its unban](replaced-kick-admits-delayed-join.md)
 - [A token under a replaced key still joined calls](replaced-token-key-joins.md)
 - [A late mirror's records were never replayed after a compaction](replay-livelock.md)
+- [A restarted server made a sender switch to a key that a resuming device lacked](report-before-the-rosters.md)
 - [A lost removal that a device reported was undone by the automatic rejoin](reported-removal-undone-by-a-rejoin.md)
 - [A restore went back to an old directory](restore-drops-directory.md)
 - [A restored server exported an erased user's stays](restore-exports-erased-stays.md)

@@ -79,7 +79,7 @@ Another model, which had written none of them, read each changed test. No scenar
 | The dialogs' routes allow a query, and the other tests share helpers or follow new signatures | The same assertions |
 
 Six more remainders of fixes were only in the journal. Each is a known issue now, whose test fails in 40 of 40 runs and passes without its trigger. None was run on real processes, and no fix was tried:
-`abandoned-write-after-a-failover`, `rejoin-after-a-restore-undoes-a-kick`, `banned-server-reads-concurrent-stays`, `restore-omits-stays-of-a-left-room`, `expiry-before-a-repeated-call-end` and `join-before-a-repeated-call-end`.
+`abandoned-write-after-a-failover`, `rejoin-after-a-restore-undoes-a-kick`, `banned-server-reads-concurrent-stays`, `restore-omits-stays-of-a-left-room`, `expiry-before-a-repeated-call-end` (since fixed) and `join-before-a-repeated-call-end`.
 
 ## Still weaker
 
