@@ -6,12 +6,8 @@
 
 **Cause.** The server answers requests during a late replay, and put each replayed rule in force at once.
 
-**Fix.** It stores each rule at once, but the previous decision stays in force until it has every record that the mirror listed. An operator's request still applies at once.
+**First attempt.** The server stored each rule at once, and kept the previous decision in force in memory, for a suspension for at most 5 s. A restart or a slower replay still enforced the superseded rule.
 
-**Rejected, by reasoning.** Merging the rules of one fetch misses a reversal in the next. Storing them only at the end loses them in a crash.
+**Fix.** [The replay is a transaction](late-replay-enforces-superseded-bans.md), which replaces that deferral.
 
-**Cost.** A lost suspension takes effect up to 5 s later. The bound keeps a slow mirror from prolonging that user's access. A lost reinstatement waits for the whole replay, a restart, or the operator.
-
-**Not covered.** [A restart during the replay, or a suspension whose reversal takes over 5 s](../test/known-issues/restart-during-a-late-replay). [Room bans](late-replay-enforces-superseded-bans.md) are still applied one by one. By the code, so are the rules that another node returns.
-
-**Tests.** `TestSlowLateReplayDefersOnlyReinstatementsToItsEnd`, `TestDeferredSuspensionEndsAMembershipOnlyIfItIsNotSuperseded` and `TestDeferralAppliesToReplayedReinstatementsAndNotToRequests`.
+**Tests.** `TestLateReplayEndsAMembershipOnlyByItsOutcome`, `TestRestartDuringALateReplayEnforcesNoReinstatement` and `TestLateReplayAppliesNothingBeforeItsLastRecord`.

@@ -11,6 +11,7 @@
 package core
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -107,6 +108,8 @@ type Engine struct {
 	// stopped is closed when the event loop has ended, and err is then constant.
 	stopped  chan struct{}
 	pipeline *commit.Pipeline
+	// stagingLock is a semaphore for the store's staged decisions.
+	stagingLock chan struct{}
 
 	// The fields below, and everything reachable from them, belong to the event loop.
 	err error
@@ -160,6 +163,7 @@ func New(options Options) (*Engine, error) {
 	e := &Engine{
 		options:      options,
 		stopped:      make(chan struct{}),
+		stagingLock:  make(chan struct{}, 1),
 		now:          options.Clock.Now(),
 		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, MajorityStartedAt: options.MajorityStartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
 		rooms:        make(map[string]*room),
@@ -205,6 +209,10 @@ func New(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
 	_ = e.stage(func() error { e.startResync(); e.stepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
+	if err := e.applyStagedDecisions(); err != nil {
+		e.Close()
+		return nil, fmt.Errorf("complete an interrupted replay: %w", cmp.Or(options.Store.GetError(), err))
+	}
 	return e, nil
 }
 

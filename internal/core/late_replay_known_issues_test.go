@@ -39,20 +39,3 @@ func TestReplayedSuspensionUndoesNoLaterReinstatement(t *testing.T) {
 		}
 	})
 }
-
-// The rest of the log, which suspends the user again, is still missing.
-func TestRestartDuringALateReplayEnforcesNoDeferredReinstatement(t *testing.T) {
-	runFederation(t, abc[:1], func(f *testFederation) {
-		a := f.servers["a"]
-		f.startCall(abc[:1])
-		must(0, a.engine.Replay(encodeAccessRecord(true, 1, 0)))
-		must(0, a.engine.DeferRules(true, true))
-		must(0, a.engine.Replay(encodeAccessRecord(false, 2, 1)))
-		must(0, a.engine.options.Store.Sync())
-		a.restart()
-		time.Sleep(time.Minute)
-		if !a.isAnyAccessDenied() {
-			t.Error("the reinstatement of an unfinished replay is in force")
-		}
-	})
-}

@@ -130,7 +130,9 @@ func (r *room) isAwaitingControlEvents() bool {
 	return r.catchUp != nil && r.catchUp.awaitsControlEvents
 }
 
-func (r *room) hasPendingReplay() bool { return r.catchUp != nil && r.control.HasPendingReplay() }
+func (r *room) hasPendingReplay() bool {
+	return r.catchUp != nil && (r.control.HasPendingReplay() || r.replay != nil && r.replay.isOpen)
+}
 
 // advanceRoomCatchUp reports whether the room still waits.
 func (e *Engine) advanceRoomCatchUp(r *room) bool {
@@ -138,7 +140,8 @@ func (e *Engine) advanceRoomCatchUp(r *room) bool {
 		return false
 	}
 	elapsed := e.now.Sub(r.catchUp.startedAt)
-	if r.control.HasPendingReplay() || (elapsed < limits.RecoveryTimeout && r.control.IsProving()) ||
+	e.advanceRoomReplay(r)
+	if r.hasPendingReplay() || (elapsed < limits.RecoveryTimeout && r.control.IsProving()) ||
 		(r.catchUp.awaitsPeers && r.IsCatchingUp(elapsed)) {
 		return true
 	}

@@ -38,14 +38,6 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 	return nil
 }
 
-// DeferRules sets which kinds of replayed access rules are stored without taking effect, and enforces the others.
-func (e *Engine) DeferRules(defersDenials, defersReinstatements bool) error {
-	return e.updateWhenIdle(context.Background(), writeLane, func() error {
-		e.requestHooks.DeferRules(defersDenials, defersReinstatements)
-		return nil
-	})
-}
-
 // Recommit replays records that only another node of this server has, and appends them to the log. It returns when
 // they are durable.
 func (e *Engine) Recommit(ctx context.Context, payloads [][]byte) error {
@@ -120,10 +112,7 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 		if err != nil {
 			return err
 		}
-		isNew := e.applyEvent(r, replayed, fromMirror)
-		if isNew && e.recovery.HasReplayed() {
-			e.replication.AskFormerServers(r.Room)
-		}
+		e.applyReplayedEvent(r, replayed)
 	}
 	for _, rule := range record.AccessRules {
 		e.requestHooks.ApplyAccessRule(rule)
@@ -139,4 +128,11 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 	e.applyDecisions(record.LogRecord)
 	e.applyWrites()
 	return e.err
+}
+
+func (e *Engine) applyReplayedEvent(r *room, replayed *event.Event) {
+	isNew := e.applyEvent(r, replayed, fromMirror)
+	if isNew && e.recovery.HasReplayed() {
+		e.replication.AskFormerServers(r.Room)
+	}
 }

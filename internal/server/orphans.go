@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"io"
+	"iter"
 	"net"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -13,8 +15,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A node sends its orphaned records to the leader on a connection of link.PurposeOrphans: one MirrorRun, and one
-// byte back when it is committed.
+// A node first sends all its orphaned records to the leader on a connection of link.PurposeOrphanedDecisions: each
+// MirrorRun, an empty one, and one byte back when their decisions are in force. Then it sends each run on a connection
+// of link.PurposeOrphans, with one byte back when it is committed.
 const (
 	orphanPollInterval = 250 * time.Millisecond
 	orphanTimeout      = 30 * time.Second
@@ -24,30 +27,44 @@ const (
 // ctx ends.
 func (s *server) returnOrphanedRecords(ctx context.Context, opened *store.Store) {
 	for s.Clock.Sleep(ctx, orphanPollInterval) == nil {
-		for {
-			run, err := opened.ReadOrphanedRun()
-			if err == nil && run == nil {
-				break
-			}
-			if err == nil {
-				err = s.submitOrphanedRun(ctx, run)
-			}
-			if err == nil {
-				batch := opened.NewBatch()
-				batch.DeleteOrphanedRun(run)
-				err = opened.Apply(batch)
-			}
-			if err != nil {
-				s.Logger.Debug("the leader has not replayed this node's orphaned records yet", "error", err)
-				break
-			}
+		if err := s.submitOrphanedRecords(ctx, opened); err != nil {
+			s.Logger.Debug("the leader has not replayed this node's orphaned records yet", "error", err)
 		}
 	}
 }
 
-func (s *server) submitOrphanedRun(ctx context.Context, run *pb.MirrorRun) error {
+func (s *server) submitOrphanedRecords(ctx context.Context, opened *store.Store) error {
+	if first, err := opened.ReadOrphanedRun(); first == nil {
+		return err
+	}
+	err := s.submitToLeader(ctx, link.PurposeOrphanedDecisions,
+		func() error { return s.replayOrphanedDecisions(opened.ListOrphanedRuns) },
+		func(output io.Writer) error { return writeOrphanedRuns(output, opened) })
+	if err != nil {
+		return err
+	}
+	for run, err := range opened.ListOrphanedRuns {
+		if err == nil {
+			err = s.submitToLeader(ctx, link.PurposeOrphans,
+				func() error { return s.replayOrphanedRun(ctx, run) },
+				func(output io.Writer) error { _, err := protodelim.MarshalTo(output, run); return err })
+		}
+		if err == nil {
+			batch := opened.NewBatch()
+			batch.DeleteOrphanedRun(run)
+			err = opened.Apply(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// submitToLeader calls replay if this node leads. Otherwise it calls write, and waits for the leader's answer.
+func (s *server) submitToLeader(ctx context.Context, purpose link.Purpose, replay func() error, write func(io.Writer) error) error {
 	if s.nodes == nil {
-		return s.replayOrphanedRun(ctx, run)
+		return replay()
 	}
 	local := s.nodes.current.Load()
 	leader, err := local.AwaitLeader(ctx)
@@ -55,27 +72,86 @@ func (s *server) submitOrphanedRun(ctx context.Context, run *pb.MirrorRun) error
 		return err
 	}
 	if leader.Leadership != nil {
-		return s.replayOrphanedRun(ctx, run)
+		return replay()
 	}
-	dialed, err := s.nodes.links.Dial(leader.Context, leader.Address, link.PurposeOrphans)
+	dialed, err := s.nodes.links.Dial(leader.Context, leader.Address, purpose)
 	if err != nil {
 		return err
 	}
 	defer link.CloseWhenDone(leader.Context, dialed)()
 	timed := link.WithTimeout(dialed, orphanTimeout)
-	if _, err := protodelim.MarshalTo(timed, run); err != nil {
+	if err := write(timed); err != nil {
 		return err
 	}
 	_, err = io.ReadFull(timed, make([]byte, 1))
 	return err
 }
 
+func writeOrphanedRuns(output io.Writer, opened *store.Store) error {
+	for run, err := range opened.ListOrphanedRuns {
+		if err == nil {
+			_, err = protodelim.MarshalTo(output, run)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := protodelim.MarshalTo(output, &pb.MirrorRun{})
+	return err
+}
+
+// readOrphanedRuns yields the runs of writeOrphanedRuns, and an error if input ends before the last.
+func readOrphanedRuns(input io.Reader) iter.Seq2[*pb.MirrorRun, error] {
+	return func(yield func(*pb.MirrorRun, error) bool) {
+		for reader := link.NewReader(input); ; {
+			run := &pb.MirrorRun{}
+			if err := link.ReadMessage(reader, run); err == nil && len(run.Records) == 0 || !yield(run, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
 // serveOrphanedRuns replays the runs of the other nodes until ctx ends.
 func (s *server) serveOrphanedRuns(ctx context.Context) {
-	s.nodes.links.HandleConnections(ctx, link.PurposeOrphans, func(accepted net.Conn) {
+	serve := func(purpose link.Purpose, replay func(input io.Reader) error) {
+		s.nodes.links.HandleConnections(ctx, purpose, func(accepted net.Conn) {
+			if replay(link.WithTimeout(accepted, orphanTimeout)) == nil {
+				_, _ = accepted.Write([]byte{0}) // The node sends the records again otherwise.
+			}
+		})
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		serve(link.PurposeOrphanedDecisions, func(input io.Reader) error { return s.replayOrphanedDecisions(readOrphanedRuns(input)) })
+	})
+	serve(link.PurposeOrphans, func(input io.Reader) error {
 		run := &pb.MirrorRun{}
-		if link.ReadMessage(link.NewReader(link.WithTimeout(accepted, orphanTimeout)), run) == nil && s.replayOrphanedRun(ctx, run) == nil {
-			_, _ = accepted.Write([]byte{0}) // The node sends the run again otherwise.
+		if err := link.ReadMessage(link.NewReader(input), run); err != nil {
+			return err
+		}
+		return s.replayOrphanedRun(ctx, run)
+	})
+}
+
+func (s *server) replayOrphanedDecisions(runs iter.Seq2[*pb.MirrorRun, error]) error {
+	current, err := s.peekRun()
+	if err == nil {
+		err = current.engine.CheckReady()
+	}
+	if err != nil {
+		return err
+	}
+	return current.engine.ReplayDecisions(func(yield func([][]byte, error) bool) {
+		for run, err := range runs {
+			var payloads [][]byte
+			if err == nil {
+				payloads, err = current.mirror.OpenMissingRecords(run)
+			}
+			if !yield(payloads, err) {
+				return
+			}
 		}
 	})
 }

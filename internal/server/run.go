@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"iter"
 	"net"
 	"sync"
 	"syscall"
@@ -229,21 +230,21 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Registerer:        r.registry,
 	})
 	r.mirror, err = mirror.New(mirror.Options{
-		ServerName:    s.Config.ServerName,
-		Secret:        s.Secrets.StorageSecret,
-		Incarnation:   incarnation,
-		Quota:         cmp.Or(s.MirrorQuota, uint64(s.Config.Limits.MirrorQuotaMiB)<<20),
-		Store:         r.store,
-		IsLogComplete: r.isFailover(),
-		HasOtherNodes: func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
-		HasResponded:  r.network.HasResponded,
-		Directory:     s.Directory,
-		Require:       r.network.Require,
-		Replay:        func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
-		DeferRules:    func(denials, reinstatements bool) error { return r.engine.DeferRules(denials, reinstatements) },
-		Clock:         s.Clock,
-		Logger:        s.Logger,
-		Registerer:    r.registry,
+		ServerName:      s.Config.ServerName,
+		Secret:          s.Secrets.StorageSecret,
+		Incarnation:     incarnation,
+		Quota:           cmp.Or(s.MirrorQuota, uint64(s.Config.Limits.MirrorQuotaMiB)<<20),
+		Store:           r.store,
+		IsLogComplete:   r.isFailover(),
+		HasOtherNodes:   func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
+		HasResponded:    r.network.HasResponded,
+		Directory:       s.Directory,
+		Require:         r.network.Require,
+		Replay:          func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
+		ReplayDecisions: func(payloads iter.Seq2[[][]byte, error]) error { return r.engine.ReplayDecisions(payloads) },
+		Clock:           s.Clock,
+		Logger:          s.Logger,
+		Registerer:      r.registry,
 	})
 	return err
 }

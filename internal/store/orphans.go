@@ -16,13 +16,17 @@ import (
 // alone, so it outlasts a copy of the leader's store.
 const orphanPrefix = "N/orphan/" // incarnation, index: a sealed record
 
-// orphanPageSize ends a run of ReadOrphanedRun.
+// orphanPageSize ends a run of readRun.
 const orphanPageSize = 256 << 10
 
 var ownSummaryPrefix = encodeLogKey(logSummaryPrefix, OwnLog, nil)
 
+func encodeRunKey(prefix string, incarnation []byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append([]byte(prefix), incarnation...), index)
+}
+
 func encodeOrphanKey(incarnation []byte, index uint64) []byte {
-	return binary.BigEndian.AppendUint64(append([]byte(orphanPrefix), incarnation...), index)
+	return encodeRunKey(orphanPrefix, incarnation, index)
 }
 
 // PutOrphanedEntry keeps the own log's records that an entry from Overlay.TakeEntries writes.
@@ -69,9 +73,20 @@ func (i *Import) SaveOrphanedRecords() error {
 }
 
 // ReadOrphanedRun returns the first consecutive orphaned records, or nil if there are none.
-func (s *Store) ReadOrphanedRun() (run *pb.MirrorRun, err error) {
-	prefix, size := []byte(orphanPrefix), 0
-	err = s.scanRows(prefix, prefix, func(key, record []byte) (bool, error) {
+func (s *Store) ReadOrphanedRun() (*pb.MirrorRun, error) { return s.readRun(orphanPrefix, nil, 0) }
+
+// ListOrphanedRuns yields every orphaned record, and ends after an error.
+func (s *Store) ListOrphanedRuns(yield func(*pb.MirrorRun, error) bool) {
+	run, err := s.ReadOrphanedRun()
+	for (run != nil || err != nil) && yield(run, err) && err == nil {
+		run, err = s.readRun(orphanPrefix, run.Incarnation, run.FirstIndex+uint64(len(run.Records)))
+	}
+}
+
+// readRun returns the first consecutive records with prefix from firstIncarnation and firstIndex on, or nil.
+func (s *Store) readRun(prefix string, firstIncarnation []byte, firstIndex uint64) (run *pb.MirrorRun, err error) {
+	size := 0
+	err = s.scanRows([]byte(prefix), encodeRunKey(prefix, firstIncarnation, firstIndex), func(key, record []byte) (bool, error) {
 		incarnation, index := key[len(prefix):][:len(event.Incarnation{})], binary.BigEndian.Uint64(key[len(key)-8:])
 		if run == nil {
 			run = &pb.MirrorRun{Incarnation: bytes.Clone(incarnation), FirstIndex: index}

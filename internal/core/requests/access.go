@@ -22,19 +22,14 @@ type accessRule struct {
 	*pb.AccessRule
 	// isRequested is set if a request of this run decided IsDenied. That is later than any replayed rule.
 	isRequested bool
-	// isDeferred is set while the opposite of IsDenied stays in force, because the rest of a replay may supersede the rule.
-	isDeferred bool
 }
-
-// deniesAccess reports whether a denial is in force.
-func (r accessRule) deniesAccess() bool { return r.GetIsDenied() != r.isDeferred }
 
 // checkAccess refuses a suspended user, and a revoked device unless deviceID is empty.
 func (s *Service) checkAccess(userID, deviceID string) error {
 	switch {
-	case s.accessRules[accessKey{userID: userID}].deniesAccess():
+	case s.accessRules[accessKey{userID: userID}].GetIsDenied():
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is suspended", userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_SUSPENDED})
-	case s.accessRules[accessKey{userID, deviceID}].deniesAccess():
+	case s.accessRules[accessKey{userID, deviceID}].GetIsDenied():
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "device %s of user %s is revoked", deviceID, userID).WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_DEVICE_REVOKED})
 	}
 	return nil
@@ -70,7 +65,7 @@ func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.Moderat
 	}
 	isKnown, likelyIDs := s.isInAnyRoom, s.options.Calls.ListUsers()
 	if !request.IsDenied {
-		isKnown = func(userID string) bool { return s.accessRules[accessKey{userID, request.DeviceId}].deniesAccess() }
+		isKnown = func(userID string) bool { return s.accessRules[accessKey{userID, request.DeviceId}].GetIsDenied() }
 		var ruleUserIDs []string
 		for key := range s.accessRules {
 			ruleUserIDs = append(ruleUserIDs, key.userID)
@@ -121,7 +116,7 @@ func (s *Service) countPermittedMemberships(userID string) (membershipCount int)
 func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, err error) {
 	err = s.host.Read(ctx, func() error {
 		for _, rule := range s.accessRules {
-			if rule.deniesAccess() {
+			if rule.GetIsDenied() {
 				denials = append(denials, &pb.AccessDenial{UserId: rule.UserId, DeviceId: rule.DeviceId, DeniedAtMs: rule.Revision})
 			}
 		}
@@ -170,29 +165,12 @@ func (s *Service) writeAccessRule(rule accessRule) {
 	}
 }
 
-// storeAccessRule puts rule in force, unless it must be deferred. The memberships that it denies end in the core's current batch.
+// storeAccessRule puts rule in force. The memberships that it denies end in the core's current batch.
 func (s *Service) storeAccessRule(rule accessRule) {
 	key := accessKey{rule.UserId, rule.DeviceId}
-	rule.isDeferred = rule.IsDenied != s.accessRules[key].deniesAccess() && s.mustDeferRule(rule)
 	s.accessRules[key] = rule
 	s.options.Pipeline.GetWrites().PutAccessRule(rule.AccessRule)
 	s.options.Calls.RecheckUser(rule.UserId)
-}
-
-func (s *Service) mustDeferRule(rule accessRule) bool {
-	return !rule.isRequested && (rule.IsDenied && s.defersDenials || !rule.IsDenied && s.defersReinstatements)
-}
-
-func (s *Service) deferRules(defersDenials, defersReinstatements bool) {
-	if s.defersDenials == defersDenials && s.defersReinstatements == defersReinstatements {
-		return
-	}
-	s.defersDenials, s.defersReinstatements = defersDenials, defersReinstatements
-	for _, rule := range s.accessRules {
-		if rule.isDeferred && !s.mustDeferRule(rule) {
-			s.storeAccessRule(rule)
-		}
-	}
 }
 
 // LacksMembership reports whether a device is certain to be in no call. It is false if the server cannot answer.

@@ -117,9 +117,6 @@ type Service struct {
 	watchers    map[*watcher]struct{}
 	queries     map[uint64]*rosterQuery
 	queryCount  uint64
-
-	// These say which kinds of replayed access rules do not take effect yet.
-	defersDenials, defersReinstatements bool
 }
 
 // Hooks are what the core calls in its own turns.
@@ -128,8 +125,6 @@ type Hooks struct {
 	CheckAccess func(userID, deviceID string) error
 	// ApplyAccessRule applies a rule from the mirror log.
 	ApplyAccessRule func(*pb.AccessRule)
-	// DeferRules sets which kinds of rules ApplyAccessRule only stores, and enforces the others.
-	DeferRules func(defersDenials, defersReinstatements bool)
 	// NotifyWatchers passes the roster changes of a room to its watchers, once the open batch is durable.
 	NotifyWatchers func(roomID string, changes []roster.Change)
 	// HandleRosterReport records the answer of the server serverName to a roster query.
@@ -144,5 +139,5 @@ func New(options Options, rules []*pb.AccessRule) (*Service, Hooks) {
 	for _, rule := range rules {
 		s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = accessRule{AccessRule: rule}
 	}
-	return s, Hooks{s.checkAccess, s.replayAccessRule, s.deferRules, s.notifyWatchers, s.handleRosterReport}
+	return s, Hooks{s.checkAccess, s.replayAccessRule, s.notifyWatchers, s.handleRosterReport}
 }

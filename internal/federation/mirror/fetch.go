@@ -54,7 +54,7 @@ func (r *recovery) listFetchable(s *session, pending recordCounts) (ranges []mis
 		return nil
 	}
 	for _, segment := range s.source.segments {
-		firstIndex := max(r.log.getEarlier(segment.header).RecordCount, pending[segment.header.incarnation])
+		firstIndex := max(r.countFetched(segment.header), pending[segment.header.incarnation])
 		if firstIndex < segment.recordCount && !r.log.hasSegment(segment) && len(ranges) < maxChunkRunCount {
 			ranges = append(ranges, missingRange{segment.header, firstIndex, segment.recordCount})
 		}

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -64,10 +65,11 @@ type testServer struct {
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
 	isSyncSlow atomic.Bool
 
-	mutex         sync.Mutex
-	replayed      []string
-	deferrals     []ruleDeferral
-	requiredCount map[string]int
+	mutex    sync.Mutex
+	replayed []string
+	// transactionSizes has the number of payloads in each call of Options.ReplayDecisions.
+	transactionSizes []int
+	requiredCount    map[string]int
 }
 
 func runFederation(t *testing.T, serverCount int, test func(f *testFederation)) {
@@ -144,10 +146,17 @@ func (f *testFederation) startServer(s *testServer) {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }
 		},
-		DeferRules: func(defersDenials, defersReinstatements bool) error {
+		ReplayDecisions: func(records iter.Seq2[[][]byte, error]) error {
+			payloadCount := 0
+			for payloads, err := range records {
+				if err != nil {
+					return err
+				}
+				payloadCount += len(payloads)
+			}
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			s.deferrals = append(s.deferrals, ruleDeferral{defersDenials, defersReinstatements, len(s.replayed)})
+			s.transactionSizes = append(s.transactionSizes, payloadCount)
 			return nil
 		},
 		Replay: func(payloads ...[]byte) error {

@@ -10,50 +10,50 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// ruleDeferral is a call of Options.DeferRules that followed the replay of replayedCount payloads.
-type ruleDeferral struct {
-	defersDenials, defersReinstatements bool
-	replayedCount                       int
-}
-
-func (s *testServer) listDeferrals() []ruleDeferral {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Clone(s.deferrals)
-}
-
-func TestSlowLateReplayDefersOnlyReinstatementsToItsEnd(t *testing.T) {
-	runFederation(t, 3, func(f *testFederation) {
-		const payloadCount = 100
-		f.commitMirrored("a", "first")
-		old := f.copyDisk("a")
-		f.crash("c")
-		f.commitMirrored("a", makePayloads("lost", payloadCount, 64<<10)...)
-		f.crash("b")
-		f.replaceDisk("a", old)
-		f.start("c")
-		f.restart("a")
-		var chunkCount atomic.Int32
-		f.interceptMessages(func(from, _ string, _ federation.Lane, message *pb.MirrorMessage) bool {
-			runs := message.GetFetchResult().GetRuns()
-			if from == "b" && len(runs) > 0 && len(runs[0].Records) > 1 && chunkCount.Add(1) == 2 {
-				time.Sleep(maxDenialDelay + 3*time.Second)
-			}
-			return true
+// The lost records take two chunks, and the fault follows the first.
+func TestLateReplayAppliesNothingBeforeItsLastRecord(t *testing.T) {
+	for name, injectFault := range map[string]func(*testFederation){
+		"slow mirror": func(*testFederation) { time.Sleep(time.Minute) },
+		"lost link":   func(f *testFederation) { f.crash("b"); time.Sleep(time.Minute) },
+		"long outage": func(f *testFederation) { f.crash("b"); time.Sleep(stagingTimeout + time.Minute) },
+		"restart":     func(f *testFederation) { f.crash("b"); f.restart("a") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, 3, func(f *testFederation) {
+				a, lost := f.servers["a"], makePayloads("lost", 100, 64<<10)
+				f.commitMirrored("a", "first")
+				time.Sleep(time.Second)
+				f.crash("c")
+				f.commitMirrored("a", lost...)
+				f.crash("b")
+				f.wipe("a")
+				f.start("c", "a")
+				requireNoError(f.t, a.AcceptLoss([]string{"b"}, false))
+				f.waitRecovered("a")
+				var chunkCount atomic.Int32
+				f.interceptMessages(func(from, _ string, _ federation.Lane, message *pb.MirrorMessage) bool {
+					runs := message.GetFetchResult().GetRuns()
+					return from != "b" || len(runs) == 0 || len(runs[0].Records) == 1 || chunkCount.Add(1) != 2
+				})
+				f.start("b")
+				time.Sleep(time.Second)
+				f.requireReplayed("a", "first")
+				injectFault(f)
+				if chunkCount.Load() != 2 || slices.Contains(f.listReplayed("a"), lost[0]) {
+					f.t.Fatalf("%d payloads were replayed and %d chunks served, expected no lost payload and 2 chunks", len(f.listReplayed("a")), chunkCount.Load())
+				}
+				f.crash("b")
+				f.start("b")
+				time.Sleep(5 * time.Second)
+				replayed := f.listReplayed("a")
+				hasStaged, err := a.store.HasStagedRuns()
+				requireNoError(f.t, err)
+				a.mutex.Lock()
+				defer a.mutex.Unlock()
+				if !slices.Equal(a.transactionSizes, []int{len(lost)}) || !slices.Equal(replayed[max(0, len(replayed)-len(lost)):], lost) || hasStaged {
+					f.t.Errorf("transactions %v, %d payloads, hasStaged %t, expected one transaction of %d and nothing staged", a.transactionSizes, len(replayed), hasStaged, len(lost))
+				}
+			})
 		})
-		f.start("b")
-		time.Sleep(maxDenialDelay + 2*time.Second)
-		deferrals := f.servers["a"].listDeferrals()
-		if len(deferrals) == 0 || deferrals[0] != (ruleDeferral{true, true, 0}) {
-			f.t.Fatalf("deferrals %v, expected both kinds deferred before the first payload", deferrals)
-		}
-		if last := deferrals[len(deferrals)-1]; last.defersDenials || !last.defersReinstatements {
-			f.t.Errorf("deferrals %v, expected only reinstatements deferred after maxDenialDelay", deferrals)
-		}
-		time.Sleep(3 * time.Second)
-		deferrals = slices.DeleteFunc(f.servers["a"].listDeferrals(), func(deferral ruleDeferral) bool { return deferral.defersReinstatements })
-		if expected := []ruleDeferral{{false, false, payloadCount}}; !slices.Equal(deferrals, expected) {
-			f.t.Errorf("the deferral ended with %v, expected %v", deferrals, expected)
-		}
-	})
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"sync"
@@ -70,9 +71,9 @@ type Options struct {
 	// from one goroutine, in log order, and also after recovery when a mirror answers late. Empty
 	// payloads are skipped. An error ends Run.
 	Replay func(payloads ...[]byte) error
-	// DeferRules says which replayed access rules must not take effect yet, because records that follow recovery
-	// are still missing. It is called from the goroutine of Replay. An error ends Run.
-	DeferRules func(defersDenials, defersReinstatements bool) error
+	// ReplayDecisions precedes the calls of Replay that follow recovery, from the same goroutine. It is given all
+	// their payloads, and applies atomically what must not take effect in part. An error ends Run.
+	ReplayDecisions func(payloads iter.Seq2[[][]byte, error]) error
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
 	IsLogComplete bool
 	// HasOtherNodes, if set, reports whether a link that has come up may fail over to another node, of the peer or of this server.

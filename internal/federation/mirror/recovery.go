@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -41,7 +42,9 @@ type sourceState struct {
 	// isFaulty is set when the peer has answered a fetch with no records or invalid ones. It is not asked again on
 	// this link.
 	isFaulty bool
-	probe    probeState
+	// hasServedRecords is set by an authentic record that the store lacked.
+	hasServedRecords bool
+	probe            probeState
 }
 
 type listedSegment struct {
@@ -132,11 +135,19 @@ type recovery struct {
 	// progressedAt is when a fetch last brought a new record, or else when fetching became possible.
 	progressedAt  clock.Time
 	replayedCount uint64
-	lateReplay    *lateReplay
+	// staged has the records of each segment that await a late replay.
+	staged map[event.Incarnation]missingRange
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {
-	r := &recovery{Mirror: m}
+	r := &recovery{Mirror: m, staged: map[event.Incarnation]missingRange{}}
+	hasStaged, err := m.options.Store.HasStagedRuns()
+	if hasStaged {
+		err = m.deleteStaged(true)
+	}
+	if err != nil {
+		return err
+	}
 	for {
 		if err := m.recoverySignal.wait(ctx); err != nil {
 			return err
@@ -161,7 +172,7 @@ func (r *recovery) advance() error {
 			return err
 		}
 	}
-	if err := r.updateRuleDeferral(); err != nil {
+	if err := r.advanceLateReplay(); err != nil {
 		return err
 	}
 	r.mutex.Lock()

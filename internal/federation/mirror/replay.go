@@ -8,21 +8,24 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// verifiedRun is authentic records that continue an earlier segment in the store.
+// verifiedRun is authentic records that continue the stored or staged ones of an earlier segment.
 type verifiedRun struct {
-	segment ownSegment
+	header     segmentHeader
+	firstIndex uint64
 	// records are sealed, and payloads are the same records opened.
 	records, payloads [][]byte
 }
 
-// replayResult replays the new records of result, while the next chunk is being fetched.
+func (v verifiedRun) getEndIndex() uint64 { return v.firstIndex + uint64(len(v.records)) }
+
+// replayResult replays or stages the new records of result, while the next chunk is being fetched.
 func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error {
 	r.earlierLock <- struct{}{}
 	defer func() { <-r.earlierLock }()
 	runs, err := r.verifyResult(s, result)
 	pending := recordCounts{}
 	for _, run := range runs {
-		pending[run.segment.stored.Incarnation] = run.segment.stored.RecordCount + uint64(len(run.records))
+		pending[run.header.incarnation] = run.getEndIndex()
 	}
 	r.mutex.Lock()
 	if err != nil {
@@ -30,26 +33,22 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 		s.source.isFaulty = true
 		r.fetchFailureCounts[s.name]++
 	}
+	s.source.hasServedRecords = s.source.hasServedRecords || len(runs) > 0
 	r.fetchMissing(pending)
 	isLastChunk := s.source.fetchedAt == 0
 	r.mutex.Unlock()
 
-	if len(runs) > 0 {
-		if err := r.extendLateReplay(s); err != nil {
-			return err
-		}
+	accept := r.replayRun
+	if r.isRecovered() {
+		accept = r.stageRun
 	}
 	for _, run := range runs {
-		if err := r.replayRun(run); err != nil {
+		if err := accept(run); err != nil {
 			return err
 		}
 	}
 	if err := r.deleteSuperseded(); err != nil {
 		return err
-	}
-	if len(runs) > 0 && r.isRecovered() {
-		r.options.Logger.Warn("replayed records from a mirror that answered late", "peer", s.name)
-		r.pushSignal.raise()
 	}
 	// The wait for another mirror may be long, and a power loss during it must not erase the evidence of a loss.
 	if len(runs) > 0 && (r.isRecovered() || isLastChunk) {
@@ -77,41 +76,54 @@ func (r *recovery) verifyResult(s *session, result *pb.MirrorFetchResult) ([]ver
 		}
 		// Another peer may have served some of them while this one was slow.
 		r.mutex.Lock()
-		stored, isSuperseded := r.log.getEarlier(header), r.log.isSuperseded(incarnation, expected.endIndex)
+		fetchedCount, isSuperseded := r.countFetched(header), r.log.isSuperseded(incarnation, expected.endIndex)
 		r.mutex.Unlock()
-		knownCount := stored.RecordCount - run.GetFirstIndex()
-		if isSuperseded || stored.RecordCount < run.GetFirstIndex() || knownCount >= recordCount {
+		knownCount := fetchedCount - run.GetFirstIndex()
+		if isSuperseded || fetchedCount < run.GetFirstIndex() || knownCount >= recordCount {
 			continue
 		}
-		next := verifiedRun{segment: ownSegment{header: header, stored: stored}, records: run.GetRecords()[knownCount:]}
-		opener := r.newSealer(incarnation)
-		for offset, record := range next.records {
-			payload, err := opener.open(stored.RecordCount+uint64(offset), record)
-			if err != nil {
-				return nil, fmt.Errorf("segment %x: %w", incarnation, err)
-			}
-			next.payloads = append(next.payloads, payload)
+		next, err := r.openRun(header, fetchedCount, run.GetRecords()[knownCount:])
+		if err != nil {
+			return nil, err
 		}
 		verified = append(verified, next)
 	}
 	return verified, nil
 }
 
-// replayRun replays the records of run and only then stores them, so that after a crash the log never has a record
-// that was not replayed.
-func (r *recovery) replayRun(run verifiedRun) error {
-	segment := run.segment
+func (m *Mirror) openRun(header segmentHeader, firstIndex uint64, records [][]byte) (verifiedRun, error) {
+	run, opener := verifiedRun{header: header, firstIndex: firstIndex, records: records}, m.newSealer(header.incarnation)
+	for offset, record := range records {
+		payload, err := opener.open(firstIndex+uint64(offset), record)
+		if err != nil {
+			return verifiedRun{}, fmt.Errorf("segment %x: %w", header.incarnation, err)
+		}
+		run.payloads = append(run.payloads, payload)
+	}
+	return run, nil
+}
+
+// listEffectivePayloads returns those payloads of run that must be replayed.
+func (r *recovery) listEffectivePayloads(run verifiedRun) (payloads [][]byte) {
 	r.mutex.Lock()
-	supersededCount := r.log.superseded[segment.header.incarnation]
+	supersededCount := r.log.superseded[run.header.incarnation]
 	r.mutex.Unlock()
-	var payloads [][]byte
 	for offset, payload := range run.payloads {
 		// Record 0 is the header, and a snapshot has been replayed in place of the superseded records.
-		if index := segment.stored.RecordCount + uint64(offset); index >= max(1, supersededCount) && len(payload) > 0 && decodeSnapshotEnd(segment.header, payload) == nil {
+		if index := run.firstIndex + uint64(offset); index >= max(1, supersededCount) && len(payload) > 0 && decodeSnapshotEnd(run.header, payload) == nil {
 			payloads = append(payloads, payload)
 		}
 	}
-	if err := r.options.Replay(payloads...); err != nil {
+	return payloads
+}
+
+// replayRun replays the records of run and only then stores them, so that after a crash the log never has a record
+// that was not replayed. run must continue the stored records.
+func (r *recovery) replayRun(run verifiedRun) error {
+	r.mutex.Lock()
+	segment, supersededCount := ownSegment{header: run.header, stored: r.log.getEarlier(run.header)}, r.log.superseded[run.header.incarnation]
+	r.mutex.Unlock()
+	if err := r.options.Replay(r.listEffectivePayloads(run)...); err != nil {
 		return fmt.Errorf("replay segment %x from record %d: %w", segment.stored.Incarnation, segment.stored.RecordCount, err)
 	}
 	batch := r.options.Store.NewBatch()
