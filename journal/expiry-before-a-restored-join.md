@@ -10,15 +10,18 @@
 - For a user who had left and joined again, the `Expiry` could name the earlier join.
 - Likewise it could lack the end of an earlier call, and the device was told `CALL_ENDED`. An earlier removal of its user gave `REMOVED_FROM_CALL`.
 
-**Fix.** `FindOriginalJoin` returns the zero ID. The `Expiry` of a restored membership names no join while the graph may lack it. The seed then passed 30 of 30 runs.
-It takes the ends of calls and the user's removals from the mirrored `JoinRecord`, which now has them as of the admission.
-A membership that version 0.2 admitted, or that only a peer returns, has no such record. Its `Expiry` is provisional: it follows the resolved state until the stored events are attached, or until a further end or removal
-arrives. It thus ends up as if the resolution had preceded the lease.
+**First attempt.** `FindOriginalJoin` returns the zero ID, and the `Expiry` of a restored membership names no join while the graph may lack it. The seed then passed 30 of 30 runs. The `JoinRecord` got the ends and removals as of
+the admission, and an `Expiry` without that record followed the resolved state for a while. That left two faults. A device whose `Expiry` named no join rejoined after a kick and an invite. And without the record,
+an earlier end that arrived after the lease had fired still counted as later.
 
-**Cost.** A device whose `Expiry` names no join [also rejoins](../test/known-issues/rejoin-after-a-restore-undoes-a-kick) if its user is kicked and invited again first. A kick or ban that stands still refuses it. A `JoinRecord` grows by 2 bytes, and by 9 more in a room
-whose call was once ended.
+**Fix.** The signed entry already names what its server knew: its control parents. The `Expiry` now has them, and a rejoin inherits those of its predecessor. A change of the state forbids the rejoin only if its event, or for a repetition
+its original, is no ancestor of those parents. Without a named join, any such leave, kick or ban forbids it. A refusal waits while the parents may still be attached. The provisional `Expiry` and the `JoinRecord`'s two fields are gone.
 
-**What remains.** Without that record, an earlier end or removal still counts as later if it arrives after the lease has fired: `test/known-issues/restore-ends-a-later-call`. So it does if a restart, the rejoin or a further
-such event precedes its attachment. Ignoring those events would let the rejoin undo a later one.
+A rejoin without any `Expiry`, as after a reload of the page, could also accept an invite that followed a kick. It is refused now.
 
-**Tests.** The three `TestDeviceRejoinsAfterAnExpiryThatPrecedes…` and `TestFinalizedExpirySurvivesARestart` fail without the fix. `TestProvisionalExpiryUndoesNoLaterCallEnd` fails if a further end leaves the `Expiry` provisional.
+**Rejected.** Ancestry alone. An end that was concurrent with a join and spared it would forbid its rejoin. The parents of a rejoin's own entry: they can follow a later end that a fork has undone.
+
+**Cost.** An `Expiry` grows by 34 bytes for each parent, of which there is usually one, and a fired lease reads one row. One that an earlier release wrote has no parents, so every change of the state still counts for it.
+A user who was kicked and invited must join by hand, if the join that followed is lost with every copy.
+
+**Tests.** `internal/core/restored_expiry_test.go`, and `TestSeriesOfRejoinsUndoesNoRepeatedCallEnd`.

@@ -6,6 +6,7 @@
 
 **Fix.** In version 2, the digest of the ends includes each moderator's latest one, even if it is undone. A new end has another ID, and still stops the rejoin.
 
-**What remains.** [Removals](../test/known-issues/expiry-before-a-repeated-removal) are counted, and not identified. Counting the undone ones is unsafe: release 0.2 reuses their markers for a new removal, which a rejoin would then pass. A fix needs the undone event's ID in the `Expiry`, and has not been tried.
+Removals are counted, and counting the undone ones is unsafe: release 0.2 reuses their markers for a new removal, which a rejoin would then pass. So a higher count is ignored only if each removal's original
+[precedes the entry](expiry-before-a-restored-join.md), or is among the undone ones whose IDs the `Expiry` has. Those cover a device that joined on the other side of the cut.
 
-**Test.** `TestRepeatedCallEndForbidsNoRejoinAfterAnExpiryInTheFork`.
+**Tests.** `TestRepeatedCallEndForbidsNoRejoinAfterAnExpiryInTheFork` and the two `TestRepeatedRemovalForbidsNoRejoin…`. On four real servers, one of release 0.2, the repeated removal refused the rejoin without the fix, and not with it.

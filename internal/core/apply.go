@@ -219,9 +219,6 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 }
 
 func (e *Engine) addControlEvent(r *room, added *event.Event, source eventSource) {
-	if removal := added.Body.GetCallRemoval(); removal != nil && source != fromMirror {
-		e.calls.FinalizeExpiries(r.call, removal.UserId)
-	}
 	graphSource := graph.FromPeer
 	switch {
 	case source == fromLocal:

@@ -27,7 +27,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	case call.BootstrapRoom:
 		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleBootstrap(effect.Join, r.getCall(), err) })
 	case call.JoinRoom:
-		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.IsRejoin)
+		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.IsRejoin, effect.ContinuedParents...)
 		e.calls.HandleRoomJoin(effect.Join, err)
 	case *call.Commit:
 		committed, err := e.commitEvent(e.rooms[effect.Room.ID], effect.Body)
@@ -192,6 +192,32 @@ func (r roomState) FindLeave(id event.MembershipID) (reason pb.LeaveReason, even
 		reason, eventID = leave.Reason, leave.EventID
 	}
 	return reason, eventID
+}
+
+func (r *room) ListEntryParents(id event.MembershipID) [][]byte {
+	stored, err := r.engine.getStore().FindLiveEntry(r.hash, id)
+	if r.engine.checkStore(err); stored == nil {
+		return nil
+	}
+	return stored.Body.ControlParents
+}
+
+func (r roomState) HasAllEvents(eventIDs [][]byte) bool { return r.getState().HasAllEvents(eventIDs) }
+
+func (r roomState) PrecedesEntry(id event.ID, parentIDs [][]byte) bool {
+	return r.getState().PrecedesEntry(id, parentIDs)
+}
+
+func (r roomState) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
+	return r.getState().HasRoomExitAfter(userID, parentIDs)
+}
+
+func (r roomState) HasCallRemovalAfter(userID string, parentIDs, ignoredIDs [][]byte) bool {
+	return r.getState().HasCallRemovalAfter(userID, parentIDs, ignoredIDs)
+}
+
+func (r roomState) ListUndoneRemovals(userID string) [][]byte {
+	return r.getState().ListUndoneRemovals(userID)
 }
 
 func (r roomState) ListRevokedPrefixes(userID string) []uint64 {

@@ -54,14 +54,65 @@ func TestRepeatedCallEndForbidsNoRejoinAfterAnExpiryInTheFork(t *testing.T) {
 func (f *testFederation) expectRejoinAfterRepetition(device *testDevice) {
 	time.Sleep(time.Second)
 	f.connectAllExcept("a")
-	device.stopKeepAlives()
-	time.Sleep(limits.LeaseDelay + 2*limits.ResumeGrace)
-	if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
-		f.t.Fatalf("the membership ended with %v, expected LEAVE_REASON_LEASE_EXPIRED", reason)
-	}
+	device.expireLease()
 	f.connectAllExcept("")
 	time.Sleep(10 * time.Second)
 	if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 		f.t.Errorf("the rejoin ended with %v, expected no end", reason)
+	}
+}
+
+// P6: the lease fires while the state of c lacks the earlier removal.
+func TestRepeatedRemovalForbidsNoRejoinAfterAnExpiryInTheFork(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID := f.createPromotionRoom()
+		f.servers["c"].join("u", roomID)
+		time.Sleep(time.Second)
+		f.forkPromotion(roomID, func(a *testServer) {
+			must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@moderator:a", "@u:c", ""))
+		})
+		f.expectRejoinAfterRepetition(f.servers["c"].join("u", roomID))
+	})
+}
+
+// P6: the device joins on the other side of the cut, so its entry does not descend from the removal.
+func TestRepeatedRemovalForbidsNoRejoinOfAMembershipThatItSpared(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.createPromotionRoom()
+		b.join("guest", roomID)
+		time.Sleep(time.Second)
+		f.forkPromotion(roomID, func(a *testServer) {
+			must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@moderator:a", "@guest:b", ""))
+		})
+		f.expectRejoinAfterRepetition(b.join("guest", roomID))
+	})
+}
+
+// The entry of the first rejoin descends from the undone end of the call, which names no membership of the device.
+func TestSeriesOfRejoinsUndoesNoRepeatedCallEnd(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID := f.createPromotionRoom()
+		device := f.servers["b"].join("guest", roomID)
+		device.expireLease()
+		f.forkPromotion(roomID, func(a *testServer) {
+			must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@moderator:a", "", ""))
+		})
+		f.connectAllExcept("a")
+		time.Sleep(10 * time.Second)
+		device = device.rejoinAfterEnd()
+		device.expireLease()
+		f.connectAllExcept("")
+		time.Sleep(10 * time.Second)
+		if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_CALL_ENDED {
+			f.t.Errorf("the rejoin has the end reason %v, expected LEAVE_REASON_CALL_ENDED", reason)
+		}
+	})
+}
+
+func (d *testDevice) expireLease() {
+	d.stopKeepAlives()
+	time.Sleep(limits.LeaseDelay + 2*limits.ResumeGrace)
+	if reason := d.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		d.server.federation.t.Fatalf("the membership ended with %v, expected LEAVE_REASON_LEASE_EXPIRED", reason)
 	}
 }

@@ -73,15 +73,7 @@ func (r *room) HasRevertedExclusion(userID string) bool {
 // IsEndedByRevertedExclusion is HasRevertedExclusion for a local entry, which a kick spares if the entry may belong to a
 // later join that release 0.2 did not record.
 func (r *room) IsEndedByRevertedExclusion(entry *roster.Entry) bool {
-	if !r.HasRevertedExclusion(entry.UserID) {
-		return false
-	}
-	if !r.getState().MayHaveUnrecordedJoin(entry.UserID) {
-		return true
-	}
-	stored, err := r.engine.getStore().FindLiveEntry(r.hash, entry.ID)
-	r.engine.checkStore(err)
-	return stored == nil || !r.getState().FollowsRevertedExclusion(stored.Body)
+	return r.HasRevertedExclusion(entry.UserID) && !r.getState().MayFollowUnrecordedJoin(entry.UserID, r.ListEntryParents(entry.ID))
 }
 
 // commitRepetitions leaves the rest to the next call if the graph becomes busy.

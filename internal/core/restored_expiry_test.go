@@ -1,9 +1,11 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -149,5 +151,65 @@ func verifyRejoinAfterEarlierRemoval(t *testing.T, hasJoinRecord bool) {
 		a.join("u", roomID).verifyRejoinAfterSlowRestore(hasJoinRecord, func(body *pb.Event) bool {
 			return isCallRemoval(body) || body.Intent == pb.Intent_INTENT_PROMOTE
 		})
+	})
+}
+
+// The Expiry names no join of the room, because that was not yet attached.
+func TestRejoinAfterASlowRestoreUndoesNoKickThatAnInviteReplaced(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall(abc[:1])
+		device := a.join("u", roomID)
+		device.expireDuringRestore(true, func(body *pb.Event) bool { return body.GetMember().GetUserId() == device.userID })()
+		a.applyMemberAction("owner", roomID, device.userID, requests.ActionLeave)
+		a.applyMemberAction("owner", roomID, device.userID, requests.ActionInvite)
+		if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+			f.t.Errorf("the rejoin has the end reason %v, expected LEAVE_REASON_REMOVED_FROM_ROOM", reason)
+		}
+		f.expectRoster(roomID, abc[:1])
+	})
+}
+
+func TestDeviceRejoinsDespiteAnEarlierCallEndThatArrivesAfterItsExpiry(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, device := f.servers["a"], f.joinAfterCallEnd()
+		time.Sleep(time.Second)
+		history := a.listHistory(device.roomID)
+		early := slices.DeleteFunc(slices.Clone(history), func(stored *event.Event) bool { return isCallRemoval(stored.Body) })
+		a.restartWithEmptyDisk()
+		must(0, a.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(early)})))
+		time.Sleep(limits.GracePeriod + time.Second)
+		must(0, a.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(history)})))
+		device.verifyRejoinAfterExpiry()
+	})
+}
+
+// The user's return to the room is no request to join the call.
+func TestRejoinAfterASlowRestoreUndoesNoKickThatAJoinReplaced(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID, _ := f.startCall(abc[:1])
+		device := a.join("u", roomID)
+		device.expireDuringRestore(true, func(body *pb.Event) bool { return body.GetMember().GetUserId() == device.userID })()
+		a.applyMemberAction("owner", roomID, device.userID, requests.ActionLeave)
+		must(0, a.joinRoom("u", roomID))
+		if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+			f.t.Errorf("the rejoin has the end reason %v, expected LEAVE_REASON_REMOVED_FROM_ROOM", reason)
+		}
+	})
+}
+
+// The kick ends a live membership, which leaves no Expiry. A page that reloads then rejoins without a resume.
+func TestRejoinWithoutAnExpiryAcceptsNoInviteAfterAKick(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		device := a.join("u", a.createRoom())
+		time.Sleep(time.Second)
+		a.applyMemberAction("owner", device.roomID, device.userID, requests.ActionLeave)
+		a.applyMemberAction("owner", device.roomID, device.userID, requests.ActionInvite)
+		device.rejoinAfterEnd()
+		time.Sleep(time.Second)
+		f.expectRoster(device.roomID, abc[:1])
+		a.expectMembership(device.roomID, device.userID, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE)
 	})
 }

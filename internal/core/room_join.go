@@ -7,8 +7,8 @@ import (
 )
 
 // joinRoom makes a local user a member of the room. It returns nil if the user already is one. A join replaces a
-// reverted kick, unless isRejoin marks it as automatic.
-func (e *Engine) joinRoom(r *room, userID string, isRejoin bool) (*event.Event, error) {
+// reverted kick, unless isRejoin marks it as automatic. continuedParents is call.JoinRoom.ContinuedParents.
+func (e *Engine) joinRoom(r *room, userID string, isRejoin bool, continuedParents ...[]byte) (*event.Event, error) {
 	if err := r.checkIdle(); err != nil {
 		return nil, err
 	}
@@ -35,6 +35,8 @@ func (e *Engine) joinRoom(r *room, userID string, isRejoin bool) (*event.Event, 
 		return nil, newBusyError(r.ID)
 	case !r.HasRevertedExclusion(userID):
 		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "room %s is repeating the events that a fork has undone, among them a kick of %s", r.ID, userID)
+	case isRejoin && r.getState().MayFollowUnrecordedJoin(userID, continuedParents):
+		return nil, nil
 	case isRejoin:
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was kicked from room %s, and a concurrent event has undone that until it is repeated", userID, r.ID)
 	}

@@ -99,3 +99,34 @@ func TestStoredRevertedKickEndsAnEarlierMembership(t *testing.T) {
 		f.expectRoomRemoval(device)
 	})
 }
+
+// P6: the kick precedes the device's first join.
+func TestRevertedKickForbidsNoRejoinAfterAnUnrecordedJoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		device := f.startUnrecordedJoin(requests.ActionLeave)
+		for range 2 {
+			device.expireLease()
+			device = device.rejoinAfterEnd()
+			time.Sleep(5 * time.Second)
+			f.expectRoster(device.roomID, abc[1:2], device.userID)
+		}
+	})
+}
+
+func TestStoredRevertedKickForbidsTheRejoinOfAnEarlierMembership(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.createRoomWithoutBaseline()
+		device := b.join("guest", roomID)
+		device.expireLease()
+		f.forkPromotion(roomID, moderateGuest(roomID, requests.ActionLeave))
+		f.mergeWithoutOrigin(roomID)
+		b.restart()
+		time.Sleep(100 * time.Millisecond)
+		b.disableOwnBaseline(roomID)
+		time.Sleep(10 * time.Second)
+		must(b.engine.GetRoom(f.t.Context(), roomID, device.userID))
+		if refusal := device.rejoinAfterEnd().getView().lastReply.GetError(); refusal.GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+			t.Errorf("the rejoin returned %v, expected FORBIDDEN", refusal)
+		}
+	})
+}

@@ -143,14 +143,10 @@ func (g *Graph) MayHaveUnrecordedJoin(userID string) bool {
 	return exclusion != noNode && exclusion < g.reverted.storedCount && !hasOwnBaseline && g.CheckRevertedRestrictions(userID) == nil
 }
 
-// FollowsRevertedExclusion reports whether body descends from the result of GetRevertedExclusion for its sender.
-func (g *Graph) FollowsRevertedExclusion(body *pb.Event) bool {
-	exclusion := g.findRevertedRestriction(g.findKey(body.Sender))
-	return exclusion != noNode && slices.ContainsFunc(body.ControlParents, func(id []byte) bool {
-		// A node without a lineage was added after the search that found exclusion, and so was body.
-		parent, isPresent := g.findNode(event.ID(id))
-		return isPresent && (parent >= g.lineages.Len() || g.descendsFrom(parent, exclusion))
-	})
+// MayFollowUnrecordedJoin reports whether MayHaveUnrecordedJoin holds, and an entry of userID with parentIDs descends from
+// the result of GetRevertedExclusion.
+func (g *Graph) MayFollowUnrecordedJoin(userID string, parentIDs [][]byte) bool {
+	return g.MayHaveUnrecordedJoin(userID) && g.precedesEntry(g.findRevertedRestriction(g.findKey(userID)), parentIDs)
 }
 
 // CheckRevertedDemotion fails if the level that a reverted demotion gives the sender of body does not permit body.

@@ -1,7 +1,6 @@
 package call
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -21,6 +20,9 @@ import (
 // An expired lease leaves an Expiry record, which is the device's permission to rejoin automatically. A later
 // decision that would have ended the membership, such as a kick, revokes that permission. A decision about a
 // membership for which no event can be written any more is recorded as a LocalTombstone.
+//
+// The state that an Expiry summarises can lack an earlier decision, during a restore or a fork. So a change of that state
+// counts only if its event does not precede the membership in the graph, by the control parents of the entry.
 //
 // Both records are in the mirrored log. join_records.go carries them through rejoins and restarts, and removals.go
 // orders first joins against moderators' decisions. See journal/stale-requests.md.
@@ -130,12 +132,7 @@ func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
 // findExpiry returns the last Expiry of the join's device in its room, or nil.
 func (m *Machine) findExpiry(j *Join) *pb.Expiry {
 	deviceKey := ComputeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
-	expiry := m.host.FindExpiry(deviceKey[:])
-	r := m.rooms[j.message.RoomId]
-	for _, provisional := range m.provisionalExpiries[r] {
-		provisional.updateExpiry(r, expiry)
-	}
-	return expiry
+	return m.host.FindExpiry(deviceKey[:])
 }
 
 // findEndReason returns why the membership of j is over or must not start, or UNSPECIFIED. The room may be nil.
@@ -173,12 +170,11 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 		return reason
 	}
 	userID, expiry := j.session.userID, m.findExpiry(j)
-	relation, eventID := r.state.GetMember(userID)
 	// While the state is incomplete, a rejoin waits for it, and is checked again.
 	switch isStateComplete := r.state.CheckIdle() == nil && !r.state.IsCatchingUp(); {
 	case !coversMembership(expiry, id):
 		reason = r.state.GetModeration(userID, id)
-	case isStateComplete && len(expiry.RoomJoinEventId) > 0 && relation != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
+	case isStateComplete && r.hasRoomExitSince(userID, expiry):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	default:
 		reason = r.findRemovalSince(userID, expiry, isStateComplete)

@@ -25,6 +25,8 @@ type JoinRoom struct {
 	UserID string
 	// IsRejoin marks an automatic rejoin, which is no decision of the user.
 	IsRejoin bool
+	// ContinuedParents is Expiry.ControlParents of the membership that a rejoin continues, or nil.
+	ContinuedParents [][]byte
 }
 
 // Commit signs, applies and pushes a call event. The owner answers with HandleCommit.

@@ -45,7 +45,7 @@ func (m *Machine) getProvenReason(r *Room, change roster.Change) pb.LeaveReason 
 	return change.LeaveReason
 }
 
-// deferRefusal reports whether reason may come from a state of a heal, so that a join must wait for its end. r may be nil.
-func (r *Room) deferRefusal(reason pb.LeaveReason) bool {
-	return r != nil && event.IsByModerator(reason) && reason != pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED && r.state.DeferDecision()
+// deferRefusal reports whether reason may come from a state of a heal or a restore, so that j must wait for its end. r may be nil.
+func (m *Machine) deferRefusal(r *Room, j *Join, reason pb.LeaveReason) bool {
+	return r != nil && event.IsByModerator(reason) && reason != pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED && (r.state.DeferDecision() || m.awaitsControlParents(r, j))
 }

@@ -145,7 +145,7 @@ func (m *Machine) reportEnded(r *Room, j *Join) bool {
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 		return false
 	}
-	if r.deferRefusal(reason) {
+	if m.deferRefusal(r, j, reason) {
 		m.parkJoin(j)
 		return true
 	}
@@ -162,7 +162,7 @@ func (m *Machine) admitJoin(j *Join) {
 		return
 	}
 	m.setState(j, joinCommitting)
-	m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.session.userID, IsRejoin: j.message.IsRejoin})
+	m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.session.userID, IsRejoin: j.message.IsRejoin, ContinuedParents: m.listContinuedParents(j)})
 }
 
 func (m *Machine) checkAdmission(j *Join) error {
@@ -178,17 +178,25 @@ func (m *Machine) checkAdmission(j *Join) error {
 			return err
 		}
 	}
-	// An automatic rejoin must not undo a kick. It may join the room again if the user's join was lost with a
-	// disk.
 	if j.message.IsRejoin {
-		if relation, _ := r.state.GetMember(s.userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE {
-			if r.state.DeferDecision() {
-				return ErrBusy
-			}
-			return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", s.userID, r.ID).WithDenial(r.state.FindDenial(s.userID))
-		}
+		return m.checkRoomRejoin(j)
 	}
 	return nil
+}
+
+// checkRoomRejoin keeps the automatic rejoin j from undoing a kick, also by accepting a later invite. j may join the room
+// again if the user's join was lost with a disk.
+func (m *Machine) checkRoomRejoin(j *Join) error {
+	r, userID := j.room, j.session.userID
+	relation, _ := r.state.GetMember(userID)
+	isInvitedAfterExit := relation == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && r.state.HasRoomExitAfter(userID, m.listContinuedParents(j))
+	if relation != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && !isInvitedAfterExit {
+		return nil
+	}
+	if r.state.DeferDecision() || m.awaitsControlParents(r, j) {
+		return ErrBusy
+	}
+	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is no longer in room %s", userID, r.ID).WithDenial(r.state.FindDenial(userID))
 }
 
 func (m *Machine) checkCapacity(r *Room, userID string) error {

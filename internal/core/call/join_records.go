@@ -22,9 +22,7 @@ const maxPredecessorCount = 1024
 // recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has
 // used or replaced.
 func (m *Machine) recordJoin(j *Join) {
-	record := &pb.JoinRecord{
-		MembershipId: bytes.Clone(j.id[:]), CallEndDigest: j.room.state.GetCallEndDigest(), UserRemovalCount: new(j.room.countUserRemovals(j.session.userID)),
-	}
+	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:])}
 	if j.decidedAt.wallTimeUs != 0 {
 		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
 	}
@@ -40,6 +38,7 @@ func (m *Machine) recordJoin(j *Join) {
 	if record.Predecessor == nil && len(j.message.PreviousPublicKey) > 0 {
 		// The previous membership was still live, or its Expiry was lost with a disk.
 		record.Predecessor = j.room.newExpiry(j.session.userID, j.previousID)
+		record.Predecessor.ControlParents = j.room.state.ListEntryParents(j.id)
 	}
 	m.addEffect(Record{decisions})
 }
@@ -100,7 +99,10 @@ func (m *Machine) convertFromWallTime(unixUs int64) (at clock.Time, isPast bool)
 
 // newExpiry returns the room's present state as the Expiry of the membership id of userID.
 func (r *Room) newExpiry(userID string, id event.MembershipID) *pb.Expiry {
-	expiry := &pb.Expiry{MembershipId: id[:], CallEndDigest: r.state.GetCallEndDigest(), UserRemovalCount: r.countUserRemovals(userID)}
+	expiry := &pb.Expiry{
+		MembershipId: id[:], CallEndDigest: r.state.GetCallEndDigest(),
+		UserRemovalCount: r.countUserRemovals(userID), UndoneRemovalIds: r.state.ListUndoneRemovals(userID),
+	}
 	if relation, eventID := r.state.GetMember(userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		expiry.RoomJoinEventId = eventID[:]
 	}
@@ -110,16 +112,10 @@ func (r *Room) newExpiry(userID string, id event.MembershipID) *pb.Expiry {
 func (m *Machine) recordExpiry(expired *membership) {
 	r, entry := expired.room, expired.entry
 	deviceKey, expiry := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
-	expiry.DeviceKey = deviceKey[:]
+	expiry.DeviceKey, expiry.ControlParents = deviceKey[:], r.state.ListEntryParents(entry.ID)
 	if !expired.isNew && m.recovery.HasLostEvents() && m.mayAttachLostJoin(r) {
-		// The graph may lack a room join, an end of the call or a removal that precedes the membership. None is a later decision.
+		// The resolved state may have a room join from before or after that of the membership.
 		expiry.RoomJoinEventId = nil
-		record := cmp.Or(m.host.FindJoinRecord(entry.ID), &pb.JoinRecord{})
-		expiry.CallEndDigest = cmp.Or(record.CallEndDigest, expiry.CallEndDigest)
-		expiry.UserRemovalCount = max(record.GetUserRemovalCount(), expiry.UserRemovalCount)
-		if record.UserRemovalCount == nil && expired.predecessor == nil {
-			m.provisionalExpiries[r] = append(m.provisionalExpiries[r], provisionalExpiry{entry.UserID, expiry.DeviceKey, expiry.MembershipId})
-		}
 	} else if len(expiry.RoomJoinEventId) == 0 {
 		// During a heal, a membership can outlive its user's join of the room.
 		if joinID := r.state.FindLastJoin(entry.UserID); joinID != (event.ID{}) {
@@ -130,6 +126,7 @@ func (m *Machine) recordExpiry(expired *membership) {
 		prefixes := listContinuedPrefixes(predecessor)
 		expiry.PredecessorPrefixes = prefixes[max(len(prefixes)-maxPredecessorCount, 0):]
 		expiry.CallEndDigest, expiry.UserRemovalCount = predecessor.CallEndDigest, predecessor.UserRemovalCount
+		expiry.ControlParents, expiry.UndoneRemovalIds = predecessor.ControlParents, predecessor.UndoneRemovalIds
 	}
 	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
 }
@@ -166,9 +163,9 @@ func listContinuedPrefixes(expiry *pb.Expiry) []uint64 {
 func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplete bool) (reason pb.LeaveReason) {
 	switch {
 	case !isStateComplete:
-	case r.state.HasCallEndSince(expiry.CallEndDigest):
+	case r.state.HasCallEndSince(expiry.CallEndDigest) && r.state.HasCallRemovalAfter("", expiry.ControlParents, nil):
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
-	case expiry.UserRemovalCount < r.countUserRemovals(userID):
+	case r.hasUserRemovalSince(userID, expiry):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	}
 	for _, prefix := range listContinuedPrefixes(expiry) {
@@ -177,6 +174,45 @@ func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplet
 		reason = cmp.Or(reason, r.state.GetModeration(userID, id))
 	}
 	return reason
+}
+
+// hasUserRemovalSince reports whether all devices of userID were removed from the call after the membership of expiry.
+func (r *Room) hasUserRemovalSince(userID string, expiry *pb.Expiry) bool {
+	removalCount := r.countUserRemovals(userID)
+	if removalCount <= expiry.UserRemovalCount {
+		return false
+	}
+	// A removal that applies by its proof is not in the graph yet, and so counts as later.
+	return removalCount > r.countMarkers(userID, r.state.GetAttachedModeration) || r.state.HasCallRemovalAfter(userID, expiry.ControlParents, expiry.UndoneRemovalIds)
+}
+
+// hasRoomExitSince reports whether the stay of userID in the room has ended since the membership of expiry, even if another has begun.
+func (r *Room) hasRoomExitSince(userID string, expiry *pb.Expiry) bool {
+	relation, eventID := r.state.GetMember(userID)
+	switch {
+	case relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED || bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
+		return false
+	case len(expiry.RoomJoinEventId) == 0:
+		return len(expiry.ControlParents) > 0 && r.state.HasRoomExitAfter(userID, expiry.ControlParents)
+	}
+	return relation != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN || !r.state.PrecedesEntry(eventID, expiry.ControlParents)
+}
+
+// listContinuedParents returns Expiry.ControlParents for the membership that j continues, or nil if there is none or no record of it.
+func (m *Machine) listContinuedParents(j *Join) [][]byte {
+	if !j.message.IsRejoin {
+		return nil
+	}
+	if expiry := m.findExpiry(j); j.continuesMembership(expiry) {
+		return expiry.GetControlParents()
+	}
+	return j.room.state.ListEntryParents(j.previousID)
+}
+
+// awaitsControlParents reports whether the graph lacks events that order the expired membership of the join's device, and
+// may still get them.
+func (m *Machine) awaitsControlParents(r *Room, j *Join) bool {
+	return (r.state.IsResolving() || m.recovery.MayRecoverLostEvents(m.now)) && !r.state.HasAllEvents(m.findExpiry(j).GetControlParents())
 }
 
 // isStateComplete reports whether the resolved state has every event that this server had when it wrote an Expiry.

@@ -101,8 +101,6 @@ type Machine struct {
 	leaseReplication
 	// absences has the rooms with a membership that holds no running lease.
 	absences map[*Room]*roomAbsences
-	// provisionalExpiries has, by room, those that still follow the resolved state.
-	provisionalExpiries map[*Room][]provisionalExpiry
 	// markedHandshakeAt is the last batch with has_marked_handshake.
 	markedHandshakeAt clock.Time
 	// resumesDelayedAt is the last ResumesDelayed.
@@ -134,7 +132,6 @@ func New(options Options) *Machine {
 		memberships:         make(map[event.MembershipID]*membership),
 		membershipsOf:       make(map[string][]*membership),
 		absences:            make(map[*Room]*roomAbsences),
-		provisionalExpiries: make(map[*Room][]provisionalExpiry),
 		reportedDepartures:  make(map[departure]pb.LeaveReason),
 		loadReports:         make(map[string]map[departureReport]bool),
 		unjoinedLeaveCounts: make(map[string]int),
@@ -168,7 +165,6 @@ func (m *Machine) Tick() {
 		m.unjoinedLeaveCounts, m.unjoinedLeavesResetAt = make(map[string]int), m.now.Add(unjoinedLeavePeriod)
 	}
 	m.expireParkedJoins()
-	m.finalizeResolvedExpiries()
 	m.countGrace()
 	m.markSilence()
 }

@@ -18,6 +18,15 @@ type RoomState interface {
 	GetCallEndDigest() uint64
 	// HasCallEndSince reports whether a moderator has ended the call since GetCallEndDigest returned digest.
 	HasCallEndSince(digest uint64) bool
+	// ListEntryParents returns the control parents of the entry of a live membership, or nil.
+	ListEntryParents(event.MembershipID) [][]byte
+	// These order decisions against such parents; see the methods of room.Graph.
+	HasAllEvents(eventIDs [][]byte) bool
+	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
+	HasRoomExitAfter(userID string, parentIDs [][]byte) bool
+	HasCallRemovalAfter(userID string, parentIDs, ignoredIDs [][]byte) bool
+	// ListUndoneRemovals returns the IDs of the user's removals from the call that a resolution has dropped.
+	ListUndoneRemovals(userID string) [][]byte
 	// ListRevokedPrefixes returns the membership prefixes of the user's removals from the call that a resolution has dropped.
 	ListRevokedPrefixes(userID string) []uint64
 	// FindControlEvent reports whether the graph has an event, and whether the resolved state has it or a successor.

@@ -2101,7 +2101,8 @@ func (x *LocalTombstone) GetReason() LeaveReason {
 	return LeaveReason_LEAVE_REASON_UNSPECIFIED
 }
 
-// Expiry is the state of a room when a device's lease last fired in it. A change forbids the automatic rejoin.
+// Expiry is the state of a room when a device's lease last fired in it. A change forbids the automatic rejoin,
+// unless its event precedes the membership by `control_parents`.
 type Expiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The membership ID for an empty public key.
@@ -2116,8 +2117,12 @@ type Expiry struct {
 	UserRemovalCount uint32 `protobuf:"varint,5,opt,name=user_removal_count,json=userRemovalCount,proto3" json:"user_removal_count,omitempty"`
 	// The first 8 bytes, big-endian, of the IDs of the memberships that this one continued by automatic rejoins, oldest first.
 	PredecessorPrefixes []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessor_prefixes,json=predecessorPrefixes,proto3" json:"predecessor_prefixes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Event.control_parents of the membership's last entry. A rejoin inherits those of its predecessor. Version 0.2 leaves it empty.
+	ControlParents [][]byte `protobuf:"bytes,7,rep,name=control_parents,json=controlParents,proto3" json:"control_parents,omitempty"`
+	// The IDs of the user's removals from the call that a fork had undone, so that `user_removal_count` omits them.
+	UndoneRemovalIds [][]byte `protobuf:"bytes,8,rep,name=undone_removal_ids,json=undoneRemovalIds,proto3" json:"undone_removal_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -2192,6 +2197,20 @@ func (x *Expiry) GetPredecessorPrefixes() []uint64 {
 	return nil
 }
 
+func (x *Expiry) GetControlParents() [][]byte {
+	if x != nil {
+		return x.ControlParents
+	}
+	return nil
+}
+
+func (x *Expiry) GetUndoneRemovalIds() [][]byte {
+	if x != nil {
+		return x.UndoneRemovalIds
+	}
+	return nil
+}
+
 // JoinRecord is what a home server keeps of a live membership besides its entry.
 type JoinRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2203,13 +2222,9 @@ type JoinRecord struct {
 	// Set for an automatic rejoin.
 	Predecessor *Expiry `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// The time in grace periods for which the device has failed to resume. It is stored, but not mirrored.
-	UsedGraceMs uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
-	// Expiry.call_end_digest at the admission. Version 0.2 leaves it zero.
-	CallEndDigest uint64 `protobuf:"fixed64,6,opt,name=call_end_digest,json=callEndDigest,proto3" json:"call_end_digest,omitempty"`
-	// Expiry.user_removal_count at the admission. Only version 0.2 leaves it unset.
-	UserRemovalCount *uint32 `protobuf:"varint,7,opt,name=user_removal_count,json=userRemovalCount,proto3,oneof" json:"user_removal_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	UsedGraceMs   uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRecord) Reset() {
@@ -2273,20 +2288,6 @@ func (x *JoinRecord) GetPredecessor() *Expiry {
 func (x *JoinRecord) GetUsedGraceMs() uint32 {
 	if x != nil {
 		return x.UsedGraceMs
-	}
-	return 0
-}
-
-func (x *JoinRecord) GetCallEndDigest() uint64 {
-	if x != nil {
-		return x.CallEndDigest
-	}
-	return 0
-}
-
-func (x *JoinRecord) GetUserRemovalCount() uint32 {
-	if x != nil && x.UserRemovalCount != nil {
-		return *x.UserRemovalCount
 	}
 	return 0
 }
@@ -2606,7 +2607,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasuresJ\x06\b\xe8\a\x10\xe9\a\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x82\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xd9\x02\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
@@ -2614,17 +2615,16 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
 	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
 	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
-	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\"\xcf\x02\n" +
+	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\x12'\n" +
+	"\x0fcontrol_parents\x18\a \x03(\fR\x0econtrolParents\x12,\n" +
+	"\x12undone_removal_ids\x18\b \x03(\fR\x10undoneRemovalIds\"\xe9\x01\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
 	"\rdecided_at_us\x18\x02 \x01(\x03R\vdecidedAtUs\x12+\n" +
 	"\x12decided_by_unix_us\x18\x03 \x01(\x03R\x0fdecidedByUnixUs\x125\n" +
 	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
-	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x12&\n" +
-	"\x0fcall_end_digest\x18\x06 \x01(\x06R\rcallEndDigest\x121\n" +
-	"\x12user_removal_count\x18\a \x01(\rH\x00R\x10userRemovalCount\x88\x01\x01B\x15\n" +
-	"\x13_user_removal_count\"l\n" +
+	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\x90\x02\n" +
@@ -2770,7 +2770,6 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[25].OneofWrappers = []any{}
 	file_rollcall_v1_replication_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
