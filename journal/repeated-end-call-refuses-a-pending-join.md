@@ -8,6 +8,6 @@
 
 **Fix.** That date is moved back by the difference between the timestamps of the repetition and its original. The original's timestamp alone would depend on the offset of its server's clock.
 
-**Not covered.** A repetition that arrives before its original is attached [keeps its own date](../test/known-issues/join-before-a-repeated-call-end).
+The first fix did that on arrival, and so missed a repetition that arrived before its original was attached. It is now done once the repetition is attached.
 
-**Test.** `TestRepeatedCallEndHasTheDateOfItsOriginal`, which also requires that a join from before the original still ends.
+**Tests.** `TestRepeatedCallEndHasTheDateOfItsOriginal` and `TestRepetitionOfAnUnattachedCallEndRefusesNoLaterJoin`. Both also require that a join from before the original still ends.

@@ -236,8 +236,8 @@ func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
 	return member.Membership, member.ID
 }
 
-func (r roomState) GetRepetitionDelay(body *pb.Event) time.Duration {
-	return r.getState().GetRepetitionDelay(body)
+func (r roomState) GetRepetitionDelay(id event.ID) time.Duration {
+	return r.getState().GetRepetitionDelay(id)
 }
 
 func (r roomState) FindLastJoin(userID string) event.ID {

@@ -116,3 +116,23 @@ func (d *testDevice) expireLease() {
 		d.server.federation.t.Fatalf("the membership ended with %v, expected LEAVE_REASON_LEASE_EXPIRED", reason)
 	}
 }
+
+// The repetition arrives before its original is attached. The call ended 15 s before the join arrives.
+func TestRepetitionOfAnUnattachedCallEndRefusesNoLaterJoin(t *testing.T) {
+	for ageMs, expected := range map[uint32]pb.LeaveReason{8000: pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, 17000: pb.LeaveReason_LEAVE_REASON_CALL_ENDED} {
+		runFederation(t, abc, func(f *testFederation) {
+			b, roomID := f.servers["b"], f.startCallEndFork()
+			time.Sleep(10 * time.Second)
+			release := b.suspendGraph(roomID)
+			f.connectAllExcept("")
+			time.Sleep(3 * time.Second)
+			release()
+			delayed := &testDevice{server: b, userID: "@u:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int), ageMs: ageMs}
+			delayed.connect(false)
+			time.Sleep(10 * time.Second)
+			if actual := delayed.getView().endReason; actual != expected {
+				f.t.Errorf("a join of the age %d ms has the end reason %v, expected %v", ageMs, actual, expected)
+			}
+		})
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A repetition is no new decision. In the search for reverted events it has the causal position of its original, so an
@@ -42,14 +41,14 @@ func (g *Graph) getOriginal(index nodeIndex) nodeIndex {
 
 func (g *Graph) isRepetition(index nodeIndex) bool { return g.getOriginal(index) != index }
 
-// GetRepetitionDelay returns the time from the requested event that body repeats to body, by their timestamps. It is 0 if
-// body is no repetition, or the graph lacks that event.
-func (g *Graph) GetRepetitionDelay(body *pb.Event) time.Duration {
-	original := g.findOriginal(g.findKey(describeBody(body).keyName), body.RepeatedEvent)
-	if original == noNode {
+// GetRepetitionDelay returns the time from the requested event that id repeats to the event id, by their timestamps. It is 0
+// unless the graph has id as a repetition.
+func (g *Graph) GetRepetitionDelay(id event.ID) time.Duration {
+	index, isPresent := g.findNode(id)
+	if !isPresent {
 		return 0
 	}
-	return max(time.UnixMilli(body.CreatedAtMs).Sub(time.UnixMilli(g.nodes.At(original).createdAtMs)), 0)
+	return max(time.UnixMilli(g.nodes.At(index).createdAtMs).Sub(time.UnixMilli(g.nodes.At(g.getOriginal(index)).createdAtMs)), 0)
 }
 
 // isSuperseded reports whether index is a repetition whose original a kept event replaces, other than a descendant of

@@ -39,7 +39,6 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore 
 	} else if notBefore == 0 {
 		return
 	}
-	decidedAt = decidedAt.Add(-r.state.GetRepetitionDelay(observed.Body)) // A repetition is no new decision.
 	r.pendingRemovals = r.pendingRemovals[max(len(r.pendingRemovals)+1-maxPendingRemovalCount, 0):]
 	r.pendingRemovals = append(r.pendingRemovals, removal{eventID: observed.ID, userID: userID, reason: reason, decidedAt: decidedAt})
 }
@@ -67,6 +66,8 @@ func (m *Machine) settleRemovals(r *Room) {
 	}
 	r.pendingRemovals = slices.DeleteFunc(r.pendingRemovals, func(pending removal) bool {
 		isAttached, hasTakenEffect := r.state.FindControlEvent(pending.eventID)
+		// A repetition is no new decision. Its original is known only once it is attached.
+		pending.decidedAt = pending.decidedAt.Add(-r.state.GetRepetitionDelay(pending.eventID))
 		if hasTakenEffect && pending.decidedAt > m.findRemoval(r, pending.userID).decidedAt {
 			if r.removals == nil {
 				r.removals = make(map[string]removal)

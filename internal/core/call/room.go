@@ -43,8 +43,8 @@ type RoomState interface {
 	FindLastJoin(userID string) event.ID
 	// IsEndedByRevertedExclusion reports whether a ban or kick that awaits its repetition ends a local entry.
 	IsEndedByRevertedExclusion(entry *roster.Entry) bool
-	// GetRepetitionDelay returns the time from the event that body repeats to body, or 0 if the graph has no such event.
-	GetRepetitionDelay(body *pb.Event) time.Duration
+	// GetRepetitionDelay returns the time from the event that id repeats to the event id, or 0 if the graph has no such event.
+	GetRepetitionDelay(id event.ID) time.Duration
 	// FindDenial returns why a user is outside the room, or nil.
 	FindDenial(userID string) *pb.Denial
 	// MayJoin is false only if a current copy of the room refuses the user.

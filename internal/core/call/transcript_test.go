@@ -86,7 +86,7 @@ func (*transcript) ListRevokedPrefixes(string) []uint64                     { re
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
 func (*transcript) IsEndedByRevertedExclusion(*roster.Entry) bool           { return false }
-func (*transcript) GetRepetitionDelay(*pb.Event) time.Duration              { return 0 }
+func (*transcript) GetRepetitionDelay(event.ID) time.Duration               { return 0 }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
 func (*transcript) DeferDecision() bool                                     { return false }
 func (*transcript) FindLastJoin(string) event.ID                            { return event.ID{} }
