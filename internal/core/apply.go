@@ -208,6 +208,9 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 			e.getWrites().PutLiveEntry(r.hash, applied)
 		}
 	case *pb.Event_CallLeave:
+		if writer == r.Own && source == fromPeer {
+			e.calls.RestoreExpiry(applied)
+		}
 		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		e.getWrites().PutLeave(r.hash, applied)
 		r.leaves.addLeave(applied.MembershipID)

@@ -213,3 +213,29 @@ func TestRejoinWithoutAnExpiryAcceptsNoInviteAfterAKick(t *testing.T) {
 		a.expectMembership(device.roomID, device.userID, pb.RoomMembership_ROOM_MEMBERSHIP_INVITE)
 	})
 }
+
+// The Expiry is lost with the disk of b, and a returns the leave.
+func TestRejoinAfterALostExpiryIsOrderedByItsLeave(t *testing.T) {
+	for _, expected := range []pb.LeaveReason{pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, pb.LeaveReason_LEAVE_REASON_CALL_ENDED} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			a, b := f.servers["a"], f.servers["b"]
+			roomID := f.joinAfterCallEnd().roomID
+			device := b.join("u", roomID)
+			time.Sleep(time.Second)
+			device.expireLease()
+			if expected == pb.LeaveReason_LEAVE_REASON_CALL_ENDED {
+				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+			}
+			b.restartWithEmptyDisk()
+			time.Sleep(10 * time.Second)
+			device = device.rejoinAfterEnd()
+			time.Sleep(time.Second)
+			if actual := device.getView().endReason; actual != expected {
+				t.Errorf("the rejoin has the end reason %v, expected %v", actual, expected)
+			}
+			if expected == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+				f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")
+			}
+		})
+	}
+}

@@ -131,6 +131,21 @@ func (m *Machine) recordExpiry(expired *membership) {
 	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
 }
 
+// RestoreExpiry must be called for each leave of this server that a peer returns. The Expiry of an expired lease was lost
+// with it, and the leave's control parents are the heads of that time.
+func (m *Machine) RestoreExpiry(leave *event.Event) {
+	content := leave.Body.GetCallLeave()
+	if content.Reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		return
+	}
+	deviceKey := ComputeDeviceKey(leave.RoomID, leave.Body.Sender, content.DeviceId)
+	if m.recovery.IsServing() && len(m.host.FindExpiry(deviceKey[:]).GetMembershipId()) > 0 {
+		return // It may be that of a later membership.
+	}
+	expiry := &pb.Expiry{DeviceKey: deviceKey[:], MembershipId: bytes.Clone(leave.MembershipID[:]), ControlParents: leave.Body.ControlParents}
+	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
+}
+
 // retainPredecessors records an Expiry for a rejoin that ends before its lease, so that a further rejoin inherits its
 // predecessors. The call page hangs up and rejoins at each reload. ended may be nil.
 func (m *Machine) retainPredecessors(ended *membership) {
