@@ -8,6 +8,12 @@ The kick's server returned and repeated it, and the device ended with `REMOVED_F
 **Cause.** Release 0.2 writes no event for the join of a joined user, so nothing supersedes the kick. Since two fixes, that also holds for [a kick with a later invite](lost-kick-not-repeated-before-invite.md)
 and for [a ban with its unban](reverted-unban-is-not-repeated.md). They stay, because without them a kicked device remains in the call.
 
-**Not tried.** The kick's server could take a call event that descends from the kick for a later join. But that release also admits automatic rejoins then, which must undo no kick.
+**Rejected, by reasoning.** The kick's server could take a call event that descends from the kick for a later join, and not repeat it. That would admit kicked users:
+
+- Release 0.2 signs the same event for an automatic rejoin as for a requested join. After an expired lease or a reload, the earlier events are the same too.
+- Without the repetition, that release also keeps the user's other devices from before the kick, and lets expired ones rejoin.
+- Call events arrive after control events, so every repeated kick would have to wait for the target's server.
+
+Only that server can sign the missing join, and release 0.2 cannot be changed.
 
 **Test.** `TestRepeatedKickUndoesNoLaterJoinOnAnEarlierRelease`, which is expected to fail.

@@ -8,6 +8,10 @@
 
 **Cost.** An upgraded server that has written no baseline behaves so after a restart too. A device that rejoined or updated its entry under release 0.2 after the kick stays, as it did under that release.
 
-**What remains.** The server cannot tell whether [an automatic rejoin](../test/known-issues/rejoin-after-an-unrecorded-join) continues a kicked membership, and refuses it. It also enforces the kick if the room has been locked since.
+**Rejoins.** The server at first refused every automatic rejoin of such a user. It now applies the same rule to [the control parents in the `Expiry`](expiry-before-a-restored-join.md), and writes no join, which would undo the kick for good.
+A real server that was upgraded from release 0.2 refused the rejoin without this, and admitted it with it. An `Expiry` that release 0.2 wrote has no parents, and is refused.
 
-**Tests.** `TestRevertedKickSparesAJoinThatRelease02DidNotRecord`, `TestRevertedBanEndsAJoinThatRelease02DidNotRecord` and `TestStoredRevertedKickEndsAnEarlierMembership`.
+**What remains.** The server [enforces the kick once the room is locked](../test/known-issues/lock-enforces-an-old-kick). Sparing an entry that does not descend from the lock was rejected, by reasoning: a lock names no call event,
+so a join before it looks like one on the other side of a cut, which the lock must drop.
+
+**Tests.** `TestRevertedKickForbidsNoRejoinAfterAnUnrecordedJoin`, `TestStoredRevertedKickForbidsTheRejoinOfAnEarlierMembership`, `TestRevertedKickSparesAJoinThatRelease02DidNotRecord`, `TestRevertedBanEndsAJoinThatRelease02DidNotRecord` and `TestStoredRevertedKickEndsAnEarlierMembership`.
