@@ -25,13 +25,11 @@ no longer gets a stay deleted at once.
 **Cost.** One optional field, which the previous release ignores. Every server probes its mirrors at a start and after a step of its clock. If the only mirror that
 answers is ahead by less than about two periods, stays last longer by that difference, until the next answer.
 
-**What remains.** The stored answer [lacks the downtime](../test/known-issues/clock-behind-without-a-witness/README.md), and a server that no mirror has ever answered has none. A peer that gets such a stay
-later cannot tell it from one that ended that long ago, which it must delete.
+**A fourth fix.** The stored answer lacks the downtime, and a server that no mirror has ever answered has none. Until a mirror answers in its run, the origin now marks its call events. Each server keeps
+a marked event for one period from its arrival too. If no mirror has answered that server either, the arrival times are provisional, and its first answer moves them up.
 
-| Not built | Why |
-| --- | --- |
-| Mark the stays that had no answer, and count them from their arrival | With every clock right, a server that fetches them late would keep them for up to two periods. |
-| Sign their leaves again at the first answer | A peer that returns can sweep before the copy arrives, and a restart of the origin loses the offset. |
+That costs one more optional field, and up to two small rows for each marked event. With every clock right, a server that fetches a marked stay late keeps it longer by that delay. This had been the reason against it,
+but a deletion is final. Signing the leaves again at the first answer was rejected by reasoning: a peer can sweep before the copy arrives. A server of release 0.2 ignores both fields.
 
 **Tests.** `TestOnlyATimeThatAPeerStatedOutlastsRestarts`, and `TestStaysOfAnOriginWhoseClockIsBehindLastTheirPeriod`,
-`TestStayLastsItsPeriodIfNoMirrorHasStatedItsTime` and `TestOnlyMirrorWhoseClockIsFarAheadDelaysNoDeletion` in `test/`.
+`TestStayLastsItsPeriodIfTheClockMissedADowntime`, `TestStayLastsItsPeriodIfNoMirrorHasStatedItsTime` and `TestOnlyMirrorWhoseClockIsFarAheadDelaysNoDeletion` in `test/`.

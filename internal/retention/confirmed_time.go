@@ -28,6 +28,8 @@ const (
 type ConfirmedClock struct {
 	// ListPeerTimes returns the wall clocks of the peers that answer. It may be nil.
 	ListPeerTimes func(ctx context.Context) []time.Time
+	// HasPeers reports whether ListPeerTimes has any peer to ask. It may be nil.
+	HasPeers func() bool
 
 	counted            time.Time
 	countedAt, savedAt clock.Time
@@ -47,7 +49,7 @@ type ConfirmedClock struct {
 func (c *ConfirmedClock) loadReference(now clock.Time, source *store.Store) error {
 	stored, err := source.ReadReferenceTime()
 	if err == nil {
-		c.storedReference = TimeReference{stored, now}
+		c.storedReference = TimeReference{counted: stored, countedAt: now}
 	}
 	return err
 }
@@ -116,7 +118,7 @@ func (c *ConfirmedClock) queryPeers(ctx context.Context, wall time.Time) {
 		c.counted, c.peerLead = c.counted.Add(c.peerLead), 0
 	}
 	if c.hasPeerAnswered {
-		c.reference = TimeReference{c.counted.Add(c.peerLead), c.countedAt}
+		c.reference = TimeReference{counted: c.counted.Add(c.peerLead), countedAt: c.countedAt}
 	}
 }
 
@@ -125,16 +127,31 @@ func (c *ConfirmedClock) queryPeers(ctx context.Context, wall time.Time) {
 type TimeReference struct {
 	counted   time.Time
 	countedAt clock.Time
+	// isAwaitingPeer is set until a peer has answered in this run, so counted may lack a downtime.
+	isAwaitingPeer bool
 }
 
-func (c *ConfirmedClock) getReference() TimeReference { return cmp.Or(c.reference, c.storedReference) }
+func (c *ConfirmedClock) getReference() TimeReference {
+	stored := c.storedReference
+	stored.isAwaitingPeer = c.HasPeers != nil && c.HasPeers()
+	return cmp.Or(c.reference, stored)
+}
+
+// dateArrivals must follow each advance, so that no sweep sees a step of the time that the arrivals lack.
+func (c *ConfirmedClock) dateArrivals(target *store.Store) error {
+	reference := c.getReference()
+	stated, _ := reference.getTimeAt(c.countedAt)
+	return target.DateArrivals(slices.MaxFunc([]time.Time{c.counted, stated}, time.Time.Compare), !reference.isAwaitingPeer)
+}
 
 func (r TimeReference) getTimeAt(now clock.Time) (_ time.Time, isKnown bool) {
 	return r.counted.Add(now.Sub(r.countedAt)), !r.counted.IsZero()
 }
 
-// ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early.
+// ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early, and
+// IsDateUnconfirmed if it may be.
 func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
+	body.IsDateUnconfirmed = r.isAwaitingPeer
 	if confirmed, isKnown := r.getTimeAt(now); isKnown && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
 		body.ConfirmedAtMs = confirmed.UnixMilli()
 	}

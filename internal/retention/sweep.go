@@ -135,6 +135,11 @@ func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, 
 }
 
 func (s *sweep) run(ctx context.Context) error {
+	if s.expiredBeforeMs != 0 {
+		if err := s.store.ExpireArrivals(s.expiredBeforeMs, s.maxConfirmedAtMs); err != nil {
+			return err
+		}
+	}
 	return scanRooms(s.store, nil, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
 		for origin, streams := range groupCallStreams(positions) {
 			for hasMore := s.expiredBeforeMs != 0 || s.erasures[origin] != nil; hasMore; {
@@ -171,6 +176,15 @@ func (s *sweep) getPeriodStartMs(candidate *event.Event) int64 {
 
 func (s *sweep) isExpired(candidate *event.Event) bool {
 	return s.expiredBeforeMs != 0 && s.getPeriodStartMs(candidate) < s.expiredBeforeMs
+}
+
+// isRecentArrival reports whether candidate has an unconfirmed date, and has been stored for less than the period.
+func (s *sweep) isRecentArrival(candidate *event.Event) bool {
+	if !candidate.Body.IsDateUnconfirmed {
+		return false
+	}
+	isRecent, err := s.store.HasArrival(candidate.ID)
+	return isRecent || err != nil // The error has failed the store.
 }
 
 // sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
@@ -248,7 +262,7 @@ func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams 
 		if stay == nil {
 			return true
 		}
-		stay.Events, stay.isRecent = append(stay.Events, key), stay.isRecent || !stay.IsErased && !s.isExpired(scanned)
+		stay.Events, stay.isRecent = append(stay.Events, key), stay.isRecent || !stay.IsErased && (!s.isExpired(scanned) || s.isRecentArrival(scanned))
 		if leave := scanned.Body.GetCallLeave(); leave != nil {
 			stay.HasLeave, stay.DeviceID = true, leave.DeviceId
 		} else if scanned.Body.GetCallEntry().Revision == 0 {

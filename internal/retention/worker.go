@@ -108,6 +108,9 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	}
 	pending = slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return slices.Contains(w.purged, erasure) })
 	now, isBehind, err := w.ConfirmedClock.advance(ctx, w.Clock, w.Store)
+	if err == nil {
+		err = w.ConfirmedClock.dateArrivals(w.Store)
+	}
 	if err != nil {
 		return err
 	}

@@ -173,6 +173,9 @@ func (t *Table) commitErasure(requested *pb.Erasure) {
 // ObserveEvent must be called for each newly stored event. If an erasure covers the event, that erasure becomes
 // pending again.
 func (t *Table) ObserveEvent(stored *event.Event) {
+	if stored.Stream.Class == event.ClassCall && stored.Body.IsDateUnconfirmed {
+		t.options.Pipeline.GetWrites().PutArrival(stored.ID)
+	}
 	datedAtMs := max(stored.Body.CreatedAtMs, stored.Body.ConfirmedAtMs)
 	if stored.Stream.Class == event.ClassCall && (t.oldestArrivalMs == nil || datedAtMs < *t.oldestArrivalMs) {
 		t.oldestArrivalMs = new(datedAtMs)

@@ -351,6 +351,9 @@ type Event struct {
 	// Set in a call event if the origin's mirrors show that its wall clock is behind. It is the time that they confirm, and
 	// the retention period counts from it.
 	ConfirmedAtMs int64 `protobuf:"varint,14,opt,name=confirmed_at_ms,json=confirmedAtMs,proto3" json:"confirmed_at_ms,omitempty"`
+	// Set in a call event if the origin has mirrors, and none has stated its time since the origin's start. Both dates may
+	// then be too early, so the retention period also counts from the event's arrival on each server.
+	IsDateUnconfirmed bool `protobuf:"varint,30,opt,name=is_date_unconfirmed,json=isDateUnconfirmed,proto3" json:"is_date_unconfirmed,omitempty"`
 	// Set in a control event of a room that was created with version 2, if the origin has nothing left to repeat there.
 	// The origin repeats what a resolution of version 2 undoes from this event on. Other servers ignore it.
 	IsBaseline bool `protobuf:"varint,13,opt,name=is_baseline,json=isBaseline,proto3" json:"is_baseline,omitempty"`
@@ -492,6 +495,13 @@ func (x *Event) GetConfirmedAtMs() int64 {
 		return x.ConfirmedAtMs
 	}
 	return 0
+}
+
+func (x *Event) GetIsDateUnconfirmed() bool {
+	if x != nil {
+		return x.IsDateUnconfirmed
+	}
+	return false
 }
 
 func (x *Event) GetIsBaseline() bool {
@@ -1244,7 +1254,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8c\b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbc\b\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1259,7 +1269,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	" \x01(\x0e2\x13.rollcall.v1.IntentR\x06intent\x12$\n" +
 	"\x0eintent_user_id\x18\v \x01(\fR\fintentUserId\x12(\n" +
 	"\x10erased_before_ms\x18\x0f \x01(\x03R\x0eerasedBeforeMs\x12&\n" +
-	"\x0fconfirmed_at_ms\x18\x0e \x01(\x03R\rconfirmedAtMs\x12\x1f\n" +
+	"\x0fconfirmed_at_ms\x18\x0e \x01(\x03R\rconfirmedAtMs\x12.\n" +
+	"\x13is_date_unconfirmed\x18\x1e \x01(\bR\x11isDateUnconfirmed\x12\x1f\n" +
 	"\vis_baseline\x18\r \x01(\bR\n" +
 	"isBaseline\x12%\n" +
 	"\x0erepeated_event\x18\x19 \x01(\fR\rrepeatedEvent\x121\n" +

@@ -1,0 +1,91 @@
+package store
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
+
+// The retention period of an event with an unconfirmed date counts from its arrival. Each key ends with half of the event's ID.
+const (
+	arrivalTimePrefix        = "h/time/"
+	undatedArrivalPrefix     = "h/undated/"
+	provisionalArrivalPrefix = "h/provisional/"
+
+	arrivalBatchLength = 4096
+)
+
+func encodeArrivalKey(prefix string, id event.ID) string { return prefix + string(id[:len(id)/2]) }
+
+// PutArrival records an event for DateArrivals.
+func (b *Batch) PutArrival(id event.ID) {
+	b.putRow([]byte(encodeArrivalKey(undatedArrivalPrefix, id)), nil)
+}
+
+// DateArrivals gives the time now to each arrival that has none. Unless isConfirmed, that time is provisional. The next
+// call with isConfirmed shifts all provisional times by the same amount, so that the latest becomes now.
+func (s *Store) DateArrivals(now time.Time, isConfirmed bool) error {
+	err := s.updateArrivals(undatedArrivalPrefix, func(batch *Batch, suffix string, _ int64) bool {
+		batch.deleteRow([]byte(undatedArrivalPrefix + suffix))
+		batch.putTime(arrivalTimePrefix+suffix, now)
+		if !isConfirmed {
+			batch.putTime(provisionalArrivalPrefix+suffix, now)
+		}
+		return true
+	})
+	if err != nil || !isConfirmed {
+		return err
+	}
+	var latestMs int64
+	err = s.updateArrivals(provisionalArrivalPrefix, func(_ *Batch, _ string, timeMs int64) bool { latestMs = max(latestMs, timeMs); return false })
+	if err != nil {
+		return err
+	}
+	return s.updateArrivals(provisionalArrivalPrefix, func(batch *Batch, suffix string, timeMs int64) bool {
+		batch.deleteRow([]byte(provisionalArrivalPrefix + suffix))
+		batch.putTime(arrivalTimePrefix+suffix, time.UnixMilli(timeMs+now.UnixMilli()-latestMs))
+		return true
+	})
+}
+
+// ExpireArrivals deletes the dated arrivals whose time is not between firstMs and lastMs.
+func (s *Store) ExpireArrivals(firstMs, lastMs int64) error {
+	return s.updateArrivals(arrivalTimePrefix, func(batch *Batch, suffix string, timeMs int64) bool {
+		if firstMs <= timeMs && timeMs <= lastMs {
+			return false
+		}
+		batch.deleteRow([]byte(arrivalTimePrefix + suffix))
+		batch.deleteRow([]byte(provisionalArrivalPrefix + suffix))
+		return true
+	})
+}
+
+// HasArrival reports whether an event of PutArrival has yet to be deleted by ExpireArrivals.
+func (s *Store) HasArrival(id event.ID) (bool, error) {
+	value, err := s.getRow([]byte(encodeArrivalKey(undatedArrivalPrefix, id)))
+	if value == nil && err == nil {
+		value, err = s.getRow([]byte(encodeArrivalKey(arrivalTimePrefix, id)))
+	}
+	return value != nil, err
+}
+
+// updateArrivals applies the writes of update for each row with prefix. update reports whether it has written any.
+func (s *Store) updateArrivals(prefix string, update func(batch *Batch, suffix string, timeMs int64) bool) error {
+	for start := prefix; ; {
+		batch, rowCount := s.NewBatch(), 0
+		err := s.scanRows([]byte(prefix), []byte(start), func(key, value []byte) (bool, error) {
+			timeMs, _ := strconv.ParseInt(string(value), 10, 64) // An undated row is empty.
+			if start = string(key); update(batch, start[len(prefix):], timeMs) {
+				rowCount++
+			}
+			return rowCount < arrivalBatchLength, nil
+		})
+		if err != nil || rowCount == 0 {
+			return err
+		}
+		if err := s.applyAndSync(batch); err != nil || rowCount < arrivalBatchLength {
+			return err
+		}
+	}
+}
