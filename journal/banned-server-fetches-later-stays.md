@@ -9,8 +9,8 @@
 **Fix.** The event must also be dated no later than the former server's last exit. A user's resolved member event caps that date, so a banned server gains nothing from a future-dated leave on old parents.
 Control events name no call events, so only clocks can order the two.
 
-**Cost.** A restored former server [does not get back](../test/known-issues/restore-omits-stays-of-a-left-room) other servers' events from just before its exit, for as long as the clock that dated the exit was behind.
+**Cost.** A restored former server [does not get back](clocks-bound-a-former-servers-reads.md) other servers' events from just before its exit, for as long as the clock that dated the exit was behind.
 
-**Not covered.** If that clock was ahead, concurrent events within its error are [still served](../test/known-issues/banned-server-reads-concurrent-stays). Their origin would have pushed them to a reachable server anyway.
+**Not covered.** If that clock was ahead, concurrent events within its error are [still served](clocks-bound-a-former-servers-reads.md). Their origin would have pushed them to a reachable server anyway.
 
 **Test.** `TestReadFilterHidesConcurrentEventsDatedAfterTheExit`.

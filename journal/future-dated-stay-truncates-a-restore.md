@@ -10,6 +10,6 @@
 
 **Cost.** A former server's fetch reads up to two more pages, which are charged to its quota.
 
-**Not covered.** Future-dated events that no such join follows [within one page](../test/known-issues/many-future-dated-stays). The bound limits the time of the core's turn.
+**Not covered.** Future-dated events that no such join follows [within one page](clocks-bound-a-former-servers-reads.md). The bound limits the time of the core's turn.
 
 **Test.** `TestRestoredFormerServerFetchesTheStaysAfterAFutureDatedOne`.

@@ -7,56 +7,19 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// offsetWallClock adds offset to the wall time of Clock.
-type offsetWallClock struct {
-	clock.Clock
-	offset time.Duration
-}
-
-func (c offsetWallClock) WallTime() time.Time { return c.Clock.WallTime().Add(c.offset) }
-
-// shareRoomWithClockOffset returns a room of abc, whose owner's server a has a wall clock that is wrong by offset.
-func (f *testFederation) shareRoomWithClockOffset(offset time.Duration) string {
-	a := f.servers["a"]
-	a.clock = offsetWallClock{f.clock, offset}
-	a.restart()
-	time.Sleep(time.Second)
-	return f.shareRoom(abc...)
-}
-
-// R10: b has received the ban before it is connected to c again.
-func TestBannedServerFetchesNoLaterStayIfTheBansClockWasAhead(t *testing.T) {
-	runFederation(t, abc, func(f *testFederation) {
-		b, roomID := f.servers["b"], f.shareRoomWithClockOffset(time.Hour)
-		b.isolate()
-		f.servers["a"].applyMemberAction("owner", roomID, "@u:c", requests.ActionBan)
-		time.Sleep(20 * time.Second)
-		b.visitCall("u", roomID)
-		f.connect("a", "b")
-		time.Sleep(10 * time.Second)
-		f.servers["c"].restartWithEmptyDisk()
-		time.Sleep(10 * time.Second)
-		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"b": 2, "c": 0})
-	})
-}
-
-// D3: c had the stay before it lost its disk.
-func TestRestoredFormerServerFetchesEarlierStaysIfTheKicksClockWasBehind(t *testing.T) {
+// D3: a and b lose their read limits with their disks.
+func TestRestoredFormerServerFetchesEarlierStaysFromRestoredPeers(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		roomID := f.shareRoomWithClockOffset(-time.Hour)
 		f.servers["b"].visitCall("u", roomID)
 		f.servers["a"].applyMemberAction("owner", roomID, "@u:c", requests.ActionLeave)
-		time.Sleep(10 * time.Second)
-		f.servers["c"].restartWithEmptyDisk()
+		for _, name := range abc {
+			time.Sleep(10 * time.Second)
+			f.servers[name].restartWithEmptyDisk()
+		}
 		time.Sleep(10 * time.Second)
 		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"b": 2, "c": 2})
 	})
-}
-
-// D3: the future-dated events exceed a history page.
-func TestRestoredFormerServerFetchesTheStaysAfterManyFutureDatedOnes(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) { f.checkRestoreAfterFutureDatedStays(1500) })
 }

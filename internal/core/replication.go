@@ -5,6 +5,8 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -16,6 +18,9 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 		if stored.Position.Deletion != nil {
 			e.getWrites().PutDeletion(stored.Room.ID, stored.Position)
 		}
+	}
+	for _, changed := range ready.ReadLimits {
+		e.getWrites().PutReadLimit(store.HashRoomID(changed.Reader.Room.ID), changed.Reader.Peer.Name, changed.Limit)
 	}
 	for _, page := range ready.HistoryPages {
 		e.sendFrames(e.ensurePeer(page.Peer.Name), federation.LaneHistory, page.Frames)
@@ -115,6 +120,13 @@ func (h roomHistory) ReadLiveEntry(id event.MembershipID) *pb.SignedEvent {
 		return &pb.SignedEvent{}
 	}
 	return live.Signed
+}
+
+// FindReadLimit does not split the open batch. The room's load has applied the earlier writes, and replication caches the later ones.
+func (h roomHistory) FindReadLimit(serverName string) stream.ReadLimit {
+	limit, err := h.room.engine.options.Store.FindReadLimit(h.room.hash, serverName)
+	h.room.engine.checkStore(err)
+	return limit
 }
 
 func (h roomHistory) IsCreated() bool { return h.room.isCreated() }

@@ -65,3 +65,18 @@ func TestReadFilterHidesConcurrentEventsDatedAfterTheExit(t *testing.T) {
 		}
 	}
 }
+
+func TestUnbanDoesNotExtendTheReadFilter(t *testing.T) {
+	f := newFixture(t)
+	before := f.send(setName(creator, "before"))
+	f.send(ban(creator, member))
+	exitAtMs := f.events[len(f.events)-1].Body.CreatedAtMs
+	futureDated, lifting := leave(member), kick(creator, member)
+	futureDated.CreatedAtMs, lifting.CreatedAtMs = exitAtMs+1000, exitAtMs+2000
+	f.sendAt(futureDated, before)
+	lifting.Intent = intentUnban
+	f.send(lifting)
+	if f.BuildReadFilter("c")(&event.Event{Body: &pb.Event{ControlParents: [][]byte{before[:]}, CreatedAtMs: exitAtMs + 1}}) {
+		t.Error("an event dated after the ban is readable")
+	}
+}

@@ -25,6 +25,7 @@ const (
 	prefixSnapshot = 'g' // room hash, generation, chunk index: part of a snapshot of the control graph
 	prefixProof    = 'p' // room hash, server name, zero byte, is_relayed, is_exclusion, event ID: ProofLink
 	prefixBacklog  = 'w' // room hash, ID of an unattached control event: nothing
+	prefixReader   = 'r' // room hash, server name: its read limit
 	prefixActive   = 'a' // room ID: nothing
 	prefixJoined   = 'u' // local user ID, zero byte, room hash: nothing
 	prefixAccess   = 'x' // user ID, zero byte, device ID: AccessRule

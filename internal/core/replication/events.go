@@ -21,6 +21,8 @@ type Arrival struct {
 	event    *event.Event
 	position *stream.Position
 	previous stream.Watermark
+	// target is the result of findTargetedParticipant before the event.
+	target *Origin
 }
 
 // HasGapBefore reports whether an event of the origin is ahead of its stream.
@@ -40,6 +42,10 @@ func (m *Machine) BeginEvent(writer *Origin, arrived *event.Event, isCheckpoint 
 		// A renewal that preceded the event says nothing about it.
 		m.detachOrigin(writer)
 	}
+	if a.IsNew && arrived.Stream.Class == event.ClassCall {
+		m.closeReadLimits(writer.Room)
+	}
+	a.target = writer.Room.findTargetedParticipant(arrived)
 	return a
 }
 
@@ -73,6 +79,13 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 	}
 	if a.IsNew && !isLocal {
 		m.scheduleComparison(writer, position)
+	}
+	switch {
+	case a.IsNew && !isLocal && (writer == writer.Room.Own || !m.hasReplayed):
+		m.discardReadLimits(writer.Room)
+	case isLocal && a.target != nil && !a.target.IsParticipant:
+		// Every stored event precedes an exit that this server decides, even if the target has no link.
+		m.closeReadLimit(a.target)
 	}
 	return changed
 }

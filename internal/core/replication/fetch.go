@@ -271,9 +271,13 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 		served := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless)
 		// Control events go first, since joins wait for them.
 		slices.SortStableFunc(served, func(a, b stream.Watermark) int { return cmp.Compare(a.Stream.Class, b.Stream.Class) })
-		if mayRead {
+		switch {
+		case mayRead:
+			m.openReadLimit(reader)
 			page.Events = m.readEvents(reader, served, MaxPageSize)
-		} else {
+		case reader.getReadLimit().State == stream.ReadLimitClosed:
+			page.Events = m.readLimitedEvents(reader, served)
+		default:
 			page.Events = m.readFormerEvents(reader, served)
 		}
 		if acceptsDeletions {

@@ -78,13 +78,18 @@ func (m *Machine) sendFinalSummary(recipient *Origin, isAnswer, needsAnswer bool
 	m.SendToPeer(recipient.Peer, newSummaryMessage(r.ID, &pb.RoomSummary{Marks: r.encodeWatermarks(), IsAnswer: isAnswer, NeedsAnswer: needsAnswer}))
 }
 
-// readFormerEvents returns a history page for a former server. It ends each call stream of another origin after the last
-// event that reader could read before its last user left.
+// mayAlwaysRead reports whether the former server o may fetch every event of a stream.
+func (o *Origin) mayAlwaysRead(checked event.Stream) bool {
+	return checked.Class == event.ClassControl || checked.Origin == o.Peer.Name
+}
+
+// readFormerEvents returns a history page for a former server whose read limit is unknown. It ends each call stream of
+// another origin after the last event whose parents and date precede the exit of the last user of reader.
 func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent) {
 	history, sizeLimit, lookaheadLimit, cost := reader.Room.history, MaxPageSize, MaxPageSize, 0
 	var filter func(*event.Event) bool
 	isReadable := func(checked *event.Event) bool {
-		if checked.Stream.Class == event.ClassControl || checked.Stream.Origin == reader.Peer.Name {
+		if reader.mayAlwaysRead(checked.Stream) {
 			return true
 		}
 		if filter == nil {

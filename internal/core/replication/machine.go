@@ -41,6 +41,8 @@ type History interface {
 	IsCreated() bool
 	// WasAdmitted reports whether a user of the server has ever joined.
 	WasAdmitted(serverName string) bool
+	// FindReadLimit returns the last of Ready.ReadLimits for the server.
+	FindReadLimit(serverName string) stream.ReadLimit
 	// BuildReadFilter returns which call events the server could read before its last user left, and the work that this took, in events.
 	BuildReadFilter(serverName string) (isReadable func(*event.Event) bool, cost int)
 	// IsSuspended reports whether the server has exceeded its quota of control events.
@@ -63,6 +65,8 @@ type History interface {
 type Ready struct {
 	// Positions are stored. Their digests have been computed again.
 	Positions []RoomPosition
+	// ReadLimits are stored.
+	ReadLimits []OriginReadLimit
 	// HistoryPages are sent on the history lane, once the open batch is durable.
 	HistoryPages []Outgoing
 	// LinkChanges has the peers whose NeedsLink may have changed.
@@ -81,6 +85,12 @@ type Ready struct {
 type RoomPosition struct {
 	Room     *Room
 	Position *stream.Position
+}
+
+// OriginReadLimit is a read limit to store.
+type OriginReadLimit struct {
+	Reader *Origin
+	Limit  stream.ReadLimit
 }
 
 // Outgoing is encoded frames for one peer.

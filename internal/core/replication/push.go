@@ -41,6 +41,9 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		m.askForOmittedOffers(remote) // It may have been an outsider.
 		m.checkRemoval(remote)
 		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
+		if mayRead {
+			m.openReadLimit(remote)
+		}
 		startsPushing := !remote.isPushing && (mayRead || enteringUserID != "")
 		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents)
 		isAskDue := !remote.isPushing && remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks

@@ -63,6 +63,8 @@ type Origin struct {
 	isAwaitingWatermarks bool
 	// interruptedOffers is the offers of the last link, until the peer's next summary.
 	interruptedOffers []historyOffer
+	// readLimit is nil until getReadLimit has read it.
+	readLimit *stream.ReadLimit
 	exchange
 }
 
@@ -233,6 +235,9 @@ func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
 	if own := o.Room.Own; o.IsParticipant && !isParticipant && o != own && own.IsParticipant {
 		// The server may lack the event that removed its last user, and that event's origin may be gone.
 		m.askForWatermarks(o)
+	}
+	if o.IsParticipant && !isParticipant && o.getReadLimit().State == stream.ReadLimitOpen {
+		m.closeReadLimit(o)
 	}
 	m.updateParticipant(o, isParticipant)
 }

@@ -64,6 +64,7 @@ func (s *transcript) IsCreated() bool                                { return s.
 func (s *transcript) WasAdmitted(name string) bool {
 	return s.room.FindOrigin(name) != nil && s.room.FindOrigin(name).IsParticipant
 }
+func (*transcript) FindReadLimit(string) stream.ReadLimit { return stream.ReadLimit{} }
 func (*transcript) BuildReadFilter(string) (func(*event.Event) bool, int) {
 	return func(*event.Event) bool { return false }, 0
 }

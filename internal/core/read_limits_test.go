@@ -1,0 +1,110 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+// offsetWallClock adds offset to the wall time of Clock.
+type offsetWallClock struct {
+	clock.Clock
+	offset time.Duration
+}
+
+func (c offsetWallClock) WallTime() time.Time { return c.Clock.WallTime().Add(c.offset) }
+
+// shareRoomWithClockOffset returns a room of abc, whose owner's server a has a wall clock that is wrong by offset.
+func (f *testFederation) shareRoomWithClockOffset(offset time.Duration) string {
+	a := f.servers["a"]
+	a.clock = offsetWallClock{f.clock, offset}
+	a.restart()
+	time.Sleep(time.Second)
+	return f.shareRoom(abc...)
+}
+
+// R10: b has received the ban before it is connected to c again.
+func TestBannedServerFetchesNoLaterStayIfTheBansClockWasAhead(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.shareRoomWithClockOffset(time.Hour)
+		b.isolate()
+		f.servers["a"].applyMemberAction("owner", roomID, "@u:c", requests.ActionBan)
+		time.Sleep(20 * time.Second)
+		b.visitCall("u", roomID)
+		f.connect("a", "b")
+		time.Sleep(10 * time.Second)
+		f.servers["c"].restartWithEmptyDisk()
+		time.Sleep(10 * time.Second)
+		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"b": 2, "c": 0})
+	})
+}
+
+// D3: c had the stay before it lost its disk.
+func TestRestoredFormerServerFetchesEarlierStaysIfTheKicksClockWasBehind(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID := f.shareRoomWithClockOffset(-time.Hour)
+		f.servers["b"].visitCall("u", roomID)
+		f.servers["a"].applyMemberAction("owner", roomID, "@u:c", requests.ActionLeave)
+		time.Sleep(10 * time.Second)
+		f.servers["c"].restartWithEmptyDisk()
+		time.Sleep(10 * time.Second)
+		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"b": 2, "c": 2})
+	})
+}
+
+// D3: the future-dated events exceed a history page.
+func TestRestoredFormerServerFetchesTheStaysAfterManyFutureDatedOnes(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) { f.checkRestoreAfterFutureDatedStays(1500) })
+}
+
+// D3: the kick has seen neither the stay nor its control parent, and is dated before both.
+func TestRestoredFormerServerFetchesTheStaysThatWereConcurrentWithItsKick(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom(abc...)
+		a.isolate()
+		a.applyMemberAction("owner", roomID, "@u:c", requests.ActionLeave)
+		b.visitCall("concurrent", roomID)
+		f.connect("a", "b")
+		time.Sleep(10 * time.Second)
+		b.visitCall("later", roomID)
+		b.restart()
+		f.servers["c"].restartWithEmptyDisk()
+		time.Sleep(10 * time.Second)
+		f.expectCallEventCounts(roomID, "@concurrent:b", map[string]int{"b": 2, "c": 2})
+		f.expectCallEventCounts(roomID, "@later:b", map[string]int{"b": 2, "c": 0})
+	})
+}
+
+// R10: b crashes with its link to c up, so it never sees that link end.
+func TestBannedServerFetchesNoStayThatARestartedServerRecordedBeforeTheBanArrived(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, c, roomID := f.servers["a"], f.servers["b"], f.servers["c"], f.shareRoomWithClockOffset(time.Hour)
+		b.visitCall("u", roomID)
+		b.crash()
+		a.applyMemberAction("owner", roomID, "@u:c", requests.ActionBan)
+		a.crash()
+		c.crash()
+		b.start()
+		time.Sleep(10 * time.Second)
+		b.visitCall("u", roomID)
+		a.start()
+		time.Sleep(10 * time.Second)
+		c.start()
+		time.Sleep(10 * time.Second)
+		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"a": 4, "c": 2})
+	})
+}
+
+func TestServerThatWasDownAtItsKickFetchesTheEarlierStays(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		c, roomID := f.servers["c"], f.shareRoomWithClockOffset(-time.Hour)
+		c.crash()
+		f.servers["b"].visitCall("u", roomID)
+		f.servers["a"].applyMemberAction("owner", roomID, "@u:c", requests.ActionLeave)
+		c.start()
+		time.Sleep(10 * time.Second)
+		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"c": 2})
+	})
+}

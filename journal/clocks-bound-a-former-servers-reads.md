@@ -1,0 +1,25 @@
+# Wall clocks decided which stays a former server could read
+
+**Found by** model testers and a model developer, as gaps in [three](restore-omits-stays-of-left-rooms.md) [earlier](banned-server-fetches-later-stays.md) [fixes](future-dated-stay-truncates-a-restore.md).
+
+**How it showed.** A restored server silently lacked stays of a room that it had left, if the exit's clock was behind, the exit was concurrent with them, or many future-dated stays preceded them (D3).
+A banned server fetched a cut-off server's later stays if the ban's clock was ahead (R10).
+
+**Cause.** Control events name no call events, so peers ordered the two by date.
+
+**Fix.** Each server stores a *read limit* for each peer and room: its positions in the call streams when that peer was last both linked and in the room. The peer could have fetched all of that, and it got
+each of its events from some server in that state. The server that kicks or bans it uses its present positions. A server that recovers lost events in a room discards its limits there, since they may be too low.
+
+| Rejected | Why |
+| --- | --- |
+| The positions when a peer learns of the exit | A cut-off peer has recorded later stays by then. |
+| Positions in the exit event | They exceed its 8 KiB and its reserved quota, and show attendance to the leaver. With concurrent exits, no event is known to be the last. |
+| Positions in the leaver's mirrored log | They are lost if its mirrors are down, and a peer cannot verify one whose event is erased. |
+
+**Cost.** One row for each room and peer, which earlier releases ignore. A server that was unreachable before its own user left gets no stays from that time, and one that only a since revoked server had sent it can stay lost.
+A cut link counts as up for 3 s, and events that were sent on it stay readable.
+
+**Not covered.** A peer [without a limit](../test/known-issues/exit-without-a-read-limit) still compares dates. Serving nothing would lose every earlier exit's stays under correct clocks too.
+In that comparison, an unban let a banned server's future-dated leave count up to the unban's date. The ban now caps it.
+
+**Tests.** `internal/core/read_limits_test.go` and `TestUnbanDoesNotExtendTheReadFilter`.
