@@ -17,7 +17,7 @@ gets the deleted ranges too, or an erasure would end the fetch.
 
 **Cost.** A fetch by a former server takes one pass over the room's control graph, in the core's turn. It is charged to that server's quota.
 
-**Not covered.** A peer of release 0.2 still [serves only control events](../test/known-issues/restore-omits-stays-of-a-left-room). A stream ends at its first event that follows a control event which the exit had not seen, and a join that was only
+**Not covered.** A peer of release 0.2 still [serves only control events](export-omits-what-an-old-peer-refuses.md). A stream ends at its first event that follows a control event which the exit had not seen, and a join that was only
 revoked covers no later event. As before the loss, a stay that outlasted the exit has no end on the former server.
 
 **Tests.** `TestRestoredServerFetchesTheStaysUpToItsExitFromARoom`, `TestRestoredFormerServerListsNoStayThatOutlastedItsExit` and `TestReadFilterEndsAtTheExitOfAServer`.

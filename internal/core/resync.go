@@ -55,6 +55,9 @@ func (e *Engine) WaitForResync(ctx context.Context) error {
 	if len(progress.LinkedPeers) > 0 {
 		return e.newResyncError(progress.LinkedPeers...)
 	}
+	if len(progress.OutdatedPeers) > 0 {
+		return e.newOutdatedPeerError(progress.OutdatedPeers...)
+	}
 	for cursor, hasMore := []byte(nil), len(progress.UnlinkedPeers) > 0; hasMore; hasMore = cursor != nil {
 		var rooms []store.RoomDigest
 		err := e.options.Store.RunRead(func() (err error) {
@@ -74,11 +77,20 @@ func (e *Engine) WaitForResync(ctx context.Context) error {
 }
 
 // checkResync fails if r may lack lost events, because no participant has been heard and some server of r is not compared.
+// In a room that this server has left, every server must be compared.
 func (e *Engine) checkResync(r *room) error {
+	for _, remote := range r.ListRemoteOrigins() {
+		if e.resync.NeedsUpgrade(remote.Peer.Name) && r.IsFormerServerTo(remote.Peer.Name) {
+			return e.newOutdatedPeerError(remote.Peer.Name)
+		}
+	}
 	var names []string
 	for _, remote := range r.ListRemoteOrigins() {
 		switch {
-		case remote.HasSummary() && remote.IsParticipant:
+		case r.IsFormerServerTo(remote.Peer.Name) && e.resync.MayHaveLostEvents(remote.Peer.Name):
+			// Each peer has its own read limit, so one summary is not enough.
+			names = append(names, remote.Peer.Name)
+		case remote.HasSummary() && remote.IsParticipant && !r.IsFormerServerTo(remote.Peer.Name):
 			return nil
 		case !remote.HasSummary() && len(remote.Streams) > 0 && e.resync.MayHaveLostEvents(remote.Peer.Name):
 			names = append(names, remote.Peer.Name)
@@ -100,6 +112,12 @@ func (e requestHost) CheckUnknownRooms() error {
 func (e *Engine) newResyncError(peerNames ...string) error {
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 		"the history is incomplete: server %s has lost data, and has yet to compare its rooms with %s; revoke a server that is gone for good",
+		e.options.ServerName, strings.Join(peerNames, ", "))
+}
+
+func (e *Engine) newOutdatedPeerError(peerNames ...string) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the history may be incomplete: server %s has lost data, and release 0.2 returns no stay of a room that it has left; upgrade %s",
 		e.options.ServerName, strings.Join(peerNames, ", "))
 }
 

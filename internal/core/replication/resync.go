@@ -33,6 +33,12 @@ func (m *Machine) FinishResync(r *Room, p *Peer, isOverdue bool) bool {
 	return isFinished
 }
 
+// IsFormerServerTo reports whether this server has left r, and another server of r therefore pushes nothing to it.
+func (r *Room) IsFormerServerTo(peerName string) bool {
+	remote := r.FindOrigin(peerName)
+	return !r.Own.IsParticipant && r.Own.wasAdmitted() && remote != nil && remote.wasAdmitted() && !remote.hasStated
+}
+
 // markOwingUnlessResyncing keeps a server that is down from holding every compared room in memory. The peer from which
 // the events come has owed them to it.
 func (m *Machine) markOwingUnlessResyncing(r *Room) {

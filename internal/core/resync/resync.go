@@ -84,7 +84,11 @@ type job struct {
 	// queue has the IDs of the rooms that differ, and running when the exchange of each room began.
 	queue   []string
 	running map[string]clock.Time
+	// hasRefusedRoom is set if the peer, which lacksLists, has refused the call events of a room that this server has left.
+	hasRefusedRoom bool
 }
+
+func (j *job) hasEnded() bool { return j.hasListEnded && len(j.queue)+len(j.running) == 0 }
 
 // New returns a Table that continues the comparisons after an earlier loss. With needsRestore it begins them again.
 func New(options Options, needsRestore bool) *Table {
@@ -140,7 +144,15 @@ func (t *Table) RecordStart() {
 
 // MayHaveLostEvents reports whether serverName has yet to be compared after a loss.
 func (t *Table) MayHaveLostEvents(serverName string) bool {
-	return t.jobs[serverName] != nil && t.jobs[serverName].isAfterLoss
+	j := t.jobs[serverName]
+	return j != nil && j.isAfterLoss && !t.NeedsUpgrade(serverName)
+}
+
+// NeedsUpgrade reports whether serverName has been compared after a loss, except for the call events of rooms that this server
+// has left, which release 0.2 does not serve. The comparison begins again on each new link.
+func (t *Table) NeedsUpgrade(serverName string) bool {
+	j := t.jobs[serverName]
+	return j != nil && j.hasRefusedRoom && j.hasEnded()
 }
 
 // Progress says which comparisons are not finished.
@@ -149,11 +161,17 @@ type Progress struct {
 	IsRunning bool
 	// LinkedPeers and UnlinkedPeers are the servers for which MayHaveLostEvents holds, sorted.
 	LinkedPeers, UnlinkedPeers []string
+	// OutdatedPeers has those for which NeedsUpgrade holds, sorted.
+	OutdatedPeers []string
 }
 
 // GetProgress returns the present Progress.
 func (t *Table) GetProgress() (progress Progress) {
 	for _, name := range slices.Sorted(maps.Keys(t.jobs)) {
+		if t.NeedsUpgrade(name) {
+			progress.OutdatedPeers = append(progress.OutdatedPeers, name)
+			continue
+		}
 		j := t.jobs[name]
 		progress.IsRunning = progress.IsRunning || j.peer.IsLinked() || j.isRetained || j.dialledAt == 0
 		switch {
@@ -174,7 +192,7 @@ func (t *Table) Tick(now clock.Time) {
 		if isActive {
 			t.advanceJob(j, now)
 		}
-		if !isActive || j.hasListEnded && len(j.queue)+len(j.running) == 0 {
+		if !isActive || j.hasEnded() && !j.hasRefusedRoom {
 			t.setRetained(j, false)
 			delete(t.jobs, name)
 			if j.isAfterLoss {
@@ -197,10 +215,17 @@ func (t *Table) advanceJob(j *job, now clock.Time) {
 		j.linkEpoch, j.requestedAt, j.hasSentPage, j.lacksLists = epoch, 0, false, false
 		j.queue = slices.AppendSeq(j.queue, maps.Keys(j.running))
 		clear(j.running)
+		if j.hasRefusedRoom {
+			j.cursor, j.queue, j.hasListEnded, j.hasRefusedRoom = nil, nil, false, false
+		}
 	}
 	maps.DeleteFunc(j.running, func(roomID string, startedAt clock.Time) bool {
 		r, err := t.options.Host.FindRoom(roomID)
-		return err == nil && t.options.Replication.FinishResync(r, j.peer, now.Sub(startedAt) >= summaryTimeout)
+		isFinished := err == nil && t.options.Replication.FinishResync(r, j.peer, now.Sub(startedAt) >= summaryTimeout)
+		if isFinished && j.isAfterLoss && j.lacksLists && r != nil && r.IsFormerServerTo(j.peer.Name) {
+			j.hasRefusedRoom = true
+		}
+		return isFinished
 	})
 	for len(j.queue) > 0 && len(j.running) < maxRunningCount && t.loads.Tokens() >= 1 {
 		r, err := t.options.Host.FindRoom(j.queue[0])
