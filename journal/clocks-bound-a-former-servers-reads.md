@@ -3,6 +3,7 @@
 **Found by** model testers and a model developer, as gaps in [three](restore-omits-stays-of-left-rooms.md) [earlier](banned-server-fetches-later-stays.md) [fixes](future-dated-stay-truncates-a-restore.md).
 
 **How it showed.** A restored server silently lacked stays of a room that it had left, if the exit's clock was behind, the exit was concurrent with them, or many future-dated stays preceded them (D3).
+So it did, on real processes, if their origin's only mirror had a fast clock, which raised `confirmed_at_ms`.
 A banned server fetched a cut-off server's later stays if the ban's clock was ahead (R10).
 
 **Cause.** Control events name no call events, so peers ordered the two by date.
@@ -22,4 +23,4 @@ A cut link counts as up for 3 s, and events that were sent on it stay readable.
 **Not covered.** A peer [without a limit](../test/known-issues/exit-without-a-read-limit) still compares dates. Serving nothing would lose every earlier exit's stays under correct clocks too.
 In that comparison, an unban let a banned server's future-dated leave count up to the unban's date. The ban now caps it.
 
-**Tests.** `internal/core/read_limits_test.go` and `TestUnbanDoesNotExtendTheReadFilter`.
+**Tests.** `internal/core/read_limits_test.go`, `test/former_server_test.go` and `TestUnbanDoesNotExtendTheReadFilter`.
