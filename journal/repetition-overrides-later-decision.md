@@ -24,4 +24,7 @@
 **What remains.** The resolution of version 2 cannot change, so a superseded repetition can be in force until the reversal's server has merged it, and a repeated ban or kick then [ends its target's call](../test/known-issues/repeated-ban-ends-a-call), unless that happens within the same heal.
 A server of release 0.2 repeats no reversal, and acknowledges requests by the resolved state alone.
 
+**Failed attempt.** The server of the superseded repetition signed the unban and the invite again, in the name of the ban's sender. The device then rejoined while the unban's server was cut off. But that gives the unban an authority
+that it never had, and no resolution reads `repeated_event`. In a test of four servers, a concurrent demotion of the unban's sender arrived later, and the ban was lost on every server in 20 of 20 runs, against none without the change.
+
 **Tests.** `internal/core/superseded_repetitions_test.go`. On four real servers, one of them of release 0.2, the unlock, the unban, the join and the invite were each overridden without the fix, and kept with it.
