@@ -10,6 +10,6 @@
 
 **Cost.** A new field in the nodes' reports, and about 2 s for each erasure. A server does not confirm while one of its nodes is down or runs release 0.2. It logs those nodes, and goes on deleting.
 
-**Not covered.** A mirror acknowledges a compacted log [before it has purged](../test/known-issues/mirror-purges-after-its-acknowledgement) the old, encrypted one.
+A mirror's copy of the log had [the same gap](erasure-confirmed-before-mirror-purge.md).
 
 **Test.** `TestErasureIsConfirmedOnlyAfterEveryNodesPurge`. It hung until its fsyncs took no time: virtual time stops while a write waits for the mutex under which Pebble rotates its log.

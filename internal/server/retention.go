@@ -32,6 +32,20 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 	return group.Wait()
 }
 
+// isPurged reports whether every node has served the latest purge request. An error ends the run, and counts as false.
+func (r *run) isPurged(ctx context.Context) bool {
+	hasRequest, err := r.store.HasPurgeRequest()
+	if !hasRequest {
+		return err == nil
+	}
+	if r.leadership != nil {
+		addresses, err := r.leadership.ListUnpurgedNodes(ctx)
+		return len(addresses) == 0 && err == nil
+	}
+	pending, err := r.store.FindPurgeRequest()
+	return pending == nil && err == nil
+}
+
 // listMirrorTimes returns the wall clocks of the mirrors that answer.
 func (r *run) listMirrorTimes(ctx context.Context) (times []time.Time) {
 	for _, status := range r.mirror.ListMirrors() {

@@ -35,6 +35,12 @@ const (
 // RequestPurge asks every node to purge what is deleted up to this batch.
 func (b *Batch) RequestPurge() { b.putRow([]byte(purgeRequestKey), []byte(rand.Text())) }
 
+// HasPurgeRequest reports whether a purge has ever been requested.
+func (s *Store) HasPurgeRequest() (bool, error) {
+	request, err := s.getRow([]byte(purgeRequestKey))
+	return request != nil, err
+}
+
 // FindPurgeRequest returns the latest request, or nil if this node has served it.
 func (s *Store) FindPurgeRequest() ([]byte, error) {
 	request, requestError := s.getRow([]byte(purgeRequestKey))

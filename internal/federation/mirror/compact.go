@@ -398,14 +398,14 @@ func (l *ownLog) getSize() uint64 {
 	return size
 }
 
-// ListStaleMirrors returns the peers that hold a superseded segment, and the mirrors that have not said in this run what they hold.
+// ListStaleMirrors returns the peers whose files may hold a superseded segment, and the mirrors that have not said in this run what they hold.
 // It omits revoked peers, which can never be told to delete their copies.
 func (m *Mirror) ListStaleMirrors() (names []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, name := range slices.Concat(m.chosen, slices.Collect(maps.Keys(m.acknowledged))) {
 		_, inactiveError := m.chosenFrom.GetActiveServer(name)
-		if counts := m.acknowledged[name]; inactiveError == nil && (counts == nil || len(m.log.listSuperseded(counts)) > 0) {
+		if counts := m.acknowledged[name]; inactiveError == nil && (counts == nil || m.unpurged[name] || len(m.log.listSuperseded(counts)) > 0) {
 			names = append(names, name)
 		}
 	}

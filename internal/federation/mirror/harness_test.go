@@ -62,6 +62,8 @@ type testServer struct {
 	stop func()
 	// hasResponded is the result of Options.HasResponded for every peer.
 	hasResponded atomic.Bool
+	// isPurgePending is the negated result of Options.IsPurged.
+	isPurgePending atomic.Bool
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
 	isSyncSlow atomic.Bool
 
@@ -142,6 +144,7 @@ func (f *testFederation) startServer(s *testServer) {
 	s.Mirror, err = New(Options{
 		ServerName: s.name, Secret: s.secret, Incarnation: incarnation, Store: s.store, Directory: f.directory, Clock: f.clock, Quota: s.quota,
 		Registerer: prometheus.NewPedanticRegistry(), HasResponded: func(string) bool { return s.hasResponded.Load() },
+		IsPurged: func(context.Context) bool { return !s.isPurgePending.Load() },
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }

@@ -143,6 +143,12 @@ func (m *Mirror) dispatch(s *session, message *pb.MirrorMessage) error {
 		return m.handleFetchResult(s, body.FetchResult)
 	case *pb.MirrorMessage_Release:
 		return m.handleRelease(s)
+	case *pb.MirrorMessage_PurgeQuery:
+		m.handlePurgeQuery(s, body.PurgeQuery)
+		return nil
+	case *pb.MirrorMessage_PurgeConfirmation:
+		m.handlePurgeConfirmation(s, body.PurgeConfirmation)
+		return nil
 	default:
 		return errors.New("it has no known body")
 	}

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -80,6 +81,8 @@ type Options struct {
 	HasOtherNodes func(peer string) bool
 	// HasResponded, if set, reports whether peer has answered a dial of this run, even if no link is up yet.
 	HasResponded func(peer string) bool
+	// IsPurged, if set, reports whether every node of this server has removed all deleted rows from its files.
+	IsPurged func(ctx context.Context) bool
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64
 	Clock      clock.Clock
@@ -95,7 +98,7 @@ type Mirror struct {
 	recovered, stopped chan struct{}
 	runError           error
 	// Each signal wakes the goroutine of one role.
-	pushSignal, notifySignal, syncSignal, recoverySignal signal
+	pushSignal, notifySignal, syncSignal, recoverySignal, purgeSignal signal
 
 	// earlierLock is a semaphore that keeps a replay and a compaction from changing the stored segments at once.
 	earlierLock chan struct{}
@@ -112,6 +115,8 @@ type Mirror struct {
 	held map[string]*heldLog
 	// acknowledged is what each peer last said that it has of the log. It outlives the link.
 	acknowledged map[string]recordCounts
+	// unpurged has the peers that have yet to answer their last purge query. It outlives the link.
+	unpurged map[string]bool
 	// dueCount is the number of records of the current segment that must be pushed without delay. Later records,
 	// for which no acknowledgement waits, are pushed at the next tick, because most of the cost of a push does not
 	// depend on its size.
@@ -158,6 +163,7 @@ type session struct {
 	push          pushState
 	holder        holderState
 	source        sourceState
+	purge         purgeState
 }
 
 // New loads the logs from options.Store.
@@ -175,6 +181,7 @@ func New(options Options) (*Mirror, error) {
 		options:   options,
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
+		purgeSignal: newSignal(), unpurged: map[string]bool{},
 		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
 		sessions: map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},
@@ -220,7 +227,7 @@ func (m *Mirror) load() (err error) {
 // Replay fails, ErrNoMirror or ErrOldDisk.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runRecovery, m.runRecoveryTimeout} {
+	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runPurgeConfirmations, m.runRecovery, m.runRecoveryTimeout} {
 		group.Go(func() error { return role(groupContext) })
 	}
 	err := group.Wait()
@@ -279,7 +286,7 @@ func (m *Mirror) followDirectory() {
 }
 
 // listNeededPeers returns the peers to which a link must stay up: this server's mirrors, those for which its
-// restore waits, and the owners of the logs that it holds. A former mirror thus dials the owner, which replays and
+// restore or a purge query waits, and the owners of the logs that it holds. A former mirror thus dials the owner, which replays and
 // releases its copy. The caller must hold m.mutex.
 func (m *Mirror) listNeededPeers() []string {
 	needed := slices.Clone(m.chosen)
@@ -289,9 +296,9 @@ func (m *Mirror) listNeededPeers() []string {
 	if m.needsRelays {
 		needed = append(needed, listPeers(m.chosenFrom, m.options.ServerName)...)
 	}
-	for owner := range m.held {
-		if server, isListed := m.chosenFrom.GetServer(owner); isListed && !server.IsRevoked {
-			needed = append(needed, owner)
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(m.held)), maps.Keys(m.unpurged)) {
+		if server, isListed := m.chosenFrom.GetServer(name); isListed && !server.IsRevoked {
+			needed = append(needed, name)
 		}
 	}
 	return needed

@@ -243,6 +243,9 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 		if pushed.isComplete {
 			m.mirroredCount = max(m.mirroredCount, pushed.endIndex)
 		}
+		if len(pushed.superseded) > 0 {
+			m.sendPurgeQuery(s, federation.LaneMirror)
+		}
 		for _, incarnation := range pushed.superseded {
 			// A mirror of version 0.1, which reports no quota, does not delete superseded segments.
 			if acknowledgement.GetQuota() > 0 {
@@ -292,6 +295,7 @@ func (m *Mirror) releaseCopy(s *session) {
 		lane = s.push.inFlightLane
 	}
 	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_Release{Release: &pb.MirrorRelease{}}})
+	m.sendPurgeQuery(s, lane)
 	s.push = pushState{acknowledgedCount: s.push.acknowledgedCount, inFlightLane: lane, followsRelease: true}
 	m.startPushes(s, recordCounts{})
 	s.source.segments = nil

@@ -82,6 +82,7 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 	}
 	if s.push.sent == nil {
 		m.startPushes(s, counts)
+		m.startPurgeQueries(s, inventory)
 		s.source.hasAnswered, s.source.isUnreadable, s.source.segments = isReadable, !isReadable, segments
 		m.countUnreadableInventories()
 	}

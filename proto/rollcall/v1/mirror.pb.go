@@ -32,6 +32,8 @@ type MirrorMessage struct {
 	//	*MirrorMessage_Fetch
 	//	*MirrorMessage_FetchResult
 	//	*MirrorMessage_Release
+	//	*MirrorMessage_PurgeQuery
+	//	*MirrorMessage_PurgeConfirmation
 	Body          isMirrorMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +130,24 @@ func (x *MirrorMessage) GetRelease() *MirrorRelease {
 	return nil
 }
 
+func (x *MirrorMessage) GetPurgeQuery() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*MirrorMessage_PurgeQuery); ok {
+			return x.PurgeQuery
+		}
+	}
+	return 0
+}
+
+func (x *MirrorMessage) GetPurgeConfirmation() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*MirrorMessage_PurgeConfirmation); ok {
+			return x.PurgeConfirmation
+		}
+	}
+	return 0
+}
+
 type isMirrorMessage_Body interface {
 	isMirrorMessage_Body()
 }
@@ -156,6 +176,16 @@ type MirrorMessage_Release struct {
 	Release *MirrorRelease `protobuf:"bytes,6,opt,name=release,proto3,oneof"`
 }
 
+type MirrorMessage_PurgeQuery struct {
+	// Asks for a `purge_confirmation` with this ID, which increases on a link. It needs `confirms_purges`.
+	PurgeQuery uint64 `protobuf:"varint,7,opt,name=purge_query,json=purgeQuery,proto3,oneof"`
+}
+
+type MirrorMessage_PurgeConfirmation struct {
+	// No file on any node of the mirror has a record that it had deleted when the query arrived.
+	PurgeConfirmation uint64 `protobuf:"varint,8,opt,name=purge_confirmation,json=purgeConfirmation,proto3,oneof"`
+}
+
 func (*MirrorMessage_Inventory) isMirrorMessage_Body() {}
 
 func (*MirrorMessage_Push) isMirrorMessage_Body() {}
@@ -167,6 +197,10 @@ func (*MirrorMessage_Fetch) isMirrorMessage_Body() {}
 func (*MirrorMessage_FetchResult) isMirrorMessage_Body() {}
 
 func (*MirrorMessage_Release) isMirrorMessage_Body() {}
+
+func (*MirrorMessage_PurgeQuery) isMirrorMessage_Body() {}
+
+func (*MirrorMessage_PurgeConfirmation) isMirrorMessage_Body() {}
 
 // MirrorSegmentHeader orders the segments for replay: by depth, then by start time.
 type MirrorSegmentHeader struct {
@@ -296,8 +330,10 @@ type MirrorInventory struct {
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The `directory_version` of the last complete push, or zero.
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The writer answers a `purge_query`. Release 0.2 closes the link on one.
+	ConfirmsPurges bool `protobuf:"varint,4,opt,name=confirms_purges,json=confirmsPurges,proto3" json:"confirms_purges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MirrorInventory) Reset() {
@@ -349,6 +385,13 @@ func (x *MirrorInventory) GetDirectoryVersion() uint64 {
 		return x.DirectoryVersion
 	}
 	return 0
+}
+
+func (x *MirrorInventory) GetConfirmsPurges() bool {
+	if x != nil {
+		return x.ConfirmsPurges
+	}
+	return false
 }
 
 type MirrorSegment struct {
@@ -818,14 +861,17 @@ var File_rollcall_v1_mirror_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\n" +
-	"\x18rollcall/v1/mirror.proto\x12\vrollcall.v1\"\x83\x03\n" +
+	"\x18rollcall/v1/mirror.proto\x12\vrollcall.v1\"\xd7\x03\n" +
 	"\rMirrorMessage\x12<\n" +
 	"\tinventory\x18\x01 \x01(\v2\x1c.rollcall.v1.MirrorInventoryH\x00R\tinventory\x12-\n" +
 	"\x04push\x18\x02 \x01(\v2\x17.rollcall.v1.MirrorPushH\x00R\x04push\x12N\n" +
 	"\x0facknowledgement\x18\x03 \x01(\v2\".rollcall.v1.MirrorAcknowledgementH\x00R\x0facknowledgement\x120\n" +
 	"\x05fetch\x18\x04 \x01(\v2\x18.rollcall.v1.MirrorFetchH\x00R\x05fetch\x12C\n" +
 	"\ffetch_result\x18\x05 \x01(\v2\x1e.rollcall.v1.MirrorFetchResultH\x00R\vfetchResult\x126\n" +
-	"\arelease\x18\x06 \x01(\v2\x1a.rollcall.v1.MirrorReleaseH\x00R\areleaseB\x06\n" +
+	"\arelease\x18\x06 \x01(\v2\x1a.rollcall.v1.MirrorReleaseH\x00R\arelease\x12!\n" +
+	"\vpurge_query\x18\a \x01(\x04H\x00R\n" +
+	"purgeQuery\x12/\n" +
+	"\x12purge_confirmation\x18\b \x01(\x04H\x00R\x11purgeConfirmationB\x06\n" +
 	"\x04body\"\x9b\x01\n" +
 	"\x13MirrorSegmentHeader\x12 \n" +
 	"\vpredecessor\x18\x01 \x01(\fR\vpredecessor\x12\x14\n" +
@@ -836,12 +882,13 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\x11MirrorSnapshotEnd\x12;\n" +
 	"\n" +
 	"superseded\x18\xe8\a \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\n" +
-	"superseded\"\x97\x01\n" +
+	"superseded\"\xc0\x01\n" +
 	"\x0fMirrorInventory\x126\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\bsegments\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12+\n" +
-	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\"y\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12'\n" +
+	"\x0fconfirms_purges\x18\x04 \x01(\bR\x0econfirmsPurges\"y\n" +
 	"\rMirrorSegment\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12#\n" +
@@ -935,6 +982,8 @@ func file_rollcall_v1_mirror_proto_init() {
 		(*MirrorMessage_Fetch)(nil),
 		(*MirrorMessage_FetchResult)(nil),
 		(*MirrorMessage_Release)(nil),
+		(*MirrorMessage_PurgeQuery)(nil),
+		(*MirrorMessage_PurgeConfirmation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

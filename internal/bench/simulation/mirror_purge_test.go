@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package simulation
 
 import (
@@ -27,6 +25,13 @@ func TestMirrorIsStaleUntilItHasPurgedTheOldLog(t *testing.T) {
 		f.requireNoError(err)
 		if mirrorName := f.nodes[2].identity.Name; !slices.Contains(state.StaleMirrors, mirrorName) {
 			f.Errorf("stale_mirrors is %v, expected %s", state.StaleMirrors, mirrorName)
+		}
+		f.requireNoError(f.nodes[2].Start())
+		time.Sleep(30 * time.Second)
+		state, err = admin.GetErasure(f.Context(), &pb.GetErasureRequest{UserId: userID})
+		f.requireNoError(err)
+		if len(state.StaleMirrors)+len(state.UnconfirmedServers) > 0 {
+			f.Errorf("after the node's return, stale_mirrors is %v and unconfirmed_servers is %v, expected none", state.StaleMirrors, state.UnconfirmedServers)
 		}
 	})
 }

@@ -1,0 +1,90 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/federation"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A mirror's files keep a deleted record until its next purge. The acknowledgement cannot wait for that, since
+// commits wait for it. So the owner asks for a separate confirmation.
+
+// purgeState has both ends' purge queries on one link.
+type purgeState struct {
+	// isSupported is the confirms_purges of the peer's inventory.
+	isSupported bool
+	// sentID is the last query to the peer, and pendingID the peer's unanswered one, or zero.
+	sentID, pendingID uint64
+}
+
+// startPurgeQueries handles the first inventory of s, which omits what the peer deleted on an earlier link. The caller
+// must hold m.mutex.
+func (m *Mirror) startPurgeQueries(s *session, inventory *pb.MirrorInventory) {
+	s.purge.isSupported = inventory.GetConfirmsPurges()
+	if m.unpurged[s.name] || slices.Contains(m.chosen, s.name) {
+		delete(m.unpurged, s.name)
+		m.sendPurgeQuery(s, federation.LaneMirror)
+	}
+}
+
+// sendPurgeQuery follows a deletion that s has acknowledged, or that was sent on lane. The caller must hold m.mutex.
+func (m *Mirror) sendPurgeQuery(s *session, lane federation.Lane) {
+	if s.purge.isSupported {
+		s.purge.sentID++
+		m.unpurged[s.name] = true
+		s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeQuery{PurgeQuery: s.purge.sentID}})
+	}
+}
+
+func (m *Mirror) handlePurgeConfirmation(s *session, queryID uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if queryID == s.purge.sentID && m.sessions[s.name] == s {
+		delete(m.unpurged, s.name)
+	}
+}
+
+func (m *Mirror) handlePurgeQuery(s *session, queryID uint64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	s.purge.pendingID = max(s.purge.pendingID, queryID)
+	m.purgeSignal.raise()
+}
+
+// runPurgeConfirmations answers the queries that preceded a true result of Options.IsPurged.
+func (m *Mirror) runPurgeConfirmations(ctx context.Context) error {
+	for m.options.IsPurged != nil {
+		if err := m.purgeSignal.wait(ctx); err != nil {
+			return err
+		}
+		queryIDs := m.takePurgeQueries()
+		if len(queryIDs) == 0 || m.options.IsPurged(ctx) {
+			for s, queryID := range queryIDs {
+				s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeConfirmation{PurgeConfirmation: queryID}})
+			}
+			continue
+		}
+		for s, queryID := range queryIDs {
+			m.handlePurgeQuery(s, queryID)
+		}
+		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takePurgeQueries returns and clears the pendingID of each link that has one.
+func (m *Mirror) takePurgeQueries() map[*session]uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	queryIDs := map[*session]uint64{}
+	for _, s := range m.sessions {
+		if s.purge.pendingID != 0 {
+			queryIDs[s], s.purge.pendingID = s.purge.pendingID, 0
+		}
+	}
+	return queryIDs
+}
