@@ -10,10 +10,20 @@
 A rule that the present run has committed is later than any replayed one, and is written again to replace that. Where the highest revision would give another result, the merged rule gets a higher one, so a node of release 0.2 keeps it.
 During a start the server only stores that rule, since it may not log yet.
 
-**Cost.** Of two rules whose writers did not know each other's, the suspension wins, also with correct clocks. So a lost suspension that returns after a reinstatement and then a restart or failover is [in force again](../test/known-issues/lost-suspension-undoes-a-reinstatement).
-`user suspensions` lists it, and one more reinstatement ends it for good. A rule grows by 6 bytes for each earlier suspension of its user or device, up to 1,024. Beyond that, every ID below the kept ones counts as replaced.
+**What that left.** After a restart or failover, a lost suspension undid a later reinstatement, with every clock right. And a rule of release 0.2 does not say what its writer knew, so it replaced every suspension below its revision.
 
-**What remains.** A rule of release 0.2 does not say what its writer knew, so it replaces every suspension below its revision. Otherwise each restore would undo that release's reinstatements.
+**Second fix.** A restore skips depths in the log, and more of them after `accept-loss`. Each rule states its depth, and one that follows a restore replaces all that precede it. Release 0.2 continues from any depth, so its rules get that of their segment.
+For a loss that nobody has noticed, the store remembers its last request for each user or device. A replayed rule reverses that request only if its writer knew it, or if it is a suspension from after a restore.
 
-**Tests.** `TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock`, `TestReplayOfTwoConcurrentRulesUndoesNoSuspension`, `TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule`,
-`TestAccessHistoryMatchesTheCausalModel`, and the expected failure `clock-ahead-undoes-a-suspension`.
+| Rejected, by reasoning | Why |
+| --- | --- |
+| Count the restores in the high bits of the revision | Release 0.2 shows the revision as a date. |
+| The stored rule always wins | A backup would undo the decisions that followed it. |
+
+**Cost.** A rule grows by about 30 bytes, and by 6 for each earlier decision on its user or device, up to 1,024. Beyond that, every ID below the kept ones counts as replaced.
+
+**What remains.** All of it needs a loss that the server did not notice. If the later decision is lost too, [the suspension wins](../test/known-issues/lost-suspension-undoes-a-reinstatement), or the branch with more restores.
+By the code, release 0.2's clock still decides then, and also if that release wrote its rule in a deeper segment, which takes two lost runs.
+
+**Tests.** `TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock` and `TestDecisionAfterAnAcceptedLossOutlastsTheLostOnes` on real processes, `TestReplayOfTwoConcurrentRulesUndoesNoSuspension`,
+`TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule`, `TestAccessHistoryMatchesTheCausalModel`, and those in `internal/core/lost_access_rules_test.go`.

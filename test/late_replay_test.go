@@ -1,7 +1,9 @@
 package test
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,4 +54,40 @@ func TestLateMirrorEnforcesOnlyTheOutcomeOfItsRecords(t *testing.T) {
 	requireSuccess(t, servers[1].Start())
 	operator.waitForOutput(suspendedID, "user", "suspensions")
 	call.monitorFor(2 * time.Second)
+}
+
+// S5. Either the restored disk gets the lost rules at its next start, or a new disk gets both branches.
+func TestDecisionAfterAnAcceptedLossOutlastsTheLostOnes(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ isDenied, isDiskLostAgain bool }{{false, false}, {false, true}, {true, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			servers := launchFederation(t, 3).Servers
+			home := servers[0]
+			operator, userID := newServerShell(t, home), home.FormatUserID("zoe")
+			decide := func(isDenied bool) {
+				if operator.runCommand("user", "suspend", userID); !isDenied {
+					operator.runCommand("user", "reinstate", userID)
+				}
+			}
+			operator.runCommand("room", "create", "--as", "zoe")
+			acceptLossOfWrites(t, servers, func() {
+				setClockOffset(t, home, 8*time.Hour)
+				decide(!test.isDenied)
+				setClockOffset(t, home, 0)
+			})
+			decide(test.isDenied)
+			operator.waitForOutput(servers[2].Name+" true 0", "status")
+			home.Kill()
+			if test.isDiskLostAgain {
+				requireSuccess(t, os.RemoveAll(home.Config.DataDirectory))
+			}
+			requireSuccess(t, servers[1].Restart(newStepContext(t)))
+			requireSuccess(t, home.Restart(newStepContext(t)))
+			operator.waitForOutput(servers[1].Name+" true 0", "status")
+			if output := operator.runCommand("user", "suspensions"); strings.Contains(output, userID) != test.isDenied {
+				t.Errorf("the suspensions are %q, expected the presence of %s to be %t", output, userID, test.isDenied)
+			}
+		})
+	}
 }

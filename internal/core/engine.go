@@ -77,6 +77,8 @@ type Options struct {
 	Directory         *directory.Holder
 	Store             *store.Store
 	Mirror            Mirror
+	// GetLogDepth is nil, or mirror.Mirror.GetDepth.
+	GetLogDepth func() uint64
 	// HasOtherNodes is set if another node takes over when this one stalls.
 	HasOtherNodes bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil. The store must then have every event of the earlier runs.
@@ -201,7 +203,7 @@ func New(options Options) (*Engine, error) {
 	e.erasures = erasure.New(erasure.Options{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.pipeline}, erasures)
 	e.Service, e.requestHooks = requests.New(requests.Options{
 		ServerName: options.ServerName, Host: requestHost{e}, Calls: e.calls, Erasures: e.erasures, Pipeline: e.pipeline, Clock: options.Clock,
-		GetSigningKey: options.GetSigningKey,
+		GetSigningKey: options.GetSigningKey, GetLogDepth: options.GetLogDepth,
 	}, rules)
 	e.startLoop()
 	if err := e.loadActiveRooms(); err != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/core/preload"
+	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -242,6 +243,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Directory:       s.Directory,
 		Require:         r.network.Require,
 		Replay:          func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
+		AddDepth:        requests.AddLogDepth,
 		ReplayDecisions: func(payloads iter.Seq2[[][]byte, error]) error { return r.engine.ReplayDecisions(payloads) },
 		Clock:           s.Clock,
 		Logger:          s.Logger,
@@ -273,6 +275,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		Directory:         s.Directory,
 		Store:             r.store,
 		Mirror:            r.mirror,
+		GetLogDepth:       r.mirror.GetDepth,
 		GraphTuning:       s.GraphTuning,
 		HasOtherNodes:     r.leadership != nil,
 		InheritedLeases:   inheritedLeases,

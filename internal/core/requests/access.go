@@ -47,7 +47,7 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 			s.options.Calls.EndExcludedMembershipsOf(userID)
 			previousCount := s.countPermittedMemberships(userID)
 			key := accessKey{userID, request.DeviceId}
-			s.decideAccess(key, s.accessRules[key].AccessRule, request.IsDenied)
+			s.decideAccess(key, request.IsDenied)
 			result.EndedMembershipCount += uint32(max(previousCount-s.countPermittedMemberships(userID), 0))
 		}
 		return nil, nil
@@ -117,7 +117,7 @@ func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, 
 	err = s.host.Read(ctx, func() error {
 		for _, rule := range s.accessRules {
 			if rule.GetIsDenied() {
-				denials = append(denials, &pb.AccessDenial{UserId: rule.UserId, DeviceId: rule.DeviceId, DeniedAtMs: rule.Revision})
+				denials = append(denials, &pb.AccessDenial{UserId: rule.UserId, DeviceId: rule.DeviceId, DeniedAtMs: slices.Max(decodeAccessHistory(rule.AccessRule).denialIDs)})
 			}
 		}
 		return s.host.CheckReady()
@@ -128,27 +128,45 @@ func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, 
 	return denials, err
 }
 
-// decideAccess writes a rule that replaces previous, which may be nil.
-func (s *Service) decideAccess(key accessKey, previous *pb.AccessRule, isDenied bool) {
-	history := decodeAccessHistory(previous).addDecision(isDenied, s.options.Clock.WallTime().UnixMilli())
-	s.writeAccessRule(accessRule{AccessRule: history.encodeRule(key), isRequested: true})
+// decideAccess writes the rule of a request.
+func (s *Service) decideAccess(key accessKey, isDenied bool) {
+	history, wallTimeMs := decodeAccessHistory(s.accessRules[key].AccessRule), s.options.Clock.WallTime().UnixMilli()
+	if s.options.GetLogDepth != nil {
+		history.logDepth = max(history.logDepth, s.options.GetLogDepth())
+	}
+	rule := history.addDecision(isDenied, wallTimeMs).encodeRule(key)
+	rule.LocalDecision = &pb.AccessDecision{Id: history.chooseID(wallTimeMs), LogDepth: history.logDepth}
+	s.writeAccessRule(accessRule{AccessRule: rule, isRequested: true})
 }
 
 // replayAccessRule merges a rule of an earlier run into the present one.
 func (s *Service) replayAccessRule(replayed *pb.AccessRule) {
 	key := accessKey{replayed.UserId, replayed.DeviceId}
 	current := s.accessRules[key]
-	history := decodeAccessHistory(current.AccessRule)
-	switch merged := history.mergeHistory(decodeAccessHistory(replayed)).encodeRule(key); {
+	history, replayedHistory := decodeAccessHistory(current.AccessRule), decodeAccessHistory(replayed)
+	mergedHistory := history.mergeHistory(replayedHistory)
+	merged, isLater, apply := mergedHistory.encodeRule(key), current.isLaterThan(replayedHistory), s.writeAccessRule
+	switch {
 	case proto.Equal(merged, history.encodeRule(key)):
-	case current.isRequested && merged.IsDenied != current.IsDenied:
-		s.decideAccess(key, merged, current.IsDenied)
+		return
+	case isLater && merged.IsDenied != current.IsDenied:
+		merged = mergedHistory.addDecision(current.IsDenied, s.options.Clock.WallTime().UnixMilli()).encodeRule(key)
 	case contradictsRevision(merged, replayed) || contradictsRevision(merged, current.AccessRule):
 		merged.Revision++ // Version 0.2 then has the same result.
-		s.writeAccessRule(accessRule{AccessRule: merged, isRequested: current.isRequested})
 	default:
-		s.storeAccessRule(accessRule{AccessRule: merged, isRequested: current.isRequested})
+		apply = s.storeAccessRule
 	}
+	if isLater {
+		merged.LocalDecision = current.LocalDecision
+	}
+	apply(accessRule{AccessRule: merged, isRequested: current.isRequested})
+}
+
+// isLaterThan reports whether a request decided r after the store had lost replayed. Otherwise that rule follows r, or this
+// store was itself lost for a time. A restore suggests the latter, and only a denial then stays in force.
+func (r accessRule) isLaterThan(replayed accessHistory) bool {
+	local := r.GetLocalDecision()
+	return r.isRequested || local != nil && !replayed.knowsDecision(local) && (r.IsDenied || !replayed.isAfterRestore(local.LogDepth))
 }
 
 // contradictsRevision reports whether input, which may be nil, has the revision of merged and the opposite effect.

@@ -3,6 +3,7 @@ package requests
 import (
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -10,10 +11,12 @@ import (
 const maxReplacedIDCount = 1024
 
 // accessHistory is what an AccessRule knows of the denials of one accessKey. It is an observed-remove set, so the order
-// of a replay does not matter, and a denial outlasts a concurrent reinstatement. Its slices are never modified.
+// of a replay does not matter, and a denial outlasts a concurrent reinstatement of the same restore epoch. Its
+// slices are never modified.
 type accessHistory struct {
 	revision, replacedThroughID int64
 	denialIDs, replacedIDs      []int64
+	logDepth                    uint64
 }
 
 // decodeAccessHistory accepts a nil rule. A rule of version 0.2 does not say what its writer knew, so it replaces
@@ -23,9 +26,9 @@ func decodeAccessHistory(rule *pb.AccessRule) accessHistory {
 	case rule == nil:
 		return accessHistory{}
 	case rule.ReplacedThroughId != nil:
-		return accessHistory{rule.Revision, rule.GetReplacedThroughId(), rule.DenialIds, rule.ReplacedIds}
+		return accessHistory{rule.Revision, rule.GetReplacedThroughId(), rule.DenialIds, rule.ReplacedIds, rule.LogDepth}
 	}
-	history := accessHistory{revision: rule.Revision, replacedThroughID: rule.Revision - 1}
+	history := accessHistory{revision: rule.Revision, replacedThroughID: rule.Revision - 1, logDepth: rule.LogDepth}
 	if rule.IsDenied {
 		history.denialIDs = []int64{rule.Revision}
 	}
@@ -35,33 +38,71 @@ func decodeAccessHistory(rule *pb.AccessRule) accessHistory {
 func (h accessHistory) encodeRule(key accessKey) *pb.AccessRule {
 	return &pb.AccessRule{
 		UserId: key.userID, DeviceId: key.deviceID, IsDenied: len(h.denialIDs) > 0, Revision: h.revision,
-		DenialIds: h.denialIDs, ReplacedIds: h.replacedIDs, ReplacedThroughId: &h.replacedThroughID,
+		DenialIds: h.denialIDs, ReplacedIds: h.replacedIDs, ReplacedThroughId: &h.replacedThroughID, LogDepth: h.logDepth,
 	}
 }
 
-// addDecision returns h with its denials replaced, and with a new one if isDenied.
+// chooseID returns the ID of the next decision. The revision is no ID: after a clock that was ahead, two concurrent writers
+// compute the same one. The milliseconds separate them if that clock has set replacedThroughID.
+func (h accessHistory) chooseID(wallTimeMs int64) int64 {
+	id := wallTimeMs
+	if id <= h.replacedThroughID {
+		id = h.replacedThroughID + 1 + max(wallTimeMs%1000, 0)
+	}
+	for h.isReplaced(id) || slices.Contains(h.denialIDs, id) {
+		id++
+	}
+	return id
+}
+
+// addDecision returns h with its denials replaced, and with a new one if isDenied. The ID of a reinstatement counts as
+// replaced, so that later rules show whether their writers knew it.
 func (h accessHistory) addDecision(isDenied bool, wallTimeMs int64) accessHistory {
-	h = h.mergeHistory(accessHistory{revision: max(h.revision+1, wallTimeMs), replacedIDs: h.denialIDs})
-	if isDenied {
-		// The revision is no ID: after a clock that was ahead, two concurrent writers compute the same one.
-		id := max(wallTimeMs, h.replacedThroughID+1)
-		for h.isReplaced(id) {
-			id++
-		}
-		h.denialIDs, h.revision = []int64{id}, max(h.revision, id)
+	id := h.chooseID(wallTimeMs)
+	added := accessHistory{revision: max(h.revision+1, id), replacedIDs: h.denialIDs, denialIDs: []int64{id}}
+	if !isDenied {
+		added.replacedIDs = slices.Concat(h.denialIDs, added.denialIDs)
 	}
-	return h
+	return h.mergeHistory(added)
 }
 
-// mergeHistory returns the union of h and other, without the denials that either has replaced.
+// isAfterRestore reports whether a restore lies between a rule at logDepth and h.
+func (h accessHistory) isAfterRestore(logDepth uint64) bool {
+	return logDepth != 0 && mirror.GetRestoreEpoch(h.logDepth) > mirror.GetRestoreEpoch(logDepth)
+}
+
+// knowsDecision reports whether a writer of h has replaced decision. Version 0.2 can have done so only in a deeper segment.
+func (h accessHistory) knowsDecision(decision *pb.AccessDecision) bool {
+	if decision.Id > h.replacedThroughID {
+		return h.isReplaced(decision.Id)
+	}
+	return h.logDepth == 0 || h.logDepth > decision.LogDepth || len(h.replacedIDs) >= maxReplacedIDCount
+}
+
+// mergeHistory returns the union of h and other, without the denials that either has replaced. A decision after a restore
+// replaces all those before it, known or not.
 func (h accessHistory) mergeHistory(other accessHistory) accessHistory {
-	merged := accessHistory{revision: max(h.revision, other.revision), replacedThroughID: max(h.replacedThroughID, other.replacedThroughID)}
+	switch {
+	case h.isAfterRestore(other.logDepth):
+		other = other.replaceAllExcept(h.denialIDs)
+	case other.isAfterRestore(h.logDepth):
+		h = h.replaceAllExcept(other.denialIDs)
+	}
+	merged := accessHistory{
+		revision: max(h.revision, other.revision), replacedThroughID: max(h.replacedThroughID, other.replacedThroughID), logDepth: max(h.logDepth, other.logDepth),
+	}
 	merged.replacedIDs = merged.listUnreplacedIDs(h.replacedIDs, other.replacedIDs)
 	merged.denialIDs = merged.listUnreplacedIDs(h.denialIDs, other.denialIDs)
 	for len(merged.replacedIDs) > maxReplacedIDCount && (len(merged.denialIDs) == 0 || merged.replacedIDs[0] < merged.denialIDs[0]) {
 		merged.replacedThroughID, merged.replacedIDs = merged.replacedIDs[0], merged.replacedIDs[1:]
 	}
 	return merged
+}
+
+// replaceAllExcept returns a history in which each listed ID of h is replaced, unless keptIDs has it.
+func (h accessHistory) replaceAllExcept(keptIDs []int64) accessHistory {
+	isKept := func(id int64) bool { return slices.Contains(keptIDs, id) }
+	return accessHistory{revision: h.revision, replacedIDs: slices.DeleteFunc(slices.Concat(h.replacedIDs, h.denialIDs), isKept)}
 }
 
 // listUnreplacedIDs returns the distinct IDs of first and second that h has not replaced, in ascending order.

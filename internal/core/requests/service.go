@@ -107,6 +107,8 @@ type Options struct {
 	Clock      clock.Clock
 	// GetSigningKey returns the key from which that of the page tokens is derived.
 	GetSigningKey func() ed25519.PrivateKey
+	// GetLogDepth is nil, or returns the AccessRule.LogDepth of a new decision.
+	GetLogDepth func() uint64
 }
 
 // Service executes requests. Its exported methods are safe for concurrent use.

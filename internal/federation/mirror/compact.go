@@ -192,7 +192,7 @@ func (m *Mirror) visitSegment(ctx context.Context, input ownSegment, filter func
 				continue
 			}
 			if err == nil {
-				payload, err = filter(payload)
+				payload, err = filter(m.options.AddDepth(payload, input.header.depth))
 			}
 			if err == nil && len(payload) > 0 {
 				err = visit(payload)

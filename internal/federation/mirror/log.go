@@ -36,6 +36,8 @@ type ownLog struct {
 	currentHeader segmentHeader
 	// baseIndex counts the records of this run's closed segments. The indexes of Append continue from it.
 	baseIndex uint64
+	// depthGap is the depths that the next segment skips.
+	depthGap uint64
 	// needsRotation closes current as soon as all its records are durable.
 	needsRotation bool
 	// superseded has the segments that complete snapshots replace, with their record counts.
@@ -126,14 +128,14 @@ func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
 	defer m.mutex.Unlock()
 	log := &m.log
 	if log.current.RecordCount == 0 {
-		header := &pb.MirrorSegmentHeader{Depth: 1, StartedAtUnixUs: m.options.Clock.WallTime().UnixMicro()}
+		header := &pb.MirrorSegmentHeader{Depth: log.getNextDepth(), StartedAtUnixUs: m.options.Clock.WallTime().UnixMicro()}
 		if len(log.earlier) > 0 {
 			predecessor := log.earlier[len(log.earlier)-1].header
-			header.Predecessor, header.Depth = predecessor.incarnation[:], predecessor.depth+1
+			header.Predecessor = predecessor.incarnation[:]
 		}
 		encoded, _ := proto.Marshal(header) // only an invalid string can fail, and header has none
 		log.appendRecord(batch, encoded)
-		log.currentHeader = newSegmentHeader(log.current.Incarnation, header)
+		log.currentHeader, log.depthGap = newSegmentHeader(log.current.Incarnation, header), 0
 	}
 	if len(payload) > maxProbeSize {
 		log.appendRecord(batch, nil)

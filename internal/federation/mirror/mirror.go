@@ -75,6 +75,8 @@ type Options struct {
 	// ReplayDecisions precedes the calls of Replay that follow recovery, from the same goroutine. It is given all
 	// their payloads, and applies atomically what must not take effect in part. An error ends Run.
 	ReplayDecisions func(payloads iter.Seq2[[][]byte, error]) error
+	// AddDepth, if set, converts each payload that is read from a segment of depth, for a replay or a compaction.
+	AddDepth func(payload []byte, depth uint64) []byte
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
 	IsLogComplete bool
 	// HasOtherNodes, if set, reports whether a link that has come up may fail over to another node, of the peer or of this server.
@@ -149,6 +151,8 @@ type Mirror struct {
 	// hasLostRecords is set if the store or an inventory shows that the disk has lost records. hasSeenCompleteCopy
 	// is set once a mirror has sent the inventory of a complete copy.
 	hasLostRecords, hasSeenCompleteCopy bool
+	// orphanDepths has the depth of each segment whose header OpenMissingRecords has read.
+	orphanDepths map[event.Incarnation]uint64
 	// spaceError is the result of CheckCompaction.
 	spaceError error
 	// fetchFailureCounts counts, by peer, the fetches that failed. Peers with fewer failures are asked first.
@@ -177,11 +181,15 @@ func New(options Options) (*Mirror, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	if options.AddDepth == nil {
+		options.AddDepth = func(payload []byte, _ uint64) []byte { return payload }
+	}
 	m := &Mirror{
 		options:   options,
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
 		purgeSignal: newSignal(), unpurged: map[string]bool{},
+		orphanDepths: map[event.Incarnation]uint64{},
 		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
 		sessions: map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},

@@ -246,6 +246,9 @@ func (r *recovery) finish() error {
 	r.options.Logger.Info("recovery from mirrors ended", "record_count", r.replayedCount, "is_restore", isRestore)
 	r.mutex.Lock()
 	r.needsRestore, r.hasHeardAllHolders = false, isRestore
+	if isRestore {
+		r.skipDepths()
+	}
 	r.mutex.Unlock()
 	close(r.recovered)
 	r.pushSignal.raise()

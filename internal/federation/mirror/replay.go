@@ -111,7 +111,7 @@ func (r *recovery) listEffectivePayloads(run verifiedRun) (payloads [][]byte) {
 	for offset, payload := range run.payloads {
 		// Record 0 is the header, and a snapshot has been replayed in place of the superseded records.
 		if index := run.firstIndex + uint64(offset); index >= max(1, supersededCount) && len(payload) > 0 && decodeSnapshotEnd(run.header, payload) == nil {
-			payloads = append(payloads, payload)
+			payloads = append(payloads, r.options.AddDepth(payload, run.header.depth))
 		}
 	}
 	return payloads

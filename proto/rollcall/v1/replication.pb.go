@@ -2362,8 +2362,13 @@ type AccessRule struct {
 	ReplacedIds []int64 `protobuf:"varint,7,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
 	// Every denial up to this ID counts as replaced.
 	ReplacedThroughId *int64 `protobuf:"varint,8,opt,name=replaced_through_id,json=replacedThroughId,proto3,oneof" json:"replaced_through_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The depth of the log when the rule was decided, or 0 if that is unknown. A restore skips depths, and a rule that
+	// follows it replaces all that precede it.
+	LogDepth uint64 `protobuf:"varint,9,opt,name=log_depth,json=logDepth,proto3" json:"log_depth,omitempty"`
+	// Set while is_denied is from a request that this store has committed. A replay ignores it.
+	LocalDecision *AccessDecision `protobuf:"bytes,10,opt,name=local_decision,json=localDecision,proto3" json:"local_decision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccessRule) Reset() {
@@ -2441,6 +2446,74 @@ func (x *AccessRule) GetReplacedIds() []int64 {
 func (x *AccessRule) GetReplacedThroughId() int64 {
 	if x != nil && x.ReplacedThroughId != nil {
 		return *x.ReplacedThroughId
+	}
+	return 0
+}
+
+func (x *AccessRule) GetLogDepth() uint64 {
+	if x != nil {
+		return x.LogDepth
+	}
+	return 0
+}
+
+func (x *AccessRule) GetLocalDecision() *AccessDecision {
+	if x != nil {
+		return x.LocalDecision
+	}
+	return nil
+}
+
+// AccessDecision identifies a request that has set an AccessRule.
+type AccessDecision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of a reinstatement is chosen like that of a denial, and is in replaced_ids.
+	Id            int64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	LogDepth      uint64 `protobuf:"varint,2,opt,name=log_depth,json=logDepth,proto3" json:"log_depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccessDecision) Reset() {
+	*x = AccessDecision{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessDecision) ProtoMessage() {}
+
+func (x *AccessDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
+func (*AccessDecision) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AccessDecision) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *AccessDecision) GetLogDepth() uint64 {
+	if x != nil {
+		return x.LogDepth
 	}
 	return 0
 }
@@ -2627,7 +2700,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
-	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\x90\x02\n" +
+	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\xf1\x02\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -2637,8 +2710,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"denial_ids\x18\x06 \x03(\x03R\tdenialIds\x12!\n" +
 	"\freplaced_ids\x18\a \x03(\x03R\vreplacedIds\x123\n" +
-	"\x13replaced_through_id\x18\b \x01(\x03H\x00R\x11replacedThroughId\x88\x01\x01B\x16\n" +
-	"\x14_replaced_through_idJ\x04\b\x05\x10\x06B\xab\x01\n" +
+	"\x13replaced_through_id\x18\b \x01(\x03H\x00R\x11replacedThroughId\x88\x01\x01\x12\x1b\n" +
+	"\tlog_depth\x18\t \x01(\x04R\blogDepth\x12B\n" +
+	"\x0elocal_decision\x18\n" +
+	" \x01(\v2\x1b.rollcall.v1.AccessDecisionR\rlocalDecisionB\x16\n" +
+	"\x14_replaced_through_idJ\x04\b\x05\x10\x06\"=\n" +
+	"\x0eAccessDecision\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x1b\n" +
+	"\tlog_depth\x18\x02 \x01(\x04R\blogDepthB\xab\x01\n" +
 	"\x0fcom.rollcall.v1B\x10ReplicationProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -2653,7 +2732,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -2683,16 +2762,17 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*JoinRecord)(nil),         // 25: rollcall.v1.JoinRecord
 	(*LastRemoval)(nil),        // 26: rollcall.v1.LastRemoval
 	(*AccessRule)(nil),         // 27: rollcall.v1.AccessRule
-	(*Error)(nil),              // 28: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 29: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 30: rollcall.v1.LeaveReason
+	(*AccessDecision)(nil),     // 28: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 29: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 30: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 31: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	28, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	29, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -2708,7 +2788,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	29, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	30, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 23: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
@@ -2721,22 +2801,23 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	15, // 30: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	5,  // 31: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	20, // 32: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	29, // 33: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	29, // 34: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	30, // 33: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	30, // 34: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
 	27, // 35: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
 	23, // 36: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
 	24, // 37: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
 	25, // 38: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
 	3,  // 39: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
 	4,  // 40: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	30, // 41: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	31, // 41: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
 	24, // 42: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	30, // 43: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	31, // 43: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	28, // 44: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -2777,7 +2858,7 @@ func file_rollcall_v1_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

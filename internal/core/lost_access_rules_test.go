@@ -1,0 +1,70 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// S5: the lost suspension precedes both acknowledged requests.
+func TestReplayedSuspensionUndoesNoLaterReinstatement(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, time.Hour} {
+		runFederation(t, abc[:1], func(f *testFederation) {
+			a := f.servers["a"]
+			lost := encodeAccessRecord(true, f.clock.WallTime().Add(clockOffset).UnixMilli(), 0)
+			f.startCall(abc[:1])
+			a.setAccess("@u:a", true)
+			a.setAccess("@u:a", false)
+			a.restart()
+			time.Sleep(5 * time.Second)
+			if a.replayLate(lost); a.isAnyAccessDenied() {
+				t.Errorf("clockOffset %s: the lost suspension has undone the later reinstatement", clockOffset)
+			}
+		})
+	}
+}
+
+// The store is a backup with a local decision, which the lost records continue.
+func TestReplayedRulesReplaceTheLocalDecisionThatTheyFollow(t *testing.T) {
+	for _, decisions := range [][]bool{{false, true}, {true, false}, {false, true, false, true}, {true, false, true, false}} {
+		t.Run(fmt.Sprint(decisions), func(t *testing.T) {
+			runFederation(t, abc[:1], func(f *testFederation) {
+				a := f.servers["a"]
+				must(0, a.joinRoom("u", f.shareRoom("a")))
+				a.setAccess("@u:a", true)
+				a.setAccess("@u:a", decisions[0])
+				a.replayLate(a.loseRecords(func() {
+					for _, isDenied := range decisions[1:] {
+						a.setAccess("@u:a", isDenied)
+					}
+				})...)
+				if actual, expected := a.isAnyAccessDenied(), decisions[len(decisions)-1]; actual != expected {
+					t.Errorf("denial is %t, expected %t", actual, expected)
+				}
+			})
+		})
+	}
+}
+
+// The reinstatement has the higher revision, so only the depth of its segment shows whether it followed the suspension.
+func TestReplayedReinstatementOfVersion02UndoesOnlyAnEarlierSuspension(t *testing.T) {
+	const restoredDepth = 1 << 40
+	for depth, expected := range map[uint64]bool{5: true, restoredDepth + 1: false} {
+		for _, order := range [][2]int{{0, 1}, {1, 0}} {
+			runFederation(t, abc[:1], func(f *testFederation) {
+				a, now := f.servers["a"], f.clock.WallTime()
+				f.startCall(abc[:1])
+				reinstatement := wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: now.Add(time.Hour).UnixMilli()}}})
+				records := [][]byte{requests.AddLogDepth(reinstatement, depth), requests.AddLogDepth(encodeAccessRecord(true, now.UnixMilli(), 0), restoredDepth)}
+				must(0, a.engine.Replay(records[order[0]], records[order[1]]))
+				if actual := a.isAnyAccessDenied(); actual != expected {
+					t.Errorf("depth %d, order %v: denial is %t, expected %t", depth, order, actual, expected)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,39 @@
+package mirror
+
+// A segment's depth exceeds that of every segment that was known when it began. A restore skips depths, so that the
+// new branch of the log is also deeper than a branch that it has lost, whatever the clocks say. Version 0.2 continues
+// from any depth.
+const (
+	restoreDepthGap = 1 << 20
+	// acceptedLossDepthGap outweighs the restores that a lost branch may contain.
+	acceptedLossDepthGap = 1 << 40
+)
+
+// GetRestoreEpoch returns a number that only a restore raises. Of two branches, the one with the higher number is the later.
+func GetRestoreEpoch(depth uint64) uint64 { return depth / restoreDepthGap }
+
+// GetDepth returns the greatest depth in the log, including that of the next Append.
+func (m *Mirror) GetDepth() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.log.current.RecordCount == 0 {
+		return m.log.getNextDepth()
+	}
+	return max(m.log.currentHeader.depth, m.log.getNextDepth()-1)
+}
+
+func (l *ownLog) getNextDepth() uint64 {
+	depth := 1 + l.depthGap
+	if len(l.earlier) > 0 {
+		depth += l.earlier[len(l.earlier)-1].header.depth
+	}
+	return depth
+}
+
+// skipDepths ends a restore. The caller must hold m.mutex.
+func (m *Mirror) skipDepths() {
+	m.log.depthGap = restoreDepthGap
+	if len(m.abandoned) > 0 || m.allowsEmptyDatabase {
+		m.log.depthGap = acceptedLossDepthGap
+	}
+}
