@@ -7,6 +7,6 @@ their automatic rejoins ended with `CALL_ENDED`, also those that were in the cal
 
 **Fix.** A change counts only if it is not explained by moderators' later ends having left the state. The stored digest is unchanged.
 
-**Cost.** Up to about 1,024 candidate digests for a rejoin whose digest differs. Beyond that, a revoked end still counts as an end.
+**Cost.** Up to about 1,024 candidate digests for a rejoin whose digest differs. Beyond that, a revoked end counted as an end, until a rejoin was also ordered by its membership's control parents.
 
-**Test.** `TestRevokedEndOfACallForbidsNoLaterRejoin`.
+**Tests.** `TestRevokedEndOfACallForbidsNoLaterRejoin` and `TestManyRevokedEndsOfACallForbidNoRejoin`.

@@ -194,7 +194,9 @@ func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplet
 // hasUserRemovalSince reports whether all devices of userID were removed from the call after the membership of expiry.
 func (r *Room) hasUserRemovalSince(userID string, expiry *pb.Expiry) bool {
 	removalCount := r.countUserRemovals(userID)
-	if removalCount <= expiry.UserRemovalCount {
+	// A removal repeats at most maxRevokedMarkerCount revoked markers, so beyond that only the graph shows that it is new.
+	mayLackMarkers := removalCount > maxRevokedMarkerCount && len(expiry.ControlParents) > 0
+	if removalCount <= expiry.UserRemovalCount && !mayLackMarkers {
 		return false
 	}
 	// A removal that applies by its proof is not in the graph yet, and so counts as later.
