@@ -29,7 +29,7 @@ An event now verifies under any key of its origin with its key ID, since a thief
 
 - Release 0.2 refuses a file with an archive, by its unknown field, and `replace-authority` says so. A replacement that fits has no archive, and is unchanged.
 - A thief's names stay taken, as before.
-- The file is limited to 1 GiB, which takes several hundred full directories that servers have all installed. Above that, the replacement still fails. No archive of more than a few MiB was tested.
+- The file is limited to 1 GiB, which takes several hundred full directories that servers have all installed. Above that, the replacement [still fails](../test/known-issues/thief-fills-the-key-archive). Encoding such an archive took 3 GB of memory, and every server would have to load it, so a higher limit is no fix. The size is now checked first. No server was tested with an archive of more than a few MiB.
 
 **Tests.** `archive_test.go` in `internal/directory`, and `TestRoomSurvivesANewAuthorityAfterAThiefHasFilledTheDirectory` in `test/`. The latter failed at first, because
 `user export` verified events with a directory that `GetDirectory` had returned without the archive.

@@ -59,6 +59,15 @@ func (a keyArchive) encodeLines() (lines []byte) {
 	return lines
 }
 
+// computeEncodedSize returns the length of encodeLines without allocating it.
+func (a keyArchive) computeEncodedSize() (size int) {
+	keySize := len(FormatPublicKey(make(ed25519.PublicKey, ed25519.PublicKeySize)))
+	for name, keys := range a {
+		size += len(keys) * (len(name) + keySize + len(" \n"))
+	}
+	return size
+}
+
 // computeDigest returns the SHA-256 of encodeLines in hexadecimal, or "" for an empty archive.
 func (a keyArchive) computeDigest() string {
 	if len(a) == 0 {

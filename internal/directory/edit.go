@@ -70,14 +70,11 @@ func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey, untrusted ...
 		archive.addMissingKeys(source.archive, listing)
 		archive.addMissingKeys(indexServerKeys(source.servers), listing)
 	}
-	replaced, err := sign(authority, cmp.Or(version, maxInheritedVersion), listing.ListServers(), archive)
-	if err != nil {
-		return nil, err
+	const maxArchiveSize = maxArchivedFileSize - 2*MaxFileSize
+	if size := archive.computeEncodedSize(); size > maxArchiveSize {
+		return nil, fmt.Errorf("%w: the archive has %d bytes, limit is %d", ErrMalformed, size, maxArchiveSize)
 	}
-	if size := len(replaced.EncodeFile()); size > maxArchivedFileSize-MaxFileSize {
-		return nil, fmt.Errorf("%w: the file has %d bytes with its archive, limit is %d", ErrMalformed, size, maxArchivedFileSize-MaxFileSize)
-	}
-	return replaced, nil
+	return sign(authority, cmp.Or(version, maxInheritedVersion), listing.ListServers(), archive)
 }
 
 func (d *Directory) isWithinHalfLimits() bool {
