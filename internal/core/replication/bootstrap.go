@@ -293,12 +293,6 @@ func (m *Machine) ConfirmBootstrap(r *Room) {
 	if !r.IsJoining() {
 		return
 	}
-	// The servers that answered from an empty copy would go on doing so.
-	for p, server := range r.bootstrap.servers {
-		if remote := r.FindOrigin(p.Name); r.Own.IsParticipant && server.hasReplied && !remote.IsParticipant && remote.mayHaveEntered() {
-			m.askForWatermarks(remote)
-		}
-	}
 	if !r.Own.IsParticipant || r.countParticipants() == 1 {
 		m.endBootstrap(r) // Nobody joined, or no participant can confirm it.
 		return

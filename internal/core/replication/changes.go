@@ -30,6 +30,7 @@ func (m *Machine) runPeriodicComparison(r *Room) {
 	r.changedPositions = nil
 	for _, writer := range r.Origins {
 		streamCount += len(writer.Streams)
+		writer.needsAnswer = writer.needsAnswer || writer.disputesParticipation()
 	}
 	if streamCount <= maxComparedStreamsPerOrigin*len(r.Origins) || len(changed) > maxOfferCount {
 		m.compareRoom(r)

@@ -11,7 +11,7 @@ import (
 // A former server once had a joined user in the room. Nothing is pushed to it, but it may read the control events,
 // and the call events that it could read then.
 // It trusts its copy for as long as that shows a user of its own, and answers bootstraps from a copy that shows no
-// user at all. So whoever ends one of those conditions awaits its watermarks: the room stays loaded, and therefore
+// user at all. So each participant awaits its watermarks (checkExit): the room stays loaded, and therefore
 // active at the next start, until the former server has been sent the control events that it lacks.
 
 // AskFormerServers exchanges summaries with the former servers of r. After a start, one of them may still lack an
@@ -27,17 +27,37 @@ func (m *Machine) AskFormerServers(r *Room) {
 	}
 }
 
-// checkRemoval awaits the watermarks of a former server that still pushes the room, once on each link. Its first join may
-// have arrived already revoked, so that it never was a participant here, and never stopped being one.
-func (m *Machine) checkRemoval(o *Origin) {
-	if o.hasStated && !o.hasCheckedRemoval && !o.isAwaitingWatermarks && o.Room.Own.IsParticipant && !m.MayRead(o) && o.wasAdmitted() {
+// checkExit maintains an invariant: a participant has awaited the watermarks of each former server since it last
+// entered the room, since that server could last read it, and since that server's last control event, which may be a join
+// that arrived already revoked. It depends on the state alone, and so on no order of arrival.
+func (m *Machine) checkExit(o *Origin) {
+	if !o.Room.Own.IsParticipant || m.MayRead(o) || !o.wasAdmitted() {
+		o.checkedEventCount = 0
+	} else if eventCount := o.countControlEvents(); eventCount != o.checkedEventCount {
+		o.checkedEventCount = eventCount
 		m.askForWatermarks(o)
 	}
 }
 
+// countControlEvents returns the number of control events that o is known to have signed.
+func (o *Origin) countControlEvents() (count uint64) {
+	for _, position := range o.Streams {
+		if position.Stream.Class == event.ClassControl {
+			count += max(position.Complete, position.Highest)
+		}
+	}
+	return count
+}
+
+// disputesParticipation reports whether o refuses this server the room, although this copy has both as participants. One
+// of the copies then lacks control events, so each comparison asks o for an answer, and schedules another.
+func (o *Origin) disputesParticipation() bool {
+	return o.hasRefused && o.IsParticipant && o.Room.Own.IsParticipant
+}
+
 // askForWatermarks sends o a summary that needs an answer, now and on each new link, until o has answered.
 func (m *Machine) askForWatermarks(o *Origin) {
-	o.hasAskedForWatermarks, o.hasRepeatedAsk, o.hasCheckedRemoval = false, false, true
+	o.hasAskedForWatermarks, o.hasRepeatedAsk = false, false
 	m.markOwingUnlessResyncing(o.Room)
 	m.setAwaitingWatermarks(o, true)
 	m.MarkDirty(o.Room)

@@ -35,12 +35,17 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 	}
 	var watermarks []*pb.StreamMark
 	for _, remote := range r.ListRemoteOrigins() {
+		m.checkExit(remote)
 		if !remote.Peer.isLinked || r.history.IsWithheld(remote.Peer.Name) {
 			continue
 		}
 		m.askForOmittedOffers(remote) // It may have been an outsider.
-		m.checkRemoval(remote)
 		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
+		if remote.disputesParticipation() {
+			// A request that names a refused user gets no control events.
+			enteringUserID = ""
+			m.queueComparison(r)
+		}
 		if mayRead {
 			m.openReadLimit(remote)
 		}

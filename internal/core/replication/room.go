@@ -61,6 +61,8 @@ type Origin struct {
 	shownPrefixes map[uint64]bool
 	// isAwaitingWatermarks retains the link to a server outside the room; see former.go.
 	isAwaitingWatermarks bool
+	// checkedEventCount is countControlEvents at the last request of checkExit, or 0 if the next one is due at the exit.
+	checkedEventCount uint64
 	// interruptedOffers is the offers of the last link, until the peer's next summary.
 	interruptedOffers []historyOffer
 	// readLimit is nil until getReadLimit has read it.
@@ -100,10 +102,8 @@ type exchange struct {
 	isResyncing bool
 	// isPostponed says which queues of Peer.postponed have the origin.
 	isPostponed [priorityCount]bool
-	// hasQueriedRefusal is set once this server has asked why a participant stopped pushing.
-	hasQueriedRefusal bool
-	// hasCheckedRemoval is set once this server has awaited the watermarks of a former server.
-	hasCheckedRemoval bool
+	// hasRefused is set from the peer's refusal until its next summary.
+	hasRefused bool
 	// isParentFetchDue is set when the peer sent an event with a missing parent.
 	isParentFetchDue bool
 	// isParentRequestDue is set from an answer until its missing parents have been asked for.
@@ -130,6 +130,10 @@ func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, hi
 		if position.IsDigestStale() {
 			m.scheduleTick(r)
 		}
+	}
+	// An unloaded room owes its former servers nothing. After a start, AskFormerServers asks those of the other rooms.
+	for _, remote := range r.ListRemoteOrigins() {
+		remote.checkedEventCount = remote.countControlEvents()
 	}
 	m.awaitRenewal(r.Own)
 	m.MarkDirty(r)
@@ -232,14 +236,16 @@ func (m *Machine) EnsureOrigin(r *Room, serverName string) *Origin {
 
 // SetParticipant records whether o has a joined user. It must be called after each change of the resolved state.
 func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
-	if own := o.Room.Own; o.IsParticipant && !isParticipant && o != own && own.IsParticipant {
-		// The server may lack the event that removed its last user, and that event's origin may be gone.
-		m.askForWatermarks(o)
-	}
 	if o.IsParticipant && !isParticipant && o.getReadLimit().State == stream.ReadLimitOpen {
 		m.closeReadLimit(o)
 	}
 	m.updateParticipant(o, isParticipant)
+	// The seal checks only the last state of a batch.
+	for _, remote := range o.Room.ListRemoteOrigins() {
+		if o == remote || o == o.Room.Own {
+			m.checkExit(remote)
+		}
+	}
 }
 
 func (m *Machine) updateParticipant(o *Origin, isParticipant bool) {

@@ -68,7 +68,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 	m.checkAwaitedWatermarks(sender, watermarks, summary.NeedsAnswer)
 	m.recordShownPrefixes(sender, summary.ShownPrefixes)
 	// A copy, because pushes raise it while the request still needs the original.
-	sender.hasStated, sender.stated = true, slices.Clone(watermarks[p.Name])
+	sender.hasRefused, sender.hasStated, sender.stated = false, true, slices.Clone(watermarks[p.Name])
 	if !sender.isCovered() {
 		m.detachOrigin(sender)
 	}
@@ -162,14 +162,13 @@ func (m *Machine) requestLostRoom(p *Peer, roomID string) {
 func (m *Machine) HandleRefusal(sender *Origin, refusal *pb.Error, refusedUserID string) {
 	// A refusal that follows a summary only ends the pushes, unless it names a user.
 	endsPushes := sender.hasStated && refusedUserID == "" && refusal != nil
-	sender.hasStated, sender.stated = false, nil
+	sender.hasRefused, sender.hasStated, sender.stated = refusal != nil, false, nil
 	m.detachOrigin(sender)
-	switch {
-	case !endsPushes:
+	if !endsPushes {
 		m.observeBootstrapRefusal(sender, refusal, refusedUserID)
-	case sender.IsParticipant && sender.Room.Own.IsParticipant && !sender.hasQueriedRefusal:
-		// The sender has an event that removed this server's last user.
-		sender.needsAnswer, sender.hasQueriedRefusal = true, true
+	}
+	if sender.disputesParticipation() {
+		m.queueComparison(sender.Room)
 	}
 }
 
