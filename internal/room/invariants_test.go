@@ -291,12 +291,31 @@ func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
 			if ownKey == key || ownKey < 0 || step.operation == opLeave || h.isAncestor(index, winnerIndex) || h.isAncestor(winnerIndex, index) || step.isPermitted(values) {
 				continue
 			}
+			if h.hasConcurrentGrant(index, key, values) {
+				continue
+			}
 			if forbiddenCount++; h.sets.contains(h.current, nodeIndex(index)) {
 				h.t.Fatalf("seed %d: the state has event %d (%s), which event %d (%s) forbids", seed, index, step.operation, winnerIndex, winner.operation)
 			}
 		}
 	}
 	return forbiddenCount
+}
+
+// hasConcurrentGrant reports whether a concurrent event outweighs revokerKey in values for the event at index: an invite
+// outweighs a lock, and one user's level that of another.
+func (h *history) hasConcurrentGrant(index, revokerKey int, values roomValues) bool {
+	for otherIndex, other := range h.steps {
+		key, value := other.getEffect()
+		isGrant := other.operation == opInvite && revokerKey == joinRuleOffset || other.operation == opLevel && key != revokerKey
+		if isGrant && otherIndex != index && !h.isAncestor(otherIndex, index) && !h.isAncestor(index, otherIndex) {
+			granted := values
+			if granted[key] = value; h.steps[index].isPermitted(granted) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 const historySeedCount = 1000

@@ -7,7 +7,8 @@ import (
 
 // The state resolution of version 3 is a function of a set of events that includes their ancestors:
 //
-//  1. A ban, kick, join rule or level change revokes each concurrent event that it would have forbidden.
+//  1. A ban, kick, join rule or level change revokes each concurrent event that it would have forbidden, unless a
+//     concurrent invite or level change permits that event again.
 //  2. An event is dropped if a kept event revokes it, or if the kept ones of its ancestors do not authorise it.
 //  3. Events that wait for each other are decided by cycles.go.
 //  4. Each key gets one of its kept events that have no kept descendant of that key; see winners.go.
@@ -69,7 +70,7 @@ func (r *resolution) selectEvents() (selected []nodeIndex) {
 			continue
 		}
 		selected = append(selected, index)
-		if r.canRevoke(index) {
+		if r.canAffectConcurrent(index) {
 			r.floor = min(r.floor, r.findOldestAffected(index))
 		}
 	}
@@ -83,7 +84,7 @@ func (r *resolution) selectEvents() (selected []nodeIndex) {
 // with no concurrent event. A looser bound would join overlapping bans into a range that spans the room's history.
 func (r *resolution) findOldestAffected(revoker nodeIndex) nodeIndex {
 	firstConcurrent, source := r.sets.findFirstDifference(r.ancestors, r.lineages.At(revoker).ancestors, 0), *r.nodes.At(revoker)
-	if source.kind != kindMember || r.keys.At(source.key).hasSentForOtherKey {
+	if source.kind != kindMember || (r.canRevoke(revoker) && r.keys.At(source.key).hasSentForOtherKey) {
 		return firstConcurrent
 	}
 	oldest := revoker
@@ -203,6 +204,9 @@ func (r *resolution) isRevoked(checked *checkedEvent, role int, awaited *depende
 			continue
 		}
 		previousCount := len(awaited.concurrent)
+		if r.isPermittedByGrant(checked, auth, role, awaited) {
+			continue
+		}
 		for _, other := range append(slices.Clip(reversals), revoker) {
 			if r.getStatus(other) == statusUndecided && r.descendsFrom(other, revoker) {
 				awaited.concurrent = append(awaited.concurrent, other)
@@ -213,6 +217,38 @@ func (r *resolution) isRevoked(checked *checkedEvent, role int, awaited *depende
 		}
 	}
 	return false
+}
+
+// grantRoles maps the role of a revoker to the role in which another event can outweigh it.
+var grantRoles = map[int]int{inputJoinRules: inputSender, inputSenderLevel: inputTargetLevel, inputTargetLevel: inputSenderLevel}
+
+// isPermittedByGrant reports whether the outcome of the concurrent events of another key permits checked despite the
+// revoker in auth[revokerRole]: an invite outweighs a lock, and the sender's promotion that of the target. It returns
+// false if it adds to awaited.
+func (r *resolution) isPermittedByGrant(checked *checkedEvent, auth authInputs, revokerRole int, awaited *dependencies) bool {
+	role, hasRole := grantRoles[revokerRole]
+	if !hasRole || checked.keys[role] == noKey {
+		return false
+	}
+	isCandidate := func(index nodeIndex) bool {
+		return r.canAffectConcurrent(index) && r.isConcurrent(index, checked.index) && r.getStatus(index) != statusDropped
+	}
+	isGrant := func(index nodeIndex) bool {
+		auth[role] = index
+		return index != noNode && isCandidate(index) && r.permitsEvent(checked, auth)
+	}
+	// Waiting for events that cannot permit checked would only add cycles.
+	if !slices.ContainsFunc(r.listKeyEvents(checked.keys[role], r.ancestors), isGrant) {
+		return false
+	}
+	previousCount := len(awaited.concurrent)
+	winner := r.selectWinner(checked.keys[role], r.ancestors, func(index nodeIndex) bool {
+		if isCandidate(index) && r.getStatus(index) == statusUndecided {
+			awaited.concurrent = append(awaited.concurrent, index)
+		}
+		return isCandidate(index) && r.getStatus(index) == statusKept
+	})
+	return len(awaited.concurrent) == previousCount && isGrant(winner)
 }
 
 // findKeptAuthEvent returns the event that the kept ancestors of checked give to the key in role. The result is
@@ -257,7 +293,12 @@ func (r *resolution) listRevokers(key keyIndex) []nodeIndex {
 	return revokers
 }
 
-// canRevoke reports whether an event can affect the status of a concurrent one.
+// canAffectConcurrent reports whether an event can affect the status of a concurrent one.
+func (g *Graph) canAffectConcurrent(index nodeIndex) bool {
+	return g.canRevoke(index) || g.nodes.At(index).getMembership() == membershipInvite
+}
+
+// canRevoke reports whether an event can revoke a concurrent one, or reverse an event that does.
 func (g *Graph) canRevoke(index nodeIndex) bool {
 	source := g.nodes.At(index)
 	return source.isPowerEvent() && source.kind != kindCallRemoval && !g.isUnban(source)

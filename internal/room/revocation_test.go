@@ -29,6 +29,32 @@ var conflictCases = map[string]conflictCase{
 		h.sendLevel(0, 2, 0, h.sendStep(opLock, 0, 0, banned))
 		return []int{joined, banned}, []int{h.sendStep(opJoin, 6, 6, base)}
 	},
+	"join during an invite and a lock": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendStep(opLock, 0, 0, h.sendStep(opInvite, 0, 5, base)), h.sendStep(opJoin, 5, 5, base)}, []int{h.sendStep(opJoin, 6, 6, base)}
+	},
+	"join during a lock and an invite that arrives last": func(h *history, base int) (held, lost []int) {
+		joined, locked := h.sendStep(opJoin, 5, 5, base), h.sendStep(opLock, 0, 0, base)
+		h.sendLevel(0, 4, 20, h.sendLevel(0, 4, 10, joined, locked))
+		h.sendStep(opInvite, 2, 5, locked)
+		return []int{joined, locked}, nil
+	},
+	"join during a lock and a revoked invite": func(h *history, base int) (held, lost []int) {
+		joined := h.sendStep(opJoin, 5, 5, base)
+		return []int{h.sendStep(opLock, 0, 0, h.sendStep(opInvite, 4, 5, base)), h.sendStep(opBan, 2, 4, base)}, []int{joined}
+	},
+	"joins during a lock that invite each other": func(h *history, base int) (held, lost []int) {
+		first, second := h.sendStep(opJoin, 5, 5, base), h.sendStep(opJoin, 6, 6, base)
+		return []int{h.sendStep(opLock, 0, 0, base)}, []int{first, second, h.sendStep(opInvite, 5, 6, first), h.sendStep(opInvite, 6, 5, second)}
+	},
+	"ban during promotions of its sender and its target": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendLevel(0, 4, 50, h.sendLevel(0, 2, 100, base)), h.sendStep(opBan, 2, 4, base)}, nil
+	},
+	"ban during demotions of its sender and its target": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendLevel(0, 2, 0, h.sendLevel(0, 1, 50, base)), h.sendStep(opBan, 1, 2, base)}, nil
+	},
+	"ban during a promotion of its target and a reversed one of its sender": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendLevel(0, 2, 50, h.sendLevel(0, 4, 50, h.sendLevel(0, 2, 100, base)))}, []int{h.sendStep(opBan, 2, 4, base)}
+	},
 	"kick against ban": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendStep(opBan, 2, 4, base)}, []int{h.sendStep(opKick, 3, 4, base)}
 	},
