@@ -25,13 +25,13 @@ type roomVersions struct {
 	unheardServers []string
 }
 
-// readRoomVersions counts a server that cannot be reached as supporting if the store has a room of the latest version,
+// readRoomVersions counts a server that has not been reached as supporting if the store has a room of the latest version,
 // because every server supported it then.
 func (e *Engine) readRoomVersions() roomVersions {
 	next := roomVersions{isSupported: true}
 	for _, name := range e.options.Directory.ListActive() {
 		switch support := e.options.GetRoomSupport(name); {
-		case support == federation.SupportUnreachable && e.options.Store.HasLatestRooms():
+		case (support == federation.SupportUnknown || support == federation.SupportUnreachable) && e.options.Store.HasLatestRooms():
 			next.unheardServers = append(next.unheardServers, name)
 		case support == federation.SupportOutdated && e.options.Store.HasLatestRooms():
 		case support == federation.SupportUnknown || support == federation.SupportOutdated:

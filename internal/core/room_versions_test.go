@@ -110,10 +110,12 @@ func TestRoomIsUpgradedOnlyOnceEveryServerSupportsIt(t *testing.T) {
 		time.Sleep(time.Second)
 		f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
 
-		f.roomSupports.Store("c", federation.SupportUnreachable)
-		f.servers["a"].restart()
-		time.Sleep(5 * time.Second)
-		f.expectRoomVersion(f.servers["a"].createRoom(), abc[:1], event.LatestRoomVersion)
+		for _, support := range []federation.RoomSupport{federation.SupportUnreachable, federation.SupportUnknown} {
+			f.roomSupports.Store("c", support)
+			f.servers["a"].restart()
+			time.Sleep(5 * time.Second)
+			f.expectRoomVersion(f.servers["a"].createRoom(), abc[:1], event.LatestRoomVersion)
+		}
 	})
 }
 
