@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -26,6 +27,7 @@ func TestRecommitLogsNoErasedEvent(t *testing.T) {
 		a.eraseUser("zoe")
 		time.Sleep(10 * time.Second)
 		var logged []*pb.SignedEvent
+		synctest.Wait() // The loop reads observeLogRecord.
 		a.observeLogRecord = func(payload []byte) { logged = append(logged, must(decodeRecord(payload)).Events...) }
 		must(0, a.engine.Recommit(context.Background(), [][]byte{wire.Encode(orphaned)}))
 		if len(orphaned.Events) != 3 || len(logged) != 1 || must(event.Decode(logged[0])).Body.Sender != "@u:a" {

@@ -20,8 +20,11 @@ func TestRoomOfAnInterruptedFirstEntryHasNoHistoryUntilAnEntrySucceeds(t *testin
 				t.Errorf("ListRoomEvents returned %d events and the error %v, expected %d and nil", count, err, expected)
 			}
 		}
-		time.AfterFunc(2*linkDelay+linkDelay/2, func() { f.cut("a", "b") })
-		expectErrorCode(t, b.joinRoom("u", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "answered within")
+		joinResult := make(chan error)
+		go func() { joinResult <- b.joinRoom("u", roomID) }()
+		time.Sleep(2*linkDelay + linkDelay/2)
+		f.cut("a", "b")
+		expectErrorCode(t, <-joinResult, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "answered within")
 		f.connect("a", "b")
 		expectEventCount(0)
 		f.waitForUnloading("b")
