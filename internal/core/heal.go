@@ -31,6 +31,8 @@ type roomHeal struct {
 	awaitedRenewals map[*replication.Peer]clock.Time
 	// lastEventAt is the arrival of the last part. deferredAt is zero until the first deferral.
 	lastEventAt, deferredAt clock.Time
+	// admittedUserIDs has the local users whom a part invites or unbans, and "" if one unlocks the room.
+	admittedUserIDs map[string]bool
 }
 
 // observeBacklog must be called before the events that sender has delivered are applied.
@@ -39,15 +41,27 @@ func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*e
 		if received.Stream.Class != event.ClassControl || received.Body.Sequence <= r.GetWatermark(received.Stream).Complete {
 			continue
 		}
-		if received.Stream.Origin != sender.Peer.Name || e.now.Sub(sender.Entries.GetConfirmedAt()) > maxCurrentConfirmationAge {
+		if userID, isAdmission := e.classifyAdmission(received.Body); isAdmission && r.Own.IsParticipant && r.IsFetchingControlEvents() {
+			e.extendHeal(r, sender.Peer)
+			r.heal.admittedUserIDs[userID] = true
+		} else if received.Stream.Origin != sender.Peer.Name || e.now.Sub(sender.Entries.GetConfirmedAt()) > maxCurrentConfirmationAge {
 			e.extendHeal(r, sender.Peer)
 		}
 	}
 }
 
+// classifyAdmission returns the key of roomHeal.admittedUserIDs for body, if it has one.
+func (e *Engine) classifyAdmission(body *pb.Event) (userID string, isAdmission bool) {
+	if member := body.GetMember(); member != nil {
+		isAdmission = member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE || body.Intent == pb.Intent_INTENT_UNBAN
+		return member.UserId, isAdmission && event.GetServerName(member.UserId) == e.options.ServerName
+	}
+	return "", body.GetJoinRules().GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC
+}
+
 func (e *Engine) extendHeal(r *room, sender *replication.Peer) {
 	if r.heal == nil {
-		r.heal = &roomHeal{awaitedRenewals: make(map[*replication.Peer]clock.Time)}
+		r.heal = &roomHeal{awaitedRenewals: make(map[*replication.Peer]clock.Time), admittedUserIDs: make(map[string]bool)}
 		e.markTimed(r)
 	}
 	r.heal.lastEventAt = e.now
@@ -71,13 +85,17 @@ func (r *room) deferDroppedJoin(entry *roster.Entry) bool {
 		r.control.GetExclusion(entry.UserID, entry.ID) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && r.DeferDecision()
 }
 
-// deferRoomJoin reports whether the state of a heal would refuse userID.
+// deferRoomJoin reports whether the state of a heal would refuse userID, or admit it by an event that the rest may reverse.
 func (r *room) deferRoomJoin(userID string) bool {
 	if r.heal == nil {
 		return false
 	}
 	isJoined := r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
-	return (r.control.HasWaitingExclusion(userID) || !isJoined && r.authorizeJoin(userID) != nil) && r.DeferDecision()
+	return (r.control.HasWaitingExclusion(userID) || !isJoined && (r.mayReverseAdmission(userID) || r.authorizeJoin(userID) != nil)) && r.DeferDecision()
+}
+
+func (r *room) mayReverseAdmission(userID string) bool {
+	return (r.heal.admittedUserIDs[userID] || r.heal.admittedUserIDs[""]) && (r.IsFetchingControlEvents() || r.control.HasWaitingModeration())
 }
 
 // advanceHeal reports whether the heal goes on.

@@ -1,0 +1,50 @@
+package core
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The guest is refused both before and after a backlog that takes several fetches.
+func TestPartOfAFetchedBacklogAdmitsNobody(t *testing.T) {
+	ctx := context.Background()
+	for name, setRestricted := range map[string]func(a *testServer, roomID string, isRestricted bool){
+		"ban": func(a *testServer, roomID string, isRestricted bool) {
+			a.applyMemberAction("owner", roomID, "@guest:b", map[bool]requests.MemberAction{true: requests.ActionBan, false: requests.ActionUnban}[isRestricted])
+		},
+		"lock": func(a *testServer, roomID string, isRestricted bool) {
+			must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", map[bool]pb.JoinRule{true: pb.JoinRule_JOIN_RULE_INVITE, false: pb.JoinRule_JOIN_RULE_PUBLIC}[isRestricted]))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
+				setRestricted(a, roomID, true)
+				time.Sleep(time.Second)
+				b.isolate()
+				setRestricted(a, roomID, false)
+				for index := range 4000 {
+					must(a.engine.ChangeMember(ctx, roomID, "@owner:a", fmt.Sprintf("@u%d:a", index), requests.ActionBan, strings.Repeat("x", limits.MaxReasonSize)))
+				}
+				setRestricted(a, roomID, true)
+				f.connect("a", "b")
+				for deadline := time.Now().Add(5 * time.Second); inspectRoom(b, roomID, func(r *room) error { return r.authorizeJoin("@guest:b") }) != nil; time.Sleep(time.Millisecond) {
+					if time.Now().After(deadline) {
+						t.Error("no state during the fetch admits the guest")
+						return
+					}
+				}
+				if b.joinRoom("guest", roomID) == nil {
+					t.Error("the guest joined the room during the fetch")
+				}
+			})
+		})
+	}
+}
