@@ -20,7 +20,9 @@ For a loss that nobody has noticed, the store remembers its last request for eac
 | Count the restores in the high bits of the revision | Release 0.2 shows the revision as a date. |
 | The stored rule always wins | A backup would undo the decisions that followed it. |
 
-**Cost.** A rule grows by about 30 bytes, and by 6 for each earlier decision on its user or device, up to 1,024. Beyond that, every ID below the kept ones counts as replaced.
+**A regression.** The store's last request was logged too at first, though no replay reads it. With those larger records `TestRestoreAndKeysOvertakeARefillAt32Kilobits` failed in half of its runs, and without them in none of 200.
+
+**Cost.** A stored rule grows by about 20 bytes, and by 6 for each earlier decision on its user or device, up to 1,024. Beyond that, every ID below the kept ones counts as replaced.
 
 **What remains.** All of it needs a loss that the server did not notice. If the later decision is lost too, [the suspension wins](../test/known-issues/lost-suspension-undoes-a-reinstatement), or the branch with more restores.
 By the code, release 0.2's clock still decides then, and also if that release wrote its rule in a deeper segment, which takes two lost runs.

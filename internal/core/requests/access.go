@@ -178,8 +178,10 @@ func contradictsRevision(merged, input *pb.AccessRule) bool {
 func (s *Service) writeAccessRule(rule accessRule) {
 	s.storeAccessRule(rule)
 	if s.host.CheckReady() == nil {
-		record := s.options.Pipeline.GetLogRecord(proto.Size(rule.AccessRule))
-		record.AccessRules = append(record.AccessRules, rule.AccessRule)
+		logged := proto.CloneOf(rule.AccessRule)
+		logged.LocalDecision = nil
+		record := s.options.Pipeline.GetLogRecord(proto.Size(logged))
+		record.AccessRules = append(record.AccessRules, logged)
 	}
 }
 
