@@ -48,6 +48,51 @@ func TestStoreOfPreviousReleaseBecomesFirstOfThreeNodes(t *testing.T) {
 	runNodeRecipes(t, buildPreviousRelease(t))
 }
 
+func growToThreeNodes(t *testing.T, first *operator) ([]*operator, []string) {
+	nodes := []*operator{first, copyOperator(first), copyOperator(first)}
+	addresses := []string{"127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t)}
+	for index, node := range nodes {
+		node.editConfig(func(c *config.Config) {
+			c.Nodes = config.Nodes{Address: addresses[index], Addresses: addresses, DeviceURL: node.url}
+		})
+	}
+	requireSuccess(t, nodes[1].process.Start())
+	requireSuccess(t, nodes[2].process.Start())
+	first.restartServer()
+	return nodes, addresses
+}
+
+func TestTwoNodesRestartAfterTheThirdIsRemoved(t *testing.T) {
+	t.Parallel()
+	first, _ := startTwoOperators(t, executable)
+	roomID := first.runCommand("room", "create", "Before the removal", "--as", "alice")
+	nodes, addresses := growToThreeNodes(t, first)
+	first.waitForOutput("3 nodes vote", "status")
+	nodes[2].process.Kill()
+	first.waitForOutput(addresses[2]+" follower false", "node", "list")
+	first.runCommand("node", "remove", addresses[2])
+	for _, node := range nodes[:2] {
+		node.editConfig(func(c *config.Config) { c.Nodes.Addresses = addresses[:2] })
+		node.restartServer()
+		node.waitForOutput("Before the removal", "room", "show", roomID, "--as", "alice")
+	}
+	first.waitForOutput("cannot afford to lose another node", "status")
+
+	t.Log("One of the two disks is lost.")
+	first.process.Kill()
+	nodes[1].process.Kill()
+	first.runCommand("node", "detach")
+	requireSuccess(t, os.RemoveAll(nodes[1].resolvePath("data")))
+	requireSuccess(t, nodes[1].process.Start())
+	first.restartServer()
+
+	t.Log("A third node is added.")
+	requireSuccess(t, os.RemoveAll(nodes[2].resolvePath("data")))
+	nodes[2].restartServer()
+	first.waitForOutput("3 nodes vote", "status")
+	nodes[2].waitForOutput("Before the removal", "room", "show", roomID, "--as", "alice")
+}
+
 func runNodeRecipes(t *testing.T, firstExecutable string) {
 	first, south := startTwoOperators(t, firstExecutable)
 	roomID := first.runCommand("room", "create", "Council", "--public", "--as", "alice")
@@ -60,16 +105,7 @@ func runNodeRecipes(t *testing.T, firstExecutable string) {
 
 	t.Log("The server grows to three nodes.")
 	first.executable, first.process.Command[0] = executable, executable
-	nodes := []*operator{first, copyOperator(first), copyOperator(first)}
-	addresses := []string{"127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t)}
-	for index, node := range nodes {
-		node.editConfig(func(c *config.Config) {
-			c.Nodes = config.Nodes{Address: addresses[index], Addresses: addresses, DeviceURL: node.url}
-		})
-	}
-	requireSuccess(t, nodes[1].process.Start())
-	requireSuccess(t, nodes[2].process.Start())
-	first.restartServer()
+	nodes, addresses := growToThreeNodes(t, first)
 	for index, node := range nodes {
 		node.waitUntilReady()
 		node.addMember(call, fmt.Sprint("guest", index))

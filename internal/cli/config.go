@@ -35,6 +35,9 @@ func (c *configCheckCommand) Run(console *Console) error {
 	if entries, err := os.ReadDir(loaded.DataDirectory); err != nil || len(entries) == 0 {
 		console.printNotice("Warning: %s has no readable database. The server stays unready until it has recovered one from its mirrors.", loaded.DataDirectory)
 	}
+	if len(loaded.Nodes.Addresses) == 2 {
+		console.printNotice("Warning: nodes.addresses has two nodes, so the loss of either stops the server.")
+	}
 	if !c.Print {
 		console.printLine("The configuration of %s is valid.", loaded.ServerName)
 		return nil

@@ -176,7 +176,9 @@ func TestNodeSettings(t *testing.T) {
 	const addresses = "ROLLCALL_NODES_ADDRESSES="
 	for _, test := range []struct{ address, addresses, expectedError string }{
 		{"a:1", "a:1, b:1,c:1", ""},
-		{"a:1", "a:1,b:1", "expected 3 to 7 addresses"},
+		{"a:1", "a:1,b:1", ""},
+		{"a:1", "a:1", "expected 2 to 7 addresses"},
+		{"a:1", "a:1,b:1,c:1,d:1,e:1,f:1,g:1,h:1", "expected 2 to 7 addresses"},
 		{"a:1", "a:1,b:1,b:1", "listed twice"},
 		{"d:1", "a:1,b:1,c:1", "must include nodes.address"},
 		{"0.0.0.0:1", "0.0.0.0:1,b:1,c:1", "that other nodes can dial"},

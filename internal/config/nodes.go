@@ -6,8 +6,12 @@ import (
 	"slices"
 )
 
-// maxNodeCount allows for five voting nodes, and two more that are about to replace some of them.
-const maxNodeCount = 7
+const (
+	// minNodeCount is what the removal of one of three nodes leaves.
+	minNodeCount = 2
+	// maxNodeCount allows for five voting nodes, and two more that are about to replace some of them.
+	maxNodeCount = 7
+)
 
 // IsEnabled reports whether the server has several nodes.
 func (n Nodes) IsEnabled() bool { return n.Address != "" }
@@ -30,8 +34,8 @@ func (n Nodes) findProblems() []problem {
 }
 
 func (n Nodes) checkAddresses() error {
-	if count := len(n.Addresses); count < 3 || count > maxNodeCount {
-		return fmt.Errorf("expected 3 to %d addresses, not %d; with fewer, the loss of one node leaves no majority", maxNodeCount, count)
+	if count := len(n.Addresses); count < minNodeCount || count > maxNodeCount {
+		return fmt.Errorf("expected %d to %d addresses, not %d", minNodeCount, maxNodeCount, count)
 	}
 	for index, address := range n.Addresses {
 		if err := checkNodeAddress(address); err != nil {
