@@ -1,9 +1,11 @@
 package core
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -212,8 +214,15 @@ func (r roomState) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
 	return r.getState().HasRoomExitAfter(userID, parentIDs)
 }
 
-func (r roomState) HasCallRemovalAfter(userID string, parentIDs, ignoredIDs [][]byte) bool {
-	return r.getState().HasCallRemovalAfter(userID, parentIDs, ignoredIDs)
+func (r roomState) HasCallRemovalAfter(userID string, expiry *pb.Expiry) bool {
+	return r.getState().HasCallRemovalAfter(userID, expiry.ControlParents, func(id event.ID) bool {
+		if slices.ContainsFunc(expiry.UndoneRemovalIds, func(undoneID []byte) bool { return bytes.Equal(undoneID, id[:]) }) {
+			return true
+		}
+		removal, err := r.engine.getStore().FindControlEvent(r.hash, id)
+		r.engine.checkStore(err)
+		return removal != nil && replication.PrecedesJoin(removal.Body, expiry.FirstJoin)
+	})
 }
 
 func (r roomState) ListUndoneRemovals(userID string) [][]byte {

@@ -390,6 +390,8 @@ type testDevice struct {
 	ageMs          uint32
 	session        gateway.Session
 	stopKeepAlives context.CancelFunc
+	// deviceID is "phone" if it is empty.
+	deviceID string
 	// previousPublicKey is set for an automatic rejoin.
 	previousPublicKey []byte
 
@@ -424,7 +426,7 @@ func (d *testDevice) connect(isResume bool) {
 	}
 	f, engine := d.server.federation, d.server.engine
 	// A distinct Connection value for each session, as the gateway has.
-	session := must(d.server.edge.OpenSession(d.userID, "phone", &struct{ *testDevice }{d}))
+	session := must(d.server.edge.OpenSession(d.userID, cmp.Or(d.deviceID, "phone"), &struct{ *testDevice }{d}))
 	d.session = session
 	d.send(d.newJoin(isResume))
 	ctx, cancel := context.WithCancel(context.Background())

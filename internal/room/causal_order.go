@@ -50,12 +50,11 @@ func (g *Graph) precedesEntry(decision nodeIndex, parentIDs [][]byte) bool {
 }
 
 // HasCallRemovalAfter reports whether the resolved state has a removal of userID from the call, or for "" an end of the call,
-// that does not precede an entry with parentIDs. It ignores the events ignoredIDs and their repetitions.
-func (g *Graph) HasCallRemovalAfter(userID string, parentIDs, ignoredIDs [][]byte) bool {
-	ignored := g.findNodes(ignoredIDs)
+// that does not precede an entry with parentIDs. It ignores the events that isIgnored selects and their repetitions.
+func (g *Graph) HasCallRemovalAfter(userID string, parentIDs [][]byte, isIgnored func(event.ID) bool) bool {
 	return slices.ContainsFunc(g.removalSenders, func(sender keyIndex) bool {
 		original := g.getOriginal(g.getRemovalKey(sender, userID).current)
-		return original != noNode && !slices.Contains(ignored, original) && !g.precedesEntry(original, parentIDs)
+		return original != noNode && !g.precedesEntry(original, parentIDs) && !isIgnored(g.nodes.At(original).id)
 	})
 }
 

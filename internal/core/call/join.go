@@ -33,6 +33,8 @@ type Join struct {
 	// confirmedAt is a lower bound of when the device got its last confirmation. leaseStartedAt is a lower bound
 	// of the last keep-alive that the server had applied.
 	confirmedAt, leaseStartedAt clock.Time
+	// replacedFirstJoin is the firstJoin of the live membership that a rejoin replaces.
+	replacedFirstJoin *pb.FirstJoin
 }
 
 // isFromEdge reports whether j is an edge's resume at a new core, which no device has sent.
@@ -222,18 +224,19 @@ func (m *Machine) HandleRoomJoin(j *Join, err error) {
 	if previous := m.findDeviceMembership(r, s.userID, s.deviceID); previous != nil {
 		if previous.entry.ID == j.previousID || coversMembership(previous.predecessor, j.previousID) {
 			m.retainPredecessors(previous)
+			j.replacedFirstJoin = previous.firstJoin
 		}
 		m.endMembership(previous, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	m.addEffect(&Commit{Room: r, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: j.newEntry()}}, join: j})
 }
 
-func (m *Machine) finishJoin(j *Join, err error) {
+func (m *Machine) finishJoin(j *Join, committed *pb.Event, err error) {
 	if err != nil {
 		m.failJoin(j, err)
 		return
 	}
-	m.recordJoin(j)
+	m.recordJoin(j, committed)
 	created := m.memberships[j.id]
 	created.isNew, created.joinDelay = true, j.getDelay(m.now)
 	m.bindSession(created, j)

@@ -21,7 +21,7 @@ const maxPredecessorCount = 1024
 
 // recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has
 // used or replaced.
-func (m *Machine) recordJoin(j *Join) {
+func (m *Machine) recordJoin(j *Join, committed *pb.Event) {
 	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:])}
 	if j.decidedAt.wallTimeUs != 0 {
 		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
@@ -38,7 +38,10 @@ func (m *Machine) recordJoin(j *Join) {
 	if record.Predecessor == nil && len(j.message.PreviousPublicKey) > 0 {
 		// The previous membership was still live, or its Expiry was lost with a disk.
 		record.Predecessor = j.room.newExpiry(j.session.userID, j.previousID)
-		record.Predecessor.ControlParents = j.room.state.ListEntryParents(j.id)
+		record.Predecessor.ControlParents, record.Predecessor.FirstJoin = j.room.state.ListEntryParents(j.id), j.replacedFirstJoin
+	}
+	if record.Predecessor == nil && !j.message.IsRejoin && !j.message.IsResume {
+		record.FirstJoin = &pb.FirstJoin{Incarnation: committed.Incarnation, Sequence: committed.Sequence, DecidedAtMs: m.convertToWallTime(j.decidedAt.earliest) / 1000}
 	}
 	m.addEffect(Record{decisions})
 }
@@ -78,6 +81,7 @@ func (m *Machine) ApplyJoinRecord(record *pb.JoinRecord) bool {
 // restoreJoin accepts a nil record. The restored decision has no lower bound, so another Join precedes it only by
 // both the server's and the device's wall clock.
 func (m *Machine) restoreJoin(member *membership, record *pb.JoinRecord) {
+	member.firstJoin = record.GetFirstJoin()
 	member.predecessor, member.usedGrace = record.GetPredecessor(), time.Duration(record.GetUsedGraceMs())*time.Millisecond
 	if member.decidedAt == unknownDecisionTime && record.GetDecidedAtUs() != 0 {
 		if latest, isPast := m.convertFromWallTime(record.DecidedByUnixUs); isPast {
@@ -122,6 +126,7 @@ func (m *Machine) recordExpiry(expired *membership) {
 			expiry.RoomJoinEventId = joinID[:]
 		}
 	}
+	expiry.FirstJoin = cmp.Or(expired.firstJoin, expired.predecessor.GetFirstJoin())
 	if predecessor := expired.predecessor; predecessor != nil {
 		prefixes := listContinuedPrefixes(predecessor)
 		expiry.PredecessorPrefixes = prefixes[max(len(prefixes)-maxPredecessorCount, 0):]
@@ -178,7 +183,7 @@ func listContinuedPrefixes(expiry *pb.Expiry) []uint64 {
 func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplete bool) (reason pb.LeaveReason) {
 	switch {
 	case !isStateComplete:
-	case r.state.HasCallEndSince(expiry.CallEndDigest) && r.state.HasCallRemovalAfter("", expiry.ControlParents, nil):
+	case r.state.HasCallEndSince(expiry.CallEndDigest) && r.state.HasCallRemovalAfter("", expiry):
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case r.hasUserRemovalSince(userID, expiry):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
@@ -200,7 +205,7 @@ func (r *Room) hasUserRemovalSince(userID string, expiry *pb.Expiry) bool {
 		return false
 	}
 	// A removal that applies by its proof is not in the graph yet, and so counts as later.
-	return removalCount > r.countMarkers(userID, r.state.GetAttachedModeration) || r.state.HasCallRemovalAfter(userID, expiry.ControlParents, expiry.UndoneRemovalIds)
+	return removalCount > r.countMarkers(userID, r.state.GetAttachedModeration) || r.state.HasCallRemovalAfter(userID, expiry)
 }
 
 // hasRoomExitSince reports whether the stay of userID in the room has ended since the membership of expiry, even if another has begun.

@@ -38,8 +38,9 @@ type membership struct {
 	isLeaseChanged bool
 	// decidedAt is the latest Join.decidedAt of the membership in this run, or else that of its JoinRecord.
 	decidedAt decisionTime
-	// predecessor is that of the JoinRecord.
+	// predecessor and firstJoin are those of the JoinRecord.
 	predecessor *pb.Expiry
+	firstJoin   *pb.FirstJoin
 	// usedGrace is zero unless the device has missed a part of a grace period since its last keep-alive (silence.go).
 	usedGrace time.Duration
 	// joinDelay is empty unless a first Join created the membership in this run.

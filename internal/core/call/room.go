@@ -24,7 +24,7 @@ type RoomState interface {
 	HasAllEvents(eventIDs [][]byte) bool
 	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
 	HasRoomExitAfter(userID string, parentIDs [][]byte) bool
-	HasCallRemovalAfter(userID string, parentIDs, ignoredIDs [][]byte) bool
+	HasCallRemovalAfter(userID string, expiry *pb.Expiry) bool
 	// ListUndoneRemovals returns the IDs of the user's removals from the call that a resolution has dropped.
 	ListUndoneRemovals(userID string) [][]byte
 	// ListRevokedPrefixes returns the membership prefixes of the user's removals from the call that a resolution has dropped.

@@ -101,12 +101,12 @@ func (*transcript) DescribeOrigins() []*pb.RoomOrigin                       { re
 
 func (*transcript) GetAttachedModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
 
-func (*transcript) ListEntryParents(event.MembershipID) [][]byte     { return nil }
-func (*transcript) HasAllEvents([][]byte) bool                       { return true }
-func (*transcript) PrecedesEntry(event.ID, [][]byte) bool            { return false }
-func (*transcript) HasRoomExitAfter(string, [][]byte) bool           { return false }
-func (*transcript) HasCallRemovalAfter(_ string, _, _ [][]byte) bool { return true }
-func (*transcript) ListUndoneRemovals(string) [][]byte               { return nil }
+func (*transcript) ListEntryParents(event.MembershipID) [][]byte { return nil }
+func (*transcript) HasAllEvents([][]byte) bool                   { return true }
+func (*transcript) PrecedesEntry(event.ID, [][]byte) bool        { return false }
+func (*transcript) HasRoomExitAfter(string, [][]byte) bool       { return false }
+func (*transcript) HasCallRemovalAfter(string, *pb.Expiry) bool  { return true }
+func (*transcript) ListUndoneRemovals(string) [][]byte           { return nil }
 
 func formatUserID(number uint64) string { return fmt.Sprintf("@u%d:a", number%10) }
 

@@ -2121,8 +2121,10 @@ type Expiry struct {
 	ControlParents [][]byte `protobuf:"bytes,7,rep,name=control_parents,json=controlParents,proto3" json:"control_parents,omitempty"`
 	// The IDs of the user's removals from the call that a fork had undone, so that `user_removal_count` omits them.
 	UndoneRemovalIds [][]byte `protobuf:"bytes,8,rep,name=undone_removal_ids,json=undoneRemovalIds,proto3" json:"undone_removal_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The join that began the series of rejoins, if it is known. A removal that precedes it forbids none of them.
+	FirstJoin     *FirstJoin `protobuf:"bytes,9,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -2211,6 +2213,76 @@ func (x *Expiry) GetUndoneRemovalIds() [][]byte {
 	return nil
 }
 
+func (x *Expiry) GetFirstJoin() *FirstJoin {
+	if x != nil {
+		return x.FirstJoin
+	}
+	return nil
+}
+
+// FirstJoin orders a join that was no automatic rejoin.
+type FirstJoin struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are from its event.
+	Incarnation []byte `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Sequence    uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// A lower bound of when the user asked to join, on the server's wall clock.
+	DecidedAtMs   int64 `protobuf:"varint,3,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstJoin) Reset() {
+	*x = FirstJoin{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstJoin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstJoin) ProtoMessage() {}
+
+func (x *FirstJoin) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
+func (*FirstJoin) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FirstJoin) GetIncarnation() []byte {
+	if x != nil {
+		return x.Incarnation
+	}
+	return nil
+}
+
+func (x *FirstJoin) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FirstJoin) GetDecidedAtMs() int64 {
+	if x != nil {
+		return x.DecidedAtMs
+	}
+	return 0
+}
+
 // JoinRecord is what a home server keeps of a live membership besides its entry.
 type JoinRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2222,14 +2294,16 @@ type JoinRecord struct {
 	// Set for an automatic rejoin.
 	Predecessor *Expiry `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// The time in grace periods for which the device has failed to resume. It is stored, but not mirrored.
-	UsedGraceMs   uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
+	UsedGraceMs uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
+	// Unset for an automatic rejoin.
+	FirstJoin     *FirstJoin `protobuf:"bytes,8,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2315,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2328,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2292,6 +2366,13 @@ func (x *JoinRecord) GetUsedGraceMs() uint32 {
 	return 0
 }
 
+func (x *JoinRecord) GetFirstJoin() *FirstJoin {
+	if x != nil {
+		return x.FirstJoin
+	}
+	return nil
+}
+
 // LastRemoval dates the last end of a room's call, or the last removal of a local user from the call or the room.
 // It is stored, but not mirrored.
 type LastRemoval struct {
@@ -2305,7 +2386,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2398,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2411,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2373,7 +2454,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2466,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2479,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2476,7 +2557,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2569,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2582,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -2680,7 +2761,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasuresJ\x06\b\xe8\a\x10\xe9\a\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xd9\x02\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x90\x03\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
@@ -2690,14 +2771,22 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
 	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\x12'\n" +
 	"\x0fcontrol_parents\x18\a \x03(\fR\x0econtrolParents\x12,\n" +
-	"\x12undone_removal_ids\x18\b \x03(\fR\x10undoneRemovalIds\"\xe9\x01\n" +
+	"\x12undone_removal_ids\x18\b \x03(\fR\x10undoneRemovalIds\x125\n" +
+	"\n" +
+	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\"m\n" +
+	"\tFirstJoin\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
+	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\"\xa0\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
 	"\rdecided_at_us\x18\x02 \x01(\x03R\vdecidedAtUs\x12+\n" +
 	"\x12decided_by_unix_us\x18\x03 \x01(\x03R\x0fdecidedByUnixUs\x125\n" +
 	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
-	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"l\n" +
+	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x125\n" +
+	"\n" +
+	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoinJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"l\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\xf1\x02\n" +
@@ -2732,7 +2821,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -2759,20 +2848,21 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*LogRecord)(nil),          // 22: rollcall.v1.LogRecord
 	(*LocalTombstone)(nil),     // 23: rollcall.v1.LocalTombstone
 	(*Expiry)(nil),             // 24: rollcall.v1.Expiry
-	(*JoinRecord)(nil),         // 25: rollcall.v1.JoinRecord
-	(*LastRemoval)(nil),        // 26: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 27: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 28: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 29: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 30: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 31: rollcall.v1.LeaveReason
+	(*FirstJoin)(nil),          // 25: rollcall.v1.FirstJoin
+	(*JoinRecord)(nil),         // 26: rollcall.v1.JoinRecord
+	(*LastRemoval)(nil),        // 27: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 28: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 29: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 30: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 31: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 32: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	29, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	30, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -2788,7 +2878,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	30, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	31, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 23: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
@@ -2801,23 +2891,25 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	15, // 30: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	5,  // 31: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	20, // 32: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	30, // 33: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	30, // 34: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	27, // 35: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	31, // 33: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	31, // 34: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	28, // 35: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
 	23, // 36: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
 	24, // 37: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	25, // 38: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	26, // 38: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
 	3,  // 39: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
 	4,  // 40: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	31, // 41: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	24, // 42: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	31, // 43: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	28, // 44: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	32, // 41: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	25, // 42: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	24, // 43: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	25, // 44: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	32, // 45: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	29, // 46: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -2851,14 +2943,14 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[27].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,71 @@
+package core
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// removalSchedule orders a first join against a cut and a removal.
+type removalSchedule struct {
+	joinStep        string
+	moderatorOffset time.Duration
+	isEnded         bool
+}
+
+// runRemovalSchedule removes targetID on a, which is cut off. A device on b loses two leases and rejoins twice, around a restart.
+func (f *testFederation) runRemovalSchedule(schedule removalSchedule, targetID string, reason pb.LeaveReason) {
+	b, roomID := f.servers["b"], f.shareRoomWithClockOffset(schedule.moderatorOffset)
+	var device *testDevice
+	runStep := func(step string) {
+		time.Sleep(time.Second)
+		if step == schedule.joinStep {
+			device = b.join("u", roomID)
+			device.expireLease()
+		}
+	}
+	other := &testDevice{server: b, userID: "@u:b", deviceID: "laptop", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+	rand.Read(other.publicKey)
+	other.connect(false)
+	runStep("before the cut")
+	f.servers["a"].isolate()
+	runStep("before the removal")
+	must(f.servers["a"].engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", targetID, ""))
+	f.servers["a"].crash()
+	runStep("after the removal")
+	device = device.rejoinAfterEnd()
+	device.expireLease()
+	b.restart()
+	time.Sleep(10 * time.Second)
+	device = device.rejoinAfterEnd()
+	f.servers["a"].start()
+	time.Sleep(10 * time.Second)
+	expected := pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	if schedule.isEnded {
+		expected = reason
+	}
+	if actual := device.getView().endReason; actual != expected {
+		f.t.Errorf("the rejoin has the end reason %v, expected %v", actual, expected)
+	} else if !schedule.isEnded {
+		f.expectRoster(roomID, abc, "@u:b")
+	}
+}
+
+func TestRemovalDuringACutEndsOnlyTheRejoinsOfAnEarlierJoin(t *testing.T) {
+	schedules := map[string]removalSchedule{
+		"later join":                       {joinStep: "after the removal"},
+		"earlier join":                     {joinStep: "before the removal", isEnded: true},
+		"known join under a lagging clock": {joinStep: "before the cut", moderatorOffset: -time.Hour, isEnded: true},
+	}
+	for targetID, reason := range map[string]pb.LeaveReason{"": pb.LeaveReason_LEAVE_REASON_CALL_ENDED, "@u:b": pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL} {
+		for name, schedule := range schedules {
+			t.Run(reason.String()+", "+name, func(t *testing.T) {
+				runFederation(t, abc, func(f *testFederation) {
+					f.runRemovalSchedule(schedule, targetID, reason)
+				})
+			})
+		}
+	}
+}
