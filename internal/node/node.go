@@ -94,6 +94,8 @@ type Node struct {
 	problem atomic.Pointer[string]
 	// servedPurgeRequest is the last result of Store.FindServedPurgeRequest. Run owns it.
 	servedPurgeRequest []byte
+	// purgedEntry is NodeReport.purged_entry. Run owns it.
+	purgedEntry *pb.LogPosition
 
 	log   *raftLog
 	group *pb.GroupState

@@ -180,7 +180,7 @@ func (n *Node) sendReports() {
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
 		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL, RoomVersion: event.LatestRoomVersion,
-		Problem: n.getProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest,
+		Problem: n.getProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()

@@ -2,25 +2,32 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // runPurges serves the store's purge requests. The log has a copy of each deleted row, so it is compacted first.
 func (n *Node) runPurges() {
+	// prepared is the applied entry at the start of the last purge, which has ended before the next one is prepared.
+	var prepared *pb.LogPosition
 	// A failure of the store ends Run.
 	_ = n.options.Store.RunPurges(n.ctx, n.options.Clock, func() error {
-		var index uint64
-		err := n.call(n.ctx, func() error { index = n.group.GetApplied().GetIndex(); return nil })
+		var applied *pb.LogPosition
+		err := n.call(n.ctx, func() error { n.purgedEntry, applied = prepared, n.group.GetApplied(); return nil })
 		for isCompacted := false; err == nil && !isCompacted; {
-			err = n.call(n.ctx, func() (err error) { isCompacted, err = n.compactLogUpTo(index); return err })
+			err = n.call(n.ctx, func() (err error) { isCompacted, err = n.compactLogUpTo(applied.GetIndex()); return err })
 			if err == nil && !isCompacted {
 				err = n.options.Clock.Sleep(n.ctx, tickInterval)
 			}
+		}
+		if err == nil {
+			prepared = applied
 		}
 		return err
 	})
@@ -38,17 +45,37 @@ func (n *Node) pollServedPurgeRequest() {
 	}
 }
 
-// ListUnpurgedNodes returns the addresses of the members that have not reported the latest purge request as served,
-// whether or not they are reachable.
-func (l *Leadership) ListUnpurgedNodes(ctx context.Context) ([]string, error) {
-	served, err := l.Store.FindServedPurgeRequest()
+// NewPurgeCheck returns the check of every member's files, whether or not it is reachable.
+func (l *Leadership) NewPurgeCheck(ctx context.Context) (store.PurgeCheck, error) {
+	var applied *pb.LogPosition
+	if l.Store.Sync() != nil || l.node.call(ctx, func() error { applied = l.node.group.Applied; return nil }) != nil {
+		return nil, ErrDeposed
+	}
+	checkLocalPurge := l.Store.NewPurgeCheck()
+	return func(ctx context.Context) (bool, []string, error) {
+		isDone, _, localError := checkLocalPurge(ctx)
+		addresses, err := l.listUnpurgedNodes(ctx, applied)
+		err = cmp.Or(localError, err)
+		return isDone && len(addresses) == 0 && err == nil, addresses, err
+	}, nil
+}
+
+// listUnpurgedNodes returns the addresses of the other members that have reported neither the latest purge request as
+// served, nor those up to entry.
+func (l *Leadership) listUnpurgedNodes(ctx context.Context, entry *pb.LogPosition) ([]string, error) {
+	latest, err := l.Store.FindLatestPurgeRequest()
 	if err != nil {
 		return nil, err
 	}
 	var addresses []string
 	err = l.node.call(ctx, func() error {
 		for _, member := range l.node.group.Members {
-			if p := l.node.ensurePeer(member.Address); served == nil || p != nil && !bytes.Equal(p.report.GetServedPurgeRequest(), served) {
+			p := l.node.ensurePeer(member.Address)
+			if p == nil || bytes.Equal(p.report.GetServedPurgeRequest(), latest) {
+				continue
+			}
+			// An entry of another term may be on another branch of the log.
+			if purged := p.report.GetPurgedEntry(); purged.GetTerm() != entry.Term || purged.GetIndex() < entry.Index {
 				addresses = append(addresses, member.Address)
 			}
 		}

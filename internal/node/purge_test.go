@@ -56,3 +56,43 @@ func TestFollowerThatCannotCatchUpDelaysNoPurge(t *testing.T) {
 		})
 	})
 }
+
+// No node is ever seen to have served the latest request, because the next one precedes its report.
+func TestLaterPurgeRequestsDoNotStarveACheck(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
+		shared := leader.getLeadership().Store
+		requestPurge := func() {
+			batch := shared.NewBatch()
+			batch.RequestPurge()
+			requireNoError(g.t, shared.Apply(batch))
+		}
+		startCheck := func() store.PurgeCheck {
+			requestPurge()
+			check, err := leader.getLeadership().NewPurgeCheck(g.t.Context())
+			requireNoError(g.t, err)
+			return check
+		}
+		pollCheck := func(check store.PurgeCheck) (isDone bool, addresses []string) {
+			for range 20 {
+				time.Sleep(store.PurgePollInterval / 2)
+				requestPurge()
+				var err error
+				isDone, addresses, err = check(g.t.Context())
+				requireNoError(g.t, errors.Join(err, shared.Sync()))
+			}
+			return isDone, addresses
+		}
+		if isDone, addresses := pollCheck(startCheck()); !isDone {
+			g.t.Errorf("with all nodes running, the check waits for %v", addresses)
+		}
+		followers[0].cutPower()
+		check := startCheck()
+		if isDone, addresses := pollCheck(check); isDone || !slices.Equal(addresses, []string{followers[0].address}) {
+			g.t.Errorf("isDone is %t and the check waits for %v, expected the stopped node", isDone, addresses)
+		}
+		followers[0].start()
+		if isDone, addresses := pollCheck(check); !isDone {
+			g.t.Errorf("after the node's return, the check waits for %v", addresses)
+		}
+	})
+}

@@ -63,11 +63,11 @@ type Worker struct {
 	Logger     *slog.Logger
 	// ConfirmedClock decides which stays have expired.
 	ConfirmedClock ConfirmedClock
-	// ListUnpurgedNodes is node.Leadership.ListUnpurgedNodes, or nil on a single node.
-	ListUnpurgedNodes func(ctx context.Context) ([]string, error)
+	// NewGroupPurgeCheck is node.Leadership.NewPurgeCheck, or nil on a single node.
+	NewGroupPurgeCheck func(ctx context.Context) (store.PurgeCheck, error)
 
-	// purged has the erasures that are done on this node, and wait for the others. That wait is logged at warnAt.
-	purged []*pb.Erasure
+	// purged has the erasures that are done on this node, and wait for the others, oldest first. That wait is logged at warnAt.
+	purged []purgedErasures
 	warnAt clock.Time
 	// unfinished is the result of the last sweep.
 	unfinished map[*pb.Erasure]bool
@@ -76,6 +76,12 @@ type Worker struct {
 	// earlySweepDelay is the last delay of scheduleEarlySweep, which chose it at earlySweepScheduledAt.
 	earlySweepDelay       time.Duration
 	earlySweepScheduledAt clock.Time
+}
+
+// purgedErasures are those of one cycle, with the check of that cycle's purge.
+type purgedErasures struct {
+	erasures   []*pb.Erasure
+	checkPurge store.PurgeCheck
 }
 
 // Run returns nil when ctx ends. It logs and retries a cycle that fails, because every step can be repeated.
@@ -106,7 +112,9 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	pending = slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return slices.Contains(w.purged, erasure) })
+	for _, purged := range w.purged {
+		pending = slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return slices.Contains(purged.erasures, erasure) })
+	}
 	now, isBehind, err := w.ConfirmedClock.advance(ctx, w.Clock, w.Store)
 	if err == nil {
 		err = w.ConfirmedClock.dateArrivals(w.Store)
@@ -149,7 +157,8 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if len(s.erasures) == 0 {
 		return nil
 	}
-	if err := w.waitForPurge(ctx); err != nil {
+	checkPurge, err := w.waitForPurge(ctx)
+	if err != nil {
 		return err
 	}
 	w.retryDelay = min(max(2*w.retryDelay, minRetryDelay), maxRetryDelay)
@@ -160,28 +169,31 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if len(w.purged) == 0 {
 		w.warnAt = w.Clock.Now().Add(nodeWarningInterval)
 	}
-	w.purged = append(w.purged, slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return s.unfinished[erasure] })...)
+	if finished := slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return s.unfinished[erasure] }); len(finished) > 0 {
+		w.purged = append(w.purged, purgedErasures{finished, checkPurge})
+	}
 	return nil
 }
 
-// finishErasures confirms w.purged if no node's files can have their stays. It does not wait, so a node that is down delays no other deletion.
+// finishErasures confirms those of w.purged whose stays no node's files can have. It does not wait, so a node that is down
+// delays no other deletion.
 func (w *Worker) finishErasures(ctx context.Context) error {
-	if len(w.purged) == 0 {
-		return nil
-	}
-	if w.ListUnpurgedNodes != nil {
-		addresses, err := w.ListUnpurgedNodes(ctx)
+	for len(w.purged) > 0 {
+		oldest := w.purged[0]
+		isDone, addresses, err := oldest.checkPurge(ctx)
 		if len(addresses) > 0 && w.Clock.Now() >= w.warnAt {
 			w.warnAt = w.Clock.Now().Add(nodeWarningInterval)
 			w.Logger.Warn("an erasure is not confirmed, because these nodes have not reported their purge; start, upgrade or remove them", "nodes", addresses)
 		}
-		if len(addresses) > 0 || err != nil {
+		if !isDone {
+			return err
+		}
+		w.purged, w.warnAt = w.purged[1:], w.Clock.Now().Add(nodeWarningInterval)
+		if err := w.Engine.FinishErasures(oldest.erasures); err != nil {
 			return err
 		}
 	}
-	purged := w.purged
-	w.purged = nil
-	return w.Engine.FinishErasures(purged)
+	return nil
 }
 
 func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error) {
@@ -240,16 +252,17 @@ func (w *Worker) scheduleEarlySweep(now time.Time) error {
 	return w.Store.Apply(batch)
 }
 
-func (w *Worker) waitForPurge(ctx context.Context) error {
-	for {
-		request, err := w.Store.FindPurgeRequest()
-		if request == nil {
-			return err
-		}
-		if err := w.Clock.Sleep(ctx, store.PurgePollInterval/4); err != nil {
-			return err
-		}
+// waitForPurge returns once this node has served the synced purge requests. The result checks them on every node.
+func (w *Worker) waitForPurge(ctx context.Context) (store.PurgeCheck, error) {
+	local := w.Store.NewPurgeCheck()
+	if w.NewGroupPurgeCheck == nil {
+		return local, local.Wait(ctx, w.Clock)
 	}
+	group, err := w.NewGroupPurgeCheck(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return group, local.Wait(ctx, w.Clock)
 }
 
 // compactLog removes the deleted events from the mirrored log, if there are any. The new log begins with the

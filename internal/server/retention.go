@@ -22,7 +22,7 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 		ConfirmedClock: retention.ConfirmedClock{ListPeerTimes: r.listMirrorTimes, HasPeers: func() bool { return len(r.mirror.ListMirrors()) > 0 }},
 	}
 	if r.leadership != nil {
-		worker.ListUnpurgedNodes = r.leadership.ListUnpurgedNodes
+		worker.NewGroupPurgeCheck = r.leadership.NewPurgeCheck
 	}
 	var group errgroup.Group
 	group.Go(func() error { return worker.Run(ctx) })
@@ -32,18 +32,19 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 	return group.Wait()
 }
 
-// isPurged reports whether every node has served the latest purge request. An error ends the run, and counts as false.
-func (r *run) isPurged(ctx context.Context) bool {
-	hasRequest, err := r.store.HasPurgeRequest()
-	if !hasRequest {
-		return err == nil
+// waitForPurge returns once every node has served the purge requests that precede the call.
+func (s *server) waitForPurge(ctx context.Context, r *run) error {
+	if latest, err := r.store.FindLatestPurgeRequest(); latest == nil {
+		return err
 	}
-	if r.leadership != nil {
-		addresses, err := r.leadership.ListUnpurgedNodes(ctx)
-		return len(addresses) == 0 && err == nil
+	if r.leadership == nil {
+		return r.store.NewPurgeCheck().Wait(ctx, s.Clock)
 	}
-	pending, err := r.store.FindPurgeRequest()
-	return pending == nil && err == nil
+	check, err := r.leadership.NewPurgeCheck(ctx)
+	if err != nil {
+		return err
+	}
+	return check.Wait(ctx, s.Clock)
 }
 
 // listMirrorTimes returns the wall clocks of the mirrors that answer.

@@ -239,7 +239,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		IsLogComplete:   r.isFailover(),
 		HasOtherNodes:   func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
 		HasResponded:    r.network.HasResponded,
-		IsPurged:        r.isPurged,
+		WaitForPurge:    func(ctx context.Context) error { return s.waitForPurge(ctx, r) },
 		Directory:       s.Directory,
 		Require:         r.network.Require,
 		Replay:          func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },

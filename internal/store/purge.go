@@ -35,11 +35,8 @@ const (
 // RequestPurge asks every node to purge what is deleted up to this batch.
 func (b *Batch) RequestPurge() { b.putRow([]byte(purgeRequestKey), []byte(rand.Text())) }
 
-// HasPurgeRequest reports whether a purge has ever been requested.
-func (s *Store) HasPurgeRequest() (bool, error) {
-	request, err := s.getRow([]byte(purgeRequestKey))
-	return request != nil, err
-}
+// FindLatestPurgeRequest returns the latest request, served or not, or nil if there has never been one.
+func (s *Store) FindLatestPurgeRequest() ([]byte, error) { return s.getRow([]byte(purgeRequestKey)) }
 
 // FindPurgeRequest returns the latest request, or nil if this node has served it.
 func (s *Store) FindPurgeRequest() ([]byte, error) {
@@ -64,13 +61,44 @@ func (s *Store) FindServedPurgeRequest() ([]byte, error) {
 	return request, requestError
 }
 
+// PurgeCheck reports whether the purges that were requested before its creation are done. Later requests may be pending,
+// so a steady rate of them cannot starve it. unpurgedNodes has the addresses of the other nodes that it waits for.
+type PurgeCheck func(ctx context.Context) (isDone bool, unpurgedNodes []string, err error)
+
+// Wait returns nil once c is done.
+func (c PurgeCheck) Wait(ctx context.Context, timer clock.Clock) error {
+	for {
+		if isDone, _, err := c(ctx); isDone || err != nil {
+			return err
+		}
+		if err := timer.Sleep(ctx, PurgePollInterval/4); err != nil {
+			return err
+		}
+	}
+}
+
+// purgeProgress numbers the polls of RunPurges, and has the number of the last one that led to a complete purge.
+type purgeProgress struct{ lastPoll, lastServedPoll atomic.Uint64 }
+
+// NewPurgeCheck returns the check of this node's files. If s is the result of NewOverlay, the requests must be synced.
+func (s *Store) NewPurgeCheck() PurgeCheck {
+	lastPoll := s.purges.lastPoll.Load()
+	return func(context.Context) (bool, []string, error) {
+		pending, err := s.FindPurgeRequest()
+		return err == nil && (pending == nil || s.purges.lastServedPoll.Load() > lastPoll), nil, err
+	}
+}
+
 // RunPurges serves requests until ctx ends, and then returns nil, or until the store fails. s must not be the result of
 // NewOverlay. prepare, which may be nil, runs before each purge; an error postpones it.
 func (s *Store) RunPurges(ctx context.Context, timer clock.Clock, prepare func() error) error {
 	for timer.Sleep(ctx, PurgePollInterval) == nil {
+		poll := s.purges.lastPoll.Add(1)
 		request, err := s.FindPurgeRequest()
 		if request != nil && (prepare == nil || prepare() == nil) {
-			err = s.purge(ctx, timer, request)
+			if err = s.purge(ctx, timer, request); err == nil {
+				s.purges.lastServedPoll.Store(poll)
+			}
 		}
 		if err != nil && ctx.Err() == nil {
 			s.failure.record(err)

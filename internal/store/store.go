@@ -65,6 +65,7 @@ type Store struct {
 	failure   *failure
 	pages     pageFile
 	recycling *logRecycling
+	purges    *purgeProgress
 	// overlay is nil unless the store is the result of NewOverlay.
 	overlay *Overlay
 	watch   atomic.Pointer[RoomWatch]
@@ -112,7 +113,7 @@ func openStore(options Options) (*Store, error) {
 }
 
 func openDatabase(options Options, mustBeNew bool) (*Store, error) {
-	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}}
+	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}, purges: &purgeProgress{}}
 	s.pages.store, s.pages.writerProgress.L = s, &s.pages.mutex
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)

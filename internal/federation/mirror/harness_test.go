@@ -62,7 +62,7 @@ type testServer struct {
 	stop func()
 	// hasResponded is the result of Options.HasResponded for every peer.
 	hasResponded atomic.Bool
-	// isPurgePending is the negated result of Options.IsPurged.
+	// isPurgePending blocks Options.WaitForPurge.
 	isPurgePending atomic.Bool
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
 	isSyncSlow atomic.Bool
@@ -144,7 +144,9 @@ func (f *testFederation) startServer(s *testServer) {
 	s.Mirror, err = New(Options{
 		ServerName: s.name, Secret: s.secret, Incarnation: incarnation, Store: s.store, Directory: f.directory, Clock: f.clock, Quota: s.quota,
 		Registerer: prometheus.NewPedanticRegistry(), HasResponded: func(string) bool { return s.hasResponded.Load() },
-		IsPurged: func(context.Context) bool { return !s.isPurgePending.Load() },
+		WaitForPurge: func(ctx context.Context) error {
+			return store.PurgeCheck(func(context.Context) (bool, []string, error) { return !s.isPurgePending.Load(), nil, nil }).Wait(ctx, f.clock)
+		},
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }

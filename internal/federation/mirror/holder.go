@@ -229,7 +229,7 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 		isComplete := state.wasConfirmed || state.wasComplete && m.hasCheckedDisk()
 		if state.announced == nil || *state.announced != isComplete {
 			state.announced = &isComplete
-			inventory := &pb.MirrorInventory{IsComplete: isComplete, ConfirmsPurges: m.options.IsPurged != nil}
+			inventory := &pb.MirrorInventory{IsComplete: isComplete, ConfirmsPurges: m.options.WaitForPurge != nil}
 			if held != nil {
 				needsSync, inventory.DirectoryVersion = true, held.directoryVersion
 				for incarnation, segment := range held.segments {

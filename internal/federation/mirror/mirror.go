@@ -83,8 +83,9 @@ type Options struct {
 	HasOtherNodes func(peer string) bool
 	// HasResponded, if set, reports whether peer has answered a dial of this run, even if no link is up yet.
 	HasResponded func(peer string) bool
-	// IsPurged, if set, reports whether every node of this server has removed all deleted rows from its files.
-	IsPurged func(ctx context.Context) bool
+	// WaitForPurge, if set, returns once no file on any node of this server has a row that was deleted before the call.
+	// An error ends Run.
+	WaitForPurge func(ctx context.Context) error
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64
 	Clock      clock.Clock

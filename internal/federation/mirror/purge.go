@@ -53,24 +53,21 @@ func (m *Mirror) handlePurgeQuery(s *session, queryID uint64) {
 	m.purgeSignal.raise()
 }
 
-// runPurgeConfirmations answers the queries that preceded a true result of Options.IsPurged.
+// runPurgeConfirmations answers the queries that preceded each call of Options.WaitForPurge.
 func (m *Mirror) runPurgeConfirmations(ctx context.Context) error {
-	for m.options.IsPurged != nil {
+	for m.options.WaitForPurge != nil {
 		if err := m.purgeSignal.wait(ctx); err != nil {
 			return err
 		}
 		queryIDs := m.takePurgeQueries()
-		if len(queryIDs) == 0 || m.options.IsPurged(ctx) {
-			for s, queryID := range queryIDs {
-				s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeConfirmation{PurgeConfirmation: queryID}})
-			}
+		if len(queryIDs) == 0 {
 			continue
 		}
-		for s, queryID := range queryIDs {
-			m.handlePurgeQuery(s, queryID)
-		}
-		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
+		if err := m.options.WaitForPurge(ctx); err != nil {
 			return err
+		}
+		for s, queryID := range queryIDs {
+			s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeConfirmation{PurgeConfirmation: queryID}})
 		}
 	}
 	return nil

@@ -303,8 +303,10 @@ type NodeReport struct {
 	TermStarts []*LogPosition `protobuf:"bytes,31,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// The latest purge request that the node has applied, if it has also served it. Version 0.2 sends none.
 	ServedPurgeRequest []byte `protobuf:"bytes,40,opt,name=served_purge_request,json=servedPurgeRequest,proto3" json:"served_purge_request,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The node has served the purge requests of all entries up to this one. It may have served later ones too.
+	PurgedEntry   *LogPosition `protobuf:"bytes,45,opt,name=purged_entry,json=purgedEntry,proto3" json:"purged_entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -459,6 +461,13 @@ func (x *NodeReport) GetTermStarts() []*LogPosition {
 func (x *NodeReport) GetServedPurgeRequest() []byte {
 	if x != nil {
 		return x.ServedPurgeRequest
+	}
+	return nil
+}
+
+func (x *NodeReport) GetPurgedEntry() *LogPosition {
+	if x != nil {
+		return x.PurgedEntry
 	}
 	return nil
 }
@@ -917,7 +926,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xae\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xeb\x05\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -943,7 +952,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x129\n" +
 	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
 	"termStarts\x120\n" +
-	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\"\xf0\x02\n" +
+	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\x12;\n" +
+	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\"\xf0\x02\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -1022,19 +1032,20 @@ var file_rollcall_v1_node_proto_depIdxs = []int32{
 	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
 	8,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
 	1,  // 5: rollcall.v1.NodeReport.term_starts:type_name -> rollcall.v1.LogPosition
-	1,  // 6: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	1,  // 7: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
-	5,  // 8: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	9,  // 9: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	10, // 10: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	11, // 11: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
-	7,  // 12: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	12, // 13: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 6: rollcall.v1.NodeReport.purged_entry:type_name -> rollcall.v1.LogPosition
+	1,  // 7: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
+	1,  // 8: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
+	5,  // 9: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
+	9,  // 10: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	10, // 11: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	11, // 12: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	7,  // 13: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
+	12, // 14: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
