@@ -10,6 +10,10 @@
 
 **Cost.** Two mirror messages, which release 0.2 is never sent, and one more purge in the time of an erasure.
 
-**Limits.** A mirror of release 0.2 cannot report its purge, so its acknowledgement still counts. So does the release of a former mirror, if the owner restarts before the answer. Both purge by themselves.
+**Two cases that the first fix left.**
 
-**Tests.** `TestMirrorIsStaleUntilItHasPurgedTheOldLog` and `TestReleasedMirrorIsStaleUntilItHasPurged`.
+- An owner's restart forgot a former mirror, which no longer dials once it is released. The owner now stores the peers that may hold its log, before it releases any. After a restore it asks every upgraded peer that links.
+- A mirror of release 0.2 has no purge query, but confirms an erasure only after a purge. So the owner sends it the erasure of a random hash. That costs the old mirror a row, a scan and a purge for each deletion,
+  release or restore. The owner stores the last confirmed snapshot, so a restart costs none. Such a server of several nodes still answers for its leader alone, as it does for the stays themselves.
+
+**Tests.** `TestMirrorIsStaleUntilItHasPurgedTheOldLog`, `TestErasureProbeIsConfirmedAfterAPurgeAndDeletesNothing`, and those in `internal/federation/mirror/purge_test.go`.

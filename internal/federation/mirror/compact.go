@@ -403,9 +403,9 @@ func (l *ownLog) getSize() uint64 {
 func (m *Mirror) ListStaleMirrors() (names []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, name := range slices.Concat(m.chosen, slices.Collect(maps.Keys(m.acknowledged))) {
+	for _, name := range slices.Concat(m.chosen, slices.Collect(maps.Keys(m.acknowledged)), slices.Collect(maps.Keys(m.purges.unpurged))) {
 		_, inactiveError := m.chosenFrom.GetActiveServer(name)
-		if counts := m.acknowledged[name]; inactiveError == nil && (counts == nil || m.unpurged[name] || len(m.log.listSuperseded(counts)) > 0) {
+		if counts := m.acknowledged[name]; inactiveError == nil && (counts == nil || m.purges.unpurged[name] || len(m.log.listSuperseded(counts)) > 0) {
 			names = append(names, name)
 		}
 	}

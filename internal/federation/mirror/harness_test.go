@@ -64,6 +64,8 @@ type testServer struct {
 	hasResponded atomic.Bool
 	// isPurgePending blocks Options.WaitForPurge.
 	isPurgePending atomic.Bool
+	// probes has the last onConfirmed of Options.SendErasureProbe for each peer.
+	probes sync.Map
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
 	isSyncSlow atomic.Bool
 
@@ -147,6 +149,7 @@ func (f *testFederation) startServer(s *testServer) {
 		WaitForPurge: func(ctx context.Context) error {
 			return store.PurgeCheck(func(context.Context) (bool, []string, error) { return !s.isPurgePending.Load(), nil, nil }).Wait(ctx, f.clock)
 		},
+		SendErasureProbe: func(peer string, onConfirmed func()) error { s.probes.Store(peer, onConfirmed); return nil },
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }

@@ -86,6 +86,9 @@ type Options struct {
 	// WaitForPurge, if set, returns once no file on any node of this server has a row that was deleted before the call.
 	// An error ends Run.
 	WaitForPurge func(ctx context.Context) error
+	// SendErasureProbe, if set, replaces the purge query to a peer of release 0.2. It calls onConfirmed, which does not
+	// block, after that peer's next purge, unless a later call for the peer replaces it.
+	SendErasureProbe func(peer string, onConfirmed func()) error
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64
 	Clock      clock.Clock
@@ -118,8 +121,7 @@ type Mirror struct {
 	held map[string]*heldLog
 	// acknowledged is what each peer last said that it has of the log. It outlives the link.
 	acknowledged map[string]recordCounts
-	// unpurged has the peers that have yet to answer their last purge query. It outlives the link.
-	unpurged map[string]bool
+	purges       purgeRecords
 	// dueCount is the number of records of the current segment that must be pushed without delay. Later records,
 	// for which no acknowledgement waits, are pushed at the next tick, because most of the cost of a push does not
 	// depend on its size.
@@ -189,7 +191,7 @@ func New(options Options) (*Mirror, error) {
 		options:   options,
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
-		purgeSignal: newSignal(), unpurged: map[string]bool{},
+		purgeSignal:  newSignal(),
 		orphanDepths: map[event.Incarnation]uint64{},
 		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
@@ -216,6 +218,9 @@ func (m *Mirror) load() (err error) {
 	if m.restoredAt, err = m.options.Store.GetRestoreTime(); err != nil {
 		return err
 	}
+	if err := m.loadPurgeRecords(); err != nil {
+		return err
+	}
 	summaries, err := m.options.Store.ListLogs()
 	if err != nil {
 		return err
@@ -236,7 +241,7 @@ func (m *Mirror) load() (err error) {
 // Replay fails, ErrNoMirror or ErrOldDisk.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runPurgeConfirmations, m.runRecovery, m.runRecoveryTimeout} {
+	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runPurgeConfirmations, m.runPurgeRecords, m.runRecovery, m.runRecoveryTimeout} {
 		group.Go(func() error { return role(groupContext) })
 	}
 	err := group.Wait()
@@ -305,7 +310,7 @@ func (m *Mirror) listNeededPeers() []string {
 	if m.needsRelays {
 		needed = append(needed, listPeers(m.chosenFrom, m.options.ServerName)...)
 	}
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(m.held)), maps.Keys(m.unpurged)) {
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(m.held)), maps.Keys(m.purges.unpurged)) {
 		if server, isListed := m.chosenFrom.GetServer(name); isListed && !server.IsRevoked {
 			needed = append(needed, name)
 		}

@@ -17,33 +17,74 @@ type purgeState struct {
 	isSupported bool
 	// sentID is the last query to the peer, and pendingID the peer's unanswered one, or zero.
 	sentID, pendingID uint64
+	// probedID is the last sentID that was passed to Options.SendErasureProbe.
+	probedID uint64
 }
 
 // startPurgeQueries handles the first inventory of s, which omits what the peer deleted on an earlier link. The caller
 // must hold m.mutex.
 func (m *Mirror) startPurgeQueries(s *session, inventory *pb.MirrorInventory) {
 	s.purge.isSupported = inventory.GetConfirmsPurges()
-	if m.unpurged[s.name] || slices.Contains(m.chosen, s.name) {
-		delete(m.unpurged, s.name)
+	isChosen := slices.Contains(m.chosen, s.name)
+	needsQuery := m.purges.unpurged[s.name]
+	if s.purge.isSupported {
+		needsQuery = needsQuery || isChosen || m.purges.mayLackHolders
+	} else if isChosen {
+		// A probe costs the peer a scan and a compaction of its store. During a restore the latest snapshot is unknown.
+		needsQuery = m.needsRestore || m.purges.holders[s.name] != m.log.findLatestSnapshot()
+	}
+	delete(m.purges.unpurged, s.name)
+	if needsQuery {
 		m.sendPurgeQuery(s, federation.LaneMirror)
 	}
 }
 
-// sendPurgeQuery follows a deletion that s has acknowledged, or that was sent on lane. The caller must hold m.mutex.
+// sendPurgeQuery follows a deletion that s has acknowledged, or that was sent on lane. It leaves a peer of release 0.2 to
+// sendErasureProbes. The caller must hold m.mutex.
 func (m *Mirror) sendPurgeQuery(s *session, lane federation.Lane) {
+	s.purge.sentID++
+	m.purges.unpurged[s.name] = true
 	if s.purge.isSupported {
-		s.purge.sentID++
-		m.unpurged[s.name] = true
 		s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeQuery{PurgeQuery: s.purge.sentID}})
+	}
+}
+
+// sendErasureProbes sends the queries that their peers do not support. The next call repeats one that fails.
+func (m *Mirror) sendErasureProbes() {
+	if m.options.SendErasureProbe == nil {
+		return
+	}
+	queryIDs := map[*session]uint64{}
+	m.mutex.Lock()
+	for _, s := range m.sessions {
+		// A probe takes another lane, so it could overtake the release that precedes a refill.
+		if !s.purge.isSupported && s.purge.probedID != s.purge.sentID && (s.push.isCurrent || !slices.Contains(m.chosen, s.name)) {
+			queryIDs[s] = s.purge.sentID
+		}
+	}
+	m.mutex.Unlock()
+	for s, queryID := range queryIDs {
+		if m.options.SendErasureProbe(s.name, func() { m.handlePurgeConfirmation(s, queryID) }) == nil {
+			m.mutex.Lock()
+			s.purge.probedID = queryID
+			m.mutex.Unlock()
+		}
 	}
 }
 
 func (m *Mirror) handlePurgeConfirmation(s *session, queryID uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if queryID == s.purge.sentID && m.sessions[s.name] == s {
-		delete(m.unpurged, s.name)
+	if queryID != s.purge.sentID || m.sessions[s.name] != s {
+		return
 	}
+	delete(m.purges.unpurged, s.name)
+	for incarnation, recordCount := range m.acknowledged[s.name] {
+		if m.log.isSuperseded(incarnation, recordCount) {
+			return
+		}
+	}
+	m.purges.holders[s.name] = m.log.findLatestSnapshot()
 }
 
 func (m *Mirror) handlePurgeQuery(s *session, queryID uint64) {

@@ -280,7 +280,9 @@ func (m *Mirror) releaseFormerMirrors() {
 		}
 	}
 	for _, s := range m.sessions {
-		if len(s.push.sent) > 0 && len(s.push.inFlight) == 0 && !slices.Contains(m.chosen, s.name) && m.isDrained(s) {
+		// A released peer no longer dials, so the next run must know that it has to ask for the purge.
+		_, isStored := m.purges.stored[s.name]
+		if isStored && len(s.push.sent) > 0 && len(s.push.inFlight) == 0 && !slices.Contains(m.chosen, s.name) && m.isDrained(s) {
 			m.releaseCopy(s)
 		}
 	}
