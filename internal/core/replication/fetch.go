@@ -41,6 +41,8 @@ type historyOffer struct {
 	// conflict is the peer's watermark that began the audit, and deletion what the peer has deleted in the stream.
 	conflict stream.Watermark
 	deletion *stream.Deletion
+	// precedesRequest is set unless the peer has made or repeated the offer since the last request to it.
+	precedesRequest bool
 }
 
 // historyFetch is a room's one request in flight.
@@ -113,6 +115,7 @@ func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Durati
 	}
 	if index := slices.IndexFunc(sender.offers, func(known historyOffer) bool { return known.stream == offer.stream }); index >= 0 {
 		known := &sender.offers[index]
+		known.precedesRequest = false
 		if offer.isAudit {
 			known.conflict = offer.conflict
 		}
@@ -192,6 +195,9 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 			request.Cursors = append(request.Cursors, stream.Watermark{Stream: offer.stream, Complete: cursor}.Encode())
 		}
 		m.SendToPeer(source.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}})
+		for index := range source.offers {
+			source.offers[index].precedesRequest = true
+		}
 		source.refetchAt = m.now.Add(refetchTimeout)
 		r.fetch = historyFetch{source: source, timeoutAt: m.now.Add(fetchTimeout), progressBefore: source.sumCursors(), turn: index + 1}
 		return true
@@ -233,7 +239,8 @@ func (o *Origin) sumCursors() (sum uint64) {
 }
 
 // FinishFetch must be called after the events of a history page have been handled. If the page brought no
-// progress, it drops the source's offers.
+// progress, it drops the offers that preceded its request. A later one may have overtaken the page, which the source
+// may have limited to what a former server can read.
 func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 	r := source.Room
 	source.refetchAt = 0
@@ -250,7 +257,10 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 	}
 	if r.fetch.source == source {
 		if source.sumCursors() == r.fetch.progressBefore {
-			source.offers, source.hasOmittedOffers, source.hasOmittedControlOffers = nil, false, false
+			source.offers = slices.DeleteFunc(source.offers, func(offer historyOffer) bool { return offer.precedesRequest })
+			if len(source.offers) == 0 {
+				source.offers, source.hasOmittedOffers, source.hasOmittedControlOffers = nil, false, false
+			}
 		}
 		r.fetch.source = nil
 		m.advanceFetch(r)
