@@ -271,6 +271,10 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 // ServeHistory answers a history request on the history lane, where it delays no event and no key.
 func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Watermark, acceptsDeletions bool) {
 	r, page := reader.Room, &pb.EventBatch{}
+	if !reader.hasStated {
+		// Release 0.2 fetches a first join that it finds revoked, and sends neither an answer nor a refusal.
+		m.recordRefusal(reader)
+	}
 	if mayRead := m.MayRead(reader); mayRead || reader.wasAdmitted() {
 		// A stream is skipped if its events cannot advance the
 		// reader's cursor, because they lie beyond this server's watermark or beyond a deletion that the reader does

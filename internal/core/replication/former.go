@@ -55,6 +55,14 @@ func (o *Origin) disputesParticipation() bool {
 	return o.hasRefused && o.IsParticipant && o.Room.Own.IsParticipant
 }
 
+// recordRefusal records that o has the room, or has been asked for it, and does not push it to this server.
+func (m *Machine) recordRefusal(o *Origin) {
+	o.hasRefused = true
+	if o.disputesParticipation() {
+		m.queueComparison(o.Room)
+	}
+}
+
 // askForWatermarks sends o a summary that needs an answer, now and on each new link, until o has answered.
 func (m *Machine) askForWatermarks(o *Origin) {
 	o.hasAskedForWatermarks, o.hasRepeatedAsk = false, false

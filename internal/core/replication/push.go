@@ -50,7 +50,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			m.openReadLimit(remote)
 		}
 		startsPushing := !remote.isPushing && (mayRead || enteringUserID != "")
-		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents)
+		isAnswer := remote.request != nil && (mayRead || remote.needsControlEvents && remote.wasAdmitted())
 		isAskDue := !remote.isPushing && remote.isAwaitingWatermarks && !remote.hasAskedForWatermarks
 		isPostponed := (startsPushing || isAnswer || isAskDue) && m.postponeIfCongested(remote)
 		if isPostponed && !remote.isPushing {

@@ -83,8 +83,8 @@ type exchange struct {
 	hasSummary, acceptsChanges bool
 	// reportedMemberCount is the member_count of the peer's last answer.
 	reportedMemberCount int
-	// request is the peer's summary that this server has yet to answer. With needsControlEvents it comes from a
-	// former server, which gets a part of the answer at once.
+	// request is the peer's summary that this server has yet to answer. With needsControlEvents it gets that
+	// part of the answer as soon as the peer is a former server.
 	request            *summaryRequest
 	needsControlEvents bool
 	// refusedOrigins is the refused_origins of the next summary.

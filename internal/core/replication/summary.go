@@ -101,12 +101,9 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 func (m *Machine) handleRequest(sender *Origin, enteringUserID string, watermarks map[string][]stream.Watermark) {
 	sender.request = &summaryRequest{watermarks: sender.Room.selectKnownWatermarks(watermarks)}
 	m.MarkDirty(sender.Room)
-	switch {
-	case sender.IsParticipant:
-	case enteringUserID != "":
+	sender.needsControlEvents = enteringUserID == ""
+	if !sender.IsParticipant && enteringUserID != "" {
 		m.admitGuest(sender, enteringUserID)
-	case !m.MayRead(sender) && sender.wasAdmitted():
-		sender.needsControlEvents = true
 	}
 }
 
@@ -162,13 +159,13 @@ func (m *Machine) requestLostRoom(p *Peer, roomID string) {
 func (m *Machine) HandleRefusal(sender *Origin, refusal *pb.Error, refusedUserID string) {
 	// A refusal that follows a summary only ends the pushes, unless it names a user.
 	endsPushes := sender.hasStated && refusedUserID == "" && refusal != nil
-	sender.hasRefused, sender.hasStated, sender.stated = refusal != nil, false, nil
+	sender.hasStated, sender.stated = false, nil
 	m.detachOrigin(sender)
 	if !endsPushes {
 		m.observeBootstrapRefusal(sender, refusal, refusedUserID)
 	}
-	if sender.disputesParticipation() {
-		m.queueComparison(sender.Room)
+	if refusal != nil {
+		m.recordRefusal(sender)
 	}
 }
 
