@@ -85,6 +85,8 @@ type server struct {
 	// isOverloaded is its hint to slow the joins of shared rooms, and joinAt the clock.Time of the next one.
 	isOverloaded atomic.Bool
 	joinAt       atomic.Int64
+	// silentRooms has, as keys, the IDs of the rooms in which origin.silentSince may be set.
+	silentRooms sync.Map
 }
 
 // New returns an Edge without a core.

@@ -50,6 +50,7 @@ func (f *frameBuffer) appendBody(field protowire.Number, body []byte) {
 func (r *room) appendConfirmations(body []byte, field protowire.Number, version uint64) []byte {
 	for _, o := range r.origins {
 		if o.memberCount > 0 && o.version > version {
+			r.recordConfirmation(o)
 			fields := wire.AppendVarint(make([]byte, 0, 32), 1, uint64(o.handle))
 			fields = wire.AppendVarint(wire.AppendVarint(fields, 2, uint64(o.getConfirmedAt())), 3, uint64(o.linkEpoch))
 			body = wire.AppendBytes(body, field, fields)

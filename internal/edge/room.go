@@ -64,6 +64,8 @@ type origin struct {
 	linkEpoch, coreEpoch uint32
 	relinkedAt           clock.Time
 	memberCount          int
+	// silentSince is the first confirmation since the last push that was written beyond limits.SilentOriginAge, or zero.
+	silentSince clock.Time
 	// version is the last update after which devices needed the confirmation.
 	version uint64
 }
@@ -156,8 +158,8 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 		case o.memberCount == 0:
 		case isRelinked && isRecent:
 			o.version, summary.hasRelink = r.version, true
-		case isRelinked || stated.IsUrgent:
-			o.version, summary.hasConfirmation = r.version, true
+		case isRelinked || stated.IsUrgent || o.hasEndedSilence():
+			o.version, o.silentSince, summary.hasConfirmation = r.version, 0, true
 		}
 	}
 	r.trimChanges(now)
