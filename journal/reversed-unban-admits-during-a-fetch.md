@@ -8,6 +8,9 @@
 
 **Fix.** A join also waits if the heal has brought an unlock, or an invite or unban of its user, and control events are known to be missing or moderation events unattached.
 
-**Cost.** Such a join waits for the end of the heal, for at most 8 s. A longer fetch still admits by its present state, since any peer could otherwise block joins.
+**Cost.** Such a join waits for the end of the heal, for at most 8 s. The first fix then admitted it by the present state. It is now refused with a retryable error while a moderation event is unattached,
+or a server with a moderator has named events that are missing. That holds across a cut, until any peer supplies them, that server is revoked, or a moderator invites the user. Users who are in the room are not affected.
 
-**Test.** `TestPartOfAFetchedBacklogAdmitsNobody`.
+**Limit.** A peer without a moderator is believed only for the 8 s, since it could otherwise block joins. A restart forgets the fetch. A server that reaches no moderator's server then acts on the events that it has, like any that is cut off.
+
+**Tests.** `internal/core/reversed_admission_test.go`.

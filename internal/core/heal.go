@@ -2,8 +2,10 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -31,8 +33,6 @@ type roomHeal struct {
 	awaitedRenewals map[*replication.Peer]clock.Time
 	// lastEventAt is the arrival of the last part. deferredAt is zero until the first deferral.
 	lastEventAt, deferredAt clock.Time
-	// admittedUserIDs has the local users whom a part invites or unbans, and "" if one unlocks the room.
-	admittedUserIDs map[string]bool
 }
 
 // observeBacklog must be called before the events that sender has delivered are applied.
@@ -43,14 +43,19 @@ func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*e
 		}
 		if userID, isAdmission := e.classifyAdmission(received.Body); isAdmission && r.Own.IsParticipant && r.IsFetchingControlEvents() {
 			e.extendHeal(r, sender.Peer)
-			r.heal.admittedUserIDs[userID] = true
+			if r.fetchedAdmissions == nil {
+				r.fetchedAdmissions = make(map[string]bool)
+			}
+			r.fetchedAdmissions[userID] = true
 		} else if received.Stream.Origin != sender.Peer.Name || e.now.Sub(sender.Entries.GetConfirmedAt()) > maxCurrentConfirmationAge {
 			e.extendHeal(r, sender.Peer)
+		} else if isAdmission && !sender.HasUnfetchedControlEvents() {
+			delete(r.fetchedAdmissions, userID)
 		}
 	}
 }
 
-// classifyAdmission returns the key of roomHeal.admittedUserIDs for body, if it has one.
+// classifyAdmission returns the key of room.fetchedAdmissions for body, if it has one.
 func (e *Engine) classifyAdmission(body *pb.Event) (userID string, isAdmission bool) {
 	if member := body.GetMember(); member != nil {
 		isAdmission = member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE || body.Intent == pb.Intent_INTENT_UNBAN
@@ -61,7 +66,7 @@ func (e *Engine) classifyAdmission(body *pb.Event) (userID string, isAdmission b
 
 func (e *Engine) extendHeal(r *room, sender *replication.Peer) {
 	if r.heal == nil {
-		r.heal = &roomHeal{awaitedRenewals: make(map[*replication.Peer]clock.Time), admittedUserIDs: make(map[string]bool)}
+		r.heal = &roomHeal{awaitedRenewals: make(map[*replication.Peer]clock.Time)}
 		e.markTimed(r)
 	}
 	r.heal.lastEventAt = e.now
@@ -95,14 +100,41 @@ func (r *room) deferRoomJoin(userID string) bool {
 }
 
 func (r *room) mayReverseAdmission(userID string) bool {
-	return (r.heal.admittedUserIDs[userID] || r.heal.admittedUserIDs[""]) && (r.IsFetchingControlEvents() || r.control.HasWaitingModeration())
+	return (r.fetchedAdmissions[userID] || r.fetchedAdmissions[""] && r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE) &&
+		r.lacksControlEvents()
 }
 
-// advanceHeal reports whether the heal goes on.
+// lacksControlEvents believes any peer during a heal. After it, it believes only a server with a moderator, which could
+// exclude the user anyway.
+func (r *room) lacksControlEvents() bool {
+	return r.heal != nil && r.IsFetchingControlEvents() || r.control.HasWaitingModeration() ||
+		slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *replication.Origin) bool {
+			return remote.HasUnfetchedControlEvents() && r.engine.options.Directory.IsActive(remote.Peer.Name) && r.getState().HasModerator(remote.Peer.Name)
+		})
+}
+
+// checkFetchedAdmission refuses a join that has outlasted maxDeferral, and that only a part of a backlog admits.
+func (r *room) checkFetchedAdmission(userID string) error {
+	if !r.mayReverseAdmission(userID) || r.authorizeJoin(userID) != nil {
+		return nil
+	}
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
+		"the server is still fetching events of room %s, which may reverse the invite, unban or unlock that admits %s", r.ID, userID)
+}
+
+// advanceFetchedAdmissions reports whether the backlog of r.fetchedAdmissions is still incomplete.
+func (r *room) advanceFetchedAdmissions() bool {
+	if r.fetchedAdmissions != nil && r.heal == nil && !r.lacksControlEvents() && !r.control.HasWork() {
+		r.fetchedAdmissions = nil
+	}
+	return r.fetchedAdmissions != nil
+}
+
+// advanceHeal reports whether the heal goes on, or its backlog is still incomplete.
 func (e *Engine) advanceHeal(r *room) bool {
 	heal := r.heal
 	if heal == nil {
-		return false
+		return r.advanceFetchedAdmissions()
 	}
 	if e.now.Sub(cmp.Or(heal.deferredAt, heal.lastEventAt)) < maxDeferral && r.mayLackBacklog() {
 		return true
@@ -112,7 +144,7 @@ func (e *Engine) advanceHeal(r *room) bool {
 		e.applyExclusions(r)
 		e.resumeWaiting(r.ID)
 	}
-	return false
+	return r.advanceFetchedAdmissions()
 }
 
 func (r *room) mayLackBacklog() bool {

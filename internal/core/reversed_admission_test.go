@@ -48,3 +48,45 @@ func TestPartOfAFetchedBacklogAdmitsNobody(t *testing.T) {
 		})
 	}
 }
+
+// stallFetchAfterUnban lets b fetch from source an unban of its guest, but not the ban at the end of that backlog.
+func (f *testFederation) stallFetchAfterUnban(source string) (roomID string) {
+	a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom(abc...)
+	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
+	time.Sleep(time.Second)
+	b.isolate()
+	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionUnban)
+	for index := range 4000 {
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", fmt.Sprintf("@u%d:a", index), requests.ActionBan, strings.Repeat("x", limits.MaxReasonSize)))
+	}
+	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
+	time.Sleep(5 * time.Second)
+	f.connect(source, "b")
+	link := f.getLink("b", source)
+	link.configure(func() {
+		link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetHistoryRequest() != nil }
+	})
+	time.Sleep(3 * time.Second)
+	must(0, inspectRoom(b, roomID, func(r *room) error { return r.authorizeJoin("@guest:b") }))
+	return roomID
+}
+
+func TestStalledOrInterruptedFetchAdmitsNobody(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
+		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
+		b.isolate()
+		time.Sleep(time.Minute)
+		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
+		must(0, b.joinRoom("other", roomID))
+		f.connect("c", "b")
+		time.Sleep(10 * time.Second)
+		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+	})
+}
+
+func TestPeerWithoutAModeratorDelaysAJoinOnlyForAHeal(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		must(0, f.servers["b"].joinRoom("guest", f.stallFetchAfterUnban("c")))
+	})
+}

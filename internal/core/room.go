@@ -31,6 +31,8 @@ type room struct {
 	replay *roomReplay
 	// heal is nil unless a backlog of control events is arriving.
 	heal *roomHeal
+	// fetchedAdmissions has the local users whom a part of an incomplete backlog invites or unbans, and "" if one unlocks the room.
+	fetchedAdmissions map[string]bool
 	// rosterCatchUpStartedAt is zero unless the room has just been loaded or entered, and its roster may be incomplete.
 	rosterCatchUpStartedAt clock.Time
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.

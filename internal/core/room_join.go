@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -26,7 +28,7 @@ func (e *Engine) joinRoom(r *room, userID string, isRejoin bool, continuedParent
 	}
 	switch _, reverted := r.getState().GetRevertedExclusion(userID); {
 	case r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN:
-		if err := e.checkRoomCount(userID); err != nil {
+		if err := cmp.Or(r.checkFetchedAdmission(userID), e.checkRoomCount(userID)); err != nil {
 			return nil, err
 		}
 	case reverted == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED:

@@ -8,11 +8,19 @@ import (
 
 // IsFetchingControlEvents reports whether a server that was admitted to the room has named control events that this one lacks.
 func (r *Room) IsFetchingControlEvents() bool {
-	isMissing := func(offer historyOffer) bool {
-		_, isUnmet := r.getCursor(offer)
-		return isUnmet && offer.stream.Class == event.ClassControl
-	}
-	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		return !remote.isOutsider() && (remote.hasOmittedControlOffers || slices.ContainsFunc(remote.offers, isMissing))
-	})
+	return slices.ContainsFunc(r.ListRemoteOrigins(), (*Origin).isOfferingControlEvents)
+}
+
+// HasUnfetchedControlEvents reports whether o has named control events that this server lacks, on this link or the last.
+func (o *Origin) HasUnfetchedControlEvents() bool {
+	return o.isOfferingControlEvents() || !o.isOutsider() && slices.ContainsFunc(o.interruptedOffers, o.Room.isUnmetControlOffer)
+}
+
+func (o *Origin) isOfferingControlEvents() bool {
+	return !o.isOutsider() && (o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetControlOffer))
+}
+
+func (r *Room) isUnmetControlOffer(offer historyOffer) bool {
+	_, isUnmet := r.getCursor(offer)
+	return isUnmet && offer.stream.Class == event.ClassControl
 }
