@@ -10,7 +10,6 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -136,14 +135,13 @@ func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.R
 			break
 		}
 	}
-	return response, err
+	return response, convertTransportError(request.Context(), err)
 }
 
 // rankURL decides from response whether later requests go to serverURL.
 func (a *authorizedClient) rankURL(pool *http.Transport, serverURL string, response *http.Response) {
 	// The status of a stream is 200 even if its body has only an error. The other statuses are those of UNAVAILABLE.
-	isStream := strings.HasPrefix(response.Header.Get("Content-Type"), "application/connect+")
-	if isStream || slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode) {
+	if isStream(response) || slices.Contains([]int{http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode) {
 		response.Body = observedBody{response.Body, func() { a.avoidURL(pool, serverURL) }}
 	} else {
 		a.addresses.Prefer(serverURL)
@@ -204,6 +202,9 @@ func (a *authorizedClient) sendRequest(pool *http.Transport, request *http.Reque
 		response, err = a.openWatch(pool, copied)
 	} else {
 		response, err = pool.RoundTrip(copied)
+	}
+	if err == nil {
+		response, err = prepareBody(ctx, response)
 	}
 	return response, isConnected.Load(), err
 }

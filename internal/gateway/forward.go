@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -13,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 // Nodes is what a Gateway needs on a server of several nodes.
@@ -100,14 +103,27 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 				proxied.Out.Header.Del("Upgrade")
 				proxied.SetXForwarded()
 			},
-			Transport: transport,
-			ErrorLog:  errorLog,
+			Transport:      transport,
+			ModifyResponse: bufferUnaryResponse,
+			ErrorLog:       errorLog,
 			ErrorHandler: func(writer http.ResponseWriter, _ *http.Request, err error) {
 				g.writeError(writer, request, convertForwardingError(err))
 			},
 		}
 		proxy.ServeHTTP(writer, request.WithContext(ctx))
 	})
+}
+
+// bufferUnaryResponse lets the loss of the leader in a response's body be answered with an error. Once the proxy has sent
+// the headers, it can only reset the stream.
+func bufferUnaryResponse(response *http.Response) error {
+	if path := response.Request.URL.Path; path == rollcallv1connect.AdminServiceWatchRostersProcedure || path == rollcallv1connect.AdminServiceCreateBackupProcedure {
+		return nil
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return err
 }
 
 // AbortRequests closes the connections of the running API requests, for a node whose handlers cannot return.

@@ -3,12 +3,16 @@ package gateway
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
@@ -38,5 +42,32 @@ func TestNodeThatIsNotReadyKeepsNoConnectionOfAnAPIClient(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// interruptedNodes has a leader that is lost after the headers of each response.
+type interruptedNodes struct{ Nodes }
+
+func (n interruptedNodes) RouteRequest(request *http.Request) *Leader {
+	return &Leader{Context: request.Context(), Transport: n}
+}
+
+func (interruptedNodes) RoundTrip(request *http.Request) (*http.Response, error) {
+	return &http.Response{
+		Request: request, StatusCode: http.StatusOK, Header: http.Header{"Content-Type": request.Header["Content-Type"]},
+		ContentLength: -1, Body: io.NopCloser(iotest.ErrReader(io.ErrUnexpectedEOF)),
+	}, nil
+}
+
+func TestLossOfTheLeaderInAResponseIsUnavailableInEveryProtocol(t *testing.T) {
+	for name, options := range map[string][]connect.ClientOption{"Connect": nil, "gRPC": {connect.WithGRPC()}, "gRPC-Web": {connect.WithGRPCWeb()}} {
+		synctest.Test(t, func(t *testing.T) {
+			h := startHarness(t, func(o *Options) { o.Nodes = interruptedNodes{newFakeNodes()} })
+			rooms := rollcallv1connect.NewRoomServiceClient(&http.Client{Transport: h.newHTTP2Transport(h.listener.dial)}, "http://a.example", options...)
+			_, err := rooms.GetRoom(withToken(t.Context(), h.issueToken("alice", time.Hour)), &pb.GetRoomRequest{})
+			if connect.CodeOf(err) != connect.CodeUnavailable || !connect.IsWireError(err) {
+				t.Errorf("%s: got %v, expected UNAVAILABLE from the follower", name, err)
+			}
+		})
 	}
 }

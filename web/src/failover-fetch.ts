@@ -1,4 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
+import { type Bytes, concatBytes } from "./bytes.js";
+import { EnvelopeScanner } from "./envelope-scanner.js";
 import { Deferred } from "./events.js";
 import type { ServerUrls } from "./server-urls.js";
 import { beginWrite } from "./write-epoch.js";
@@ -47,7 +49,9 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
       }
       if (response.status >= 500) write?.abandon();
       if (unavailableStatuses.includes(response.status)) avoidUrl();
-      return response;
+      clearTimeout(failoverTimer);
+      // A failure in the body of a unary response counts as one before its headers.
+      return isStream(response) || !response.body ? response : new Response(await readBody(response.body), response);
     } catch (error) {
       write?.abandon();
       avoidUrl();
@@ -101,8 +105,8 @@ function createProbingDetector(serverUrl: string, probeTimeoutMs: number): Silen
 }
 
 /**
- * Is `fetch`, but fails as Unavailable when `detectSilence` says so. Only the wait for bytes counts as silence, so a
- * slow reader or a large response does not end the request.
+ * Is `fetch`, but fails as Unavailable if the transport fails, or when `detectSilence` says so. Only the wait for bytes
+ * counts as silence, so a slow reader or a large response does not end the request.
  */
 async function fetchUntilSilent(
   url: string,
@@ -122,21 +126,42 @@ async function fetchUntilSilent(
   // itself, and an abort cancels the reader.
   const awaitServer = <T>(pending: Promise<T>, response?: Response): Promise<T> => {
     const result = new Deferred<T>();
-    pending.then(result.resolve, result.reject);
+    pending.then(result.resolve, (cause: unknown) => {
+      result.reject(
+        new ConnectError(ConnectError.from(cause).rawMessage, Code.Unavailable, undefined, undefined, cause),
+      );
+    });
     return result.wait(signal).finally(detectSilence?.(handleSilence, response));
   };
   const response = await awaitServer(fetch(url, { ...init, signal }));
   if (!response.body) return response;
   const reader = response.body.getReader();
   signal.addEventListener("abort", () => void reader.cancel().catch(() => undefined), { once: true });
+  const envelopes = isStream(response) ? new EnvelopeScanner() : undefined;
   const body = new ReadableStream<Uint8Array>({
     async pull(controller) {
       const { done, value } = await awaitServer(reader.read(), response);
       signal.throwIfAborted();
+      if (value) envelopes?.scanChunk(value);
+      // A proxy can end the response cleanly when it loses the server.
+      if (done && envelopes?.hasEnded === false)
+        throw new ConnectError("the stream ended before its last envelope", Code.Unavailable);
       if (done) controller.close();
       else controller.enqueue(value);
     },
     cancel: (reason) => reader.cancel(reason),
   });
   return new Response(body, response);
+}
+
+function isStream(response: Response): boolean {
+  return response.headers.get("Content-Type")?.startsWith("application/connect+") ?? false;
+}
+
+/** Unlike `Response.bytes`, it fails with the error of `body` in every browser. */
+async function readBody(body: ReadableStream<Uint8Array>): Promise<Bytes> {
+  const chunks: Uint8Array[] = [];
+  const reader = body.getReader();
+  for (let next = await reader.read(); !next.done; next = await reader.read()) chunks.push(next.value);
+  return concatBytes(...chunks);
 }

@@ -69,6 +69,40 @@ describe("createServices", { concurrency: true }, () => {
     );
   }
 
+  const interrupt =
+    (status: number, contentType: string, body: string): Handler =>
+    (response) =>
+      response.writeHead(status, { "Content-Type": contentType }).write(body, () => response.socket?.end());
+  for (const [name, handler] of Object.entries<Handler>({
+    "before the headers": (response) => response.destroy(),
+    "in a message": interrupt(200, "application/proto", "\n"),
+    "in an error": interrupt(404, "application/json", "{"),
+  })) {
+    test(`fails as Unavailable if the connection ends ${name}, and leaves its node`, async (context) => {
+      const { rooms } = await startServer(context, handler);
+      await assert.rejects(rooms.getRoster({}), { code: Code.Unavailable });
+      await rooms.getRoster({});
+    });
+  }
+
+  for (const [name, handler] of Object.entries<Handler>({
+    "loses its connection": interrupt(200, streamHeaders["Content-Type"], "\0\0\0\0\0"),
+    "ends after a message": (response) => response.writeHead(200, streamHeaders).end(emptyMessage),
+    "ends in its last envelope": (response) => response.writeHead(200, streamHeaders).end("\x02\0\0\0\x02{"),
+  })) {
+    test(`fails as Unavailable if a stream ${name}`, async (context) => {
+      const { admin } = await startServer(context, handler);
+      await assert.rejects(readToEnd(admin.createBackup({})), { code: Code.Unavailable });
+    });
+  }
+
+  test("reads a complete stream without an error", async (context) => {
+    const { admin } = await startServer(context, (response) =>
+      response.writeHead(200, streamHeaders).end("\0\0\0\0\0\x02\0\0\0\x02{}"),
+    );
+    await readToEnd(admin.createBackup({}));
+  });
+
   test("keeps a slow request without a timeout while its node answers probes", async (context) => {
     const { rooms } = await startServer(context, (response) => {
       setTimeout(answer, response.req.method === "HEAD" ? 0 : 10_000, response);
