@@ -140,7 +140,7 @@ func TestPreflightNeedsNoToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		request, err := http.NewRequest(http.MethodOptions, "http://a.example"+getRoomPath, nil)
 		checkNoError(t, err)
-		const names = "authorization,connect-protocol-version,content-type"
+		const names = "authorization,connect-protocol-version,content-type,rollcall-write-epoch"
 		request.Header = http.Header{"Origin": {"https://app.example"}, "Access-Control-Request-Method": {"POST"}, "Access-Control-Request-Headers": {names}}
 		response, err := startHarness(t).client.Do(request)
 		checkNoError(t, err)
