@@ -20,6 +20,8 @@ import { trackVisualViewport } from "./viewport.js";
 
 const renderIntervalMs = 100;
 const roomPollIntervalMs = 10_000;
+/** A page that still runs this long after "beforeunload" may never unload, as after a download. */
+const unloadTimeoutMs = 2_000;
 const silenceFrameInterval = 1_000_000;
 
 const clock = new SystemClock();
@@ -131,16 +133,31 @@ function bindControls(context: PageContext): void {
 }
 
 function bindLifecycle(link: CallLink, context: PageContext): void {
-  const handleUnload = () => {
-    const phase = view?.call.getState().phase ?? "ended";
-    if (phase === "leaving" || phase === "ended") return;
-    const rejoinKey = phase === "reconnecting" ? undefined : view?.call.leaveForRejoin();
+  const isInCall = () => !["leaving", "ended"].includes(view?.call.getState().phase ?? "ended");
+  const leaveForUnload = () => {
+    const rejoinKey = view?.call.getState().phase === "reconnecting" ? undefined : view?.call.leaveForRejoin();
     void hangUp();
     saveInterruptedCall(link, rejoinKey, context.isMutedByUser);
+    return rejoinKey;
   };
-  // Firefox closes a page's WebSockets before "pagehide", and Safari on iOS has no "beforeunload".
-  addEventListener("beforeunload", handleUnload);
-  addEventListener("pagehide", handleUnload);
+  let isNavigatingFromCall = false;
+  addEventListener("beforeunload", () => {
+    isNavigatingFromCall = isInCall();
+    // Firefox closes a page's WebSockets when a navigation starts, so "pagehide" is too late for a hang-up.
+    if (!navigator.userAgent.includes("Firefox/") || !isInCall() || view?.call.getState().phase === "reconnecting")
+      return;
+    isNavigatingFromCall = false;
+    const [leftView, rejoinKey] = [view, leaveForUnload()];
+    setTimeout(() => {
+      if (view !== leftView || !rejoinKey) return;
+      takeInterruptedCall(link);
+      joinCall(context, rejoinKey);
+    }, unloadTimeoutMs);
+  });
+  addEventListener("pagehide", () => {
+    if (isInCall()) leaveForUnload();
+    else if (isNavigatingFromCall) saveInterruptedCall(link, undefined, context.isMutedByUser);
+  });
   // A page from the back/forward cache has hung up, and would say that its user did.
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 }

@@ -2,6 +2,9 @@
 // Playwright needs a patched Firefox.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Browser, launch, type Page } from "puppeteer-core";
@@ -141,6 +144,44 @@ async function runMainFlows(browser: Browser, { cluster, callLinks, federationLi
 }
 
 for (const name of ["Firefox", "Chromium"] as const) {
+  test(`a navigation that does not unload the page keeps the user in the call in ${name}`, async (context) => {
+    const browser = await launchBrowser(name);
+    context.after(() => browser.close());
+    const { cluster, callLinks } = await startDeployment(context, false);
+    // Status 204 ends a navigation as a download does.
+    const site = createServer(({ url }, response) => {
+      if (url === "/slow") setTimeout(() => response.end("another page"), 4_000);
+      else response.writeHead(204).end();
+    }).listen(0, "127.0.0.1");
+    context.after(() => site.close().closeAllConnections());
+    await once(site, "listening");
+    const page = await browser.newPage();
+    const startNavigation = (path: string) =>
+      Promise.all([
+        once(site, "request"),
+        page.evaluate(`location.href = "http://127.0.0.1:${(site.address() as AddressInfo).port}${path}"`),
+      ]);
+    const go = await cluster.startGoDevices(1, 1, 250);
+    const listRemovals = () => go.observations.filter((seen) => seen.type === "removed");
+    await page.goto(callLinks[0] ?? "");
+    await submitText(page, "#display-name", "Alice");
+    await waitForText(page, "#roster-summary", /^2 in the call · you decrypt 1$/);
+
+    await startNavigation("/");
+    await sleep(1_000);
+    await waitForText(page, "#call-status", /^Connected$/);
+    const removalCount = name === "Firefox" ? 1 : 0;
+    await waitUntil("the expected removals", timeoutMs, () => listRemovals().length === removalCount);
+
+    await startNavigation("/slow");
+    await waitUntil("the page unloads", timeoutMs, () => page.url().endsWith("/slow"));
+    await waitUntil("every membership has ended", timeoutMs, () => {
+      const added = go.observations.filter((seen) => seen.type === "added" && seen.userId.startsWith("@alice:"));
+      return added.length === listRemovals().length;
+    });
+    for (const removal of listRemovals()) assert.match(removal.text, /HANG_UP/);
+  });
+
   for (const hasTls of [true, false]) {
     test(`the main flows pass in ${name} ${hasTls ? "over HTTPS" : "behind a path prefix"}`, async (context) => {
       const browser = await launchBrowser(name);
