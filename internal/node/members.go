@@ -18,6 +18,9 @@ import (
 // ErrNotRemovable marks a refusal of RemoveNode.
 var ErrNotRemovable = errors.New("the node cannot be removed")
 
+// rejoinChangeID is the ConfChange.Id of a removal that adds to GroupState.rejoining_addresses.
+const rejoinChangeID uint64 = 1
+
 func (n *Node) findMember(address string) *pb.GroupMember {
 	if index := slices.IndexFunc(n.group.Members, func(member *pb.GroupMember) bool { return member.Address == address }); index >= 0 {
 		return n.group.Members[index]
@@ -47,11 +50,13 @@ func (n *Node) reconcileMembers() {
 		case member == nil && n.cannotReadStore(p):
 			continue
 		case member == nil:
-			n.proposeMemberChange(raftpb.ConfChangeAddLearnerNode, p.report.NodeId, p.address)
+			n.proposeMemberChange(newMemberChange(raftpb.ConfChangeAddLearnerNode, p.report.NodeId, p.address))
 		case member.NodeId != p.report.NodeId || p.lostTerm == n.leadership.term:
-			n.proposeMemberChange(raftpb.ConfChangeRemoveNode, member.NodeId, p.address)
+			change := newMemberChange(raftpb.ConfChangeRemoveNode, member.NodeId, p.address)
+			change.Id = new(rejoinChangeID)
+			n.proposeMemberChange(change)
 		case !member.IsVoter && n.getProgress(member.NodeId).Match >= max(p.catchUpIndex, 1):
-			n.proposeMemberChange(raftpb.ConfChangeAddNode, member.NodeId, p.address)
+			n.proposeMemberChange(newMemberChange(raftpb.ConfChangeAddNode, member.NodeId, p.address))
 		default:
 			p.catchUpIndex = n.group.Applied.Index
 			continue
@@ -72,9 +77,13 @@ func (n *Node) cannotReadStore(p *peer) bool {
 	return isUnreadable
 }
 
-func (n *Node) proposeMemberChange(kind raftpb.ConfChangeType, nodeID uint64, address string) {
+func newMemberChange(kind raftpb.ConfChangeType, nodeID uint64, address string) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(nodeID), Context: []byte(address)}
+}
+
+func (n *Node) proposeMemberChange(change *raftpb.ConfChange) {
 	// A change that Raft drops is proposed again by a later tick.
-	_ = n.raft.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(nodeID), Context: []byte(address)})
+	_ = n.raft.ProposeConfChange(change)
 }
 
 func (n *Node) applyMemberChange(encoded []byte) error {
@@ -87,6 +96,10 @@ func (n *Node) applyMemberChange(encoded []byte) error {
 	n.group.Members = slices.DeleteFunc(n.group.Members, func(member *pb.GroupMember) bool { return member.NodeId == change.GetNodeId() })
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		n.group.Members = append(n.group.Members, &pb.GroupMember{NodeId: change.GetNodeId(), Address: address, IsVoter: change.GetType() == raftpb.ConfChangeAddNode})
+	}
+	n.group.RejoiningAddresses = slices.DeleteFunc(n.group.RejoiningAddresses, func(other string) bool { return other == address })
+	if change.GetId() == rejoinChangeID {
+		n.group.RejoiningAddresses = append(n.group.RejoiningAddresses, address)
 	}
 	p := n.ensurePeer(address)
 	if p != nil {
@@ -103,7 +116,7 @@ func (n *Node) RemoveNode(ctx context.Context, address string) error {
 		var isRemoved bool
 		err := n.call(ctx, func() error {
 			member, p := n.findMember(address), n.peers[address]
-			switch isRemoved = member == nil; {
+			switch isRemoved = member == nil && !slices.Contains(n.group.RejoiningAddresses, address); {
 			case n.getLeadership() == nil:
 				refusal = ErrDeposed
 			case isRemoved && isFirst:
@@ -112,7 +125,8 @@ func (n *Node) RemoveNode(ctx context.Context, address string) error {
 			case address == n.options.Address || p != nil && n.isReachable(p):
 				refusal = fmt.Errorf("%w: node %s is running, and would join again; stop it first", ErrNotRemovable, address)
 			default:
-				n.proposeMemberChange(raftpb.ConfChangeRemoveNode, member.NodeId, address)
+				// Raft ignores the zero ID of a rejoining address.
+				n.proposeMemberChange(newMemberChange(raftpb.ConfChangeRemoveNode, member.GetNodeId(), address))
 			}
 			return nil
 		})

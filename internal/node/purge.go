@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -45,7 +46,7 @@ func (n *Node) pollServedPurgeRequest() {
 	}
 }
 
-// NewPurgeCheck returns the check of every member's files, whether or not it is reachable.
+// NewPurgeCheck returns the check of every node's files, whether or not it is reachable.
 func (l *Leadership) NewPurgeCheck(ctx context.Context) (store.PurgeCheck, error) {
 	var applied *pb.LogPosition
 	if l.Store.Sync() != nil || l.node.call(ctx, func() error { applied = l.node.group.Applied; return nil }) != nil {
@@ -60,7 +61,7 @@ func (l *Leadership) NewPurgeCheck(ctx context.Context) (store.PurgeCheck, error
 	}, nil
 }
 
-// listUnpurgedNodes returns the addresses of the other members that have reported neither the latest purge request as
+// listUnpurgedNodes returns the addresses of the other nodes that have reported neither the latest purge request as
 // served, nor those up to entry.
 func (l *Leadership) listUnpurgedNodes(ctx context.Context, entry *pb.LogPosition) ([]string, error) {
 	latest, err := l.Store.FindLatestPurgeRequest()
@@ -69,14 +70,14 @@ func (l *Leadership) listUnpurgedNodes(ctx context.Context, entry *pb.LogPositio
 	}
 	var addresses []string
 	err = l.node.call(ctx, func() error {
-		for _, member := range l.node.group.Members {
-			p := l.node.ensurePeer(member.Address)
+		for _, address := range l.node.listStoreAddresses() {
+			p := l.node.ensurePeer(address)
 			if p == nil || bytes.Equal(p.report.GetServedPurgeRequest(), latest) {
 				continue
 			}
 			// An entry of another term may be on another branch of the log.
 			if purged := p.report.GetPurgedEntry(); purged.GetTerm() != entry.Term || purged.GetIndex() < entry.Index {
-				addresses = append(addresses, member.Address)
+				addresses = append(addresses, address)
 			}
 		}
 		return nil
@@ -85,6 +86,21 @@ func (l *Leadership) listUnpurgedNodes(ctx context.Context, entry *pb.LogPositio
 		return nil, ErrDeposed
 	}
 	return addresses, nil
+}
+
+// listStoreAddresses returns the members, and the nodes that are about to become members.
+func (n *Node) listStoreAddresses() []string {
+	addresses := slices.Clone(n.group.RejoiningAddresses)
+	for _, member := range n.group.Members {
+		addresses = append(addresses, member.Address)
+	}
+	for address, p := range n.peers {
+		if n.isInGroup(p) && p.report.AppliedIndex > 0 {
+			addresses = append(addresses, address)
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
 }
 
 // compactLogUpTo removes the log entries up to index. On a leader it returns false instead while a responsive

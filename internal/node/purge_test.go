@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/rollcall/rollcall/internal/store"
 )
 
@@ -95,4 +97,44 @@ func TestLaterPurgeRequestsDoNotStarveACheck(t *testing.T) {
 			g.t.Errorf("after the node's return, the check waits for %v", addresses)
 		}
 	})
+}
+
+func TestPurgeCheckWaitsForANodeThatStoppedBeforeItsReadmission(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
+			rolledBack, leadership := followers[0], leader.getLeadership()
+			oldFiles := rolledBack.files.CrashClone(vfs.CrashCloneCfg{})
+			leader.commitRows("later")
+			time.Sleep(time.Second)
+			rolledBack.cutPower()
+			rolledBack.restartWith(oldFiles)
+			for isMember := true; isMember; time.Sleep(time.Millisecond) {
+				requireNoError(g.t, leader.node.call(g.t.Context(), func() error { isMember = leader.node.findMember(rolledBack.address) != nil; return nil }))
+			}
+			batch := leadership.Store.NewBatch()
+			batch.RequestPurge()
+			requireNoError(g.t, leadership.Store.Apply(batch))
+			rolledBack.cutPower()
+			// The leader would otherwise add the node by its last report.
+			time.Sleep(5 * time.Millisecond)
+			requireNoError(g.t, leader.node.call(g.t.Context(), func() error { leader.node.peers[rolledBack.address].report = nil; return nil }))
+			check, err := leadership.NewPurgeCheck(g.t.Context())
+			requireNoError(g.t, err)
+			isDone := func() bool {
+				result, _, err := check(g.t.Context())
+				requireNoError(g.t, err)
+				return result
+			}
+			time.Sleep(5 * time.Second)
+			if isDone() {
+				g.t.Fatal("the check is done, although the rolled-back node has not purged")
+			}
+			if isRemoved {
+				requireNoError(g.t, leader.node.RemoveNode(g.t.Context(), rolledBack.address))
+			} else {
+				rolledBack.start()
+			}
+			g.waitUntil(10*time.Second, "the check is done", isDone)
+		})
+	}
 }

@@ -604,11 +604,13 @@ func (x *NodeState) GetHasOutrankedBranch() bool {
 
 // GroupState is the part of the replicated state that describes the group.
 type GroupState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Applied       *LogPosition           `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
-	Members       []*GroupMember         `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Applied *LogPosition           `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
+	Members []*GroupMember         `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// The addresses whose member the leader has removed in order to add its node again. Version 0.2 does not update them.
+	RejoiningAddresses []string `protobuf:"bytes,10,rep,name=rejoining_addresses,json=rejoiningAddresses,proto3" json:"rejoining_addresses,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupState) Reset() {
@@ -651,6 +653,13 @@ func (x *GroupState) GetApplied() *LogPosition {
 func (x *GroupState) GetMembers() []*GroupMember {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *GroupState) GetRejoiningAddresses() []string {
+	if x != nil {
+		return x.RejoiningAddresses
 	}
 	return nil
 }
@@ -970,11 +979,13 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\n" +
 	" \x01(\x04R\tlastIndex\x120\n" +
-	"\x14has_outranked_branch\x18\v \x01(\bR\x12hasOutrankedBranch\"t\n" +
+	"\x14has_outranked_branch\x18\v \x01(\bR\x12hasOutrankedBranch\"\xa5\x01\n" +
 	"\n" +
 	"GroupState\x122\n" +
 	"\aapplied\x18\x01 \x01(\v2\x18.rollcall.v1.LogPositionR\aapplied\x122\n" +
-	"\amembers\x18\x02 \x03(\v2\x18.rollcall.v1.GroupMemberR\amembers\"[\n" +
+	"\amembers\x18\x02 \x03(\v2\x18.rollcall.v1.GroupMemberR\amembers\x12/\n" +
+	"\x13rejoining_addresses\x18\n" +
+	" \x03(\tR\x12rejoiningAddresses\"[\n" +
 	"\vGroupMember\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
