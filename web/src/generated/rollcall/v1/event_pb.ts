@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/event.proto.
  */
 export const file_rollcall_v1_event: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwi/AUKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSIwoGaW50ZW50GAogASgOMhMucm9sbGNhbGwudjEuSW50ZW50EhYKDmludGVudF91c2VyX2lkGAsgASgMEhgKEGVyYXNlZF9iZWZvcmVfbXMYDyABKAMSFwoPY29uZmlybWVkX2F0X21zGA4gASgDEhMKC2lzX2Jhc2VsaW5lGA0gASgIEhYKDnJlcGVhdGVkX2V2ZW50GBkgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSABCCQoHY29udGVudCIxCgpSb29tQ3JlYXRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDRINCgVub25jZRgCIAEoDCIjCgtSb29tVXBncmFkZRIUCgxyb29tX3ZlcnNpb24YASABKA0ihgMKC1Bvd2VyTGV2ZWxzEjIKBXVzZXJzGAEgAygLMiMucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuVXNlcnNFbnRyeRIaCg11c2Vyc19kZWZhdWx0GAIgASgDSACIAQESNAoGZXZlbnRzGAMgAygLMiQucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuRXZlbnRzRW50cnkSGgoNc3RhdGVfZGVmYXVsdBgEIAEoA0gBiAEBEhMKBmludml0ZRgFIAEoA0gCiAEBEhEKBGtpY2sYBiABKANIA4gBARIQCgNiYW4YByABKANIBIgBARosCgpVc2Vyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEaLQoLRXZlbnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIQCg5fdXNlcnNfZGVmYXVsdEIQCg5fc3RhdGVfZGVmYXVsdEIJCgdfaW52aXRlQgcKBV9raWNrQgYKBF9iYW4iNQoJSm9pblJ1bGVzEigKCWpvaW5fcnVsZRgBIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIl4KClJvb21NZW1iZXISDwoHdXNlcl9pZBgBIAEoCRIvCgptZW1iZXJzaGlwGAIgASgOMhsucm9sbGNhbGwudjEuUm9vbU1lbWJlcnNoaXASDgoGcmVhc29uGAMgASgJIhgKCFJvb21OYW1lEgwKBG5hbWUYASABKAkiOwoLQ2FsbFJlbW92YWwSDwoHdXNlcl9pZBgBIAEoCRIbChNtZW1iZXJzaGlwX3ByZWZpeGVzGAIgAygGIssBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0iXAoJQ2FsbExlYXZlEhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEigKBnJlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uKmoKBkludGVudBIWChJJTlRFTlRfVU5TUEVDSUZJRUQQABISCg5JTlRFTlRfUFJPTU9URRABEhEKDUlOVEVOVF9ERU1PVEUQAhIQCgxJTlRFTlRfVU5CQU4QAxIPCgtJTlRFTlRfS0lDSxAEKlEKCEpvaW5SdWxlEhkKFUpPSU5fUlVMRV9VTlNQRUNJRklFRBAAEhQKEEpPSU5fUlVMRV9QVUJMSUMQARIUChBKT0lOX1JVTEVfSU5WSVRFEAIqmwEKDlJvb21NZW1iZXJzaGlwEh8KG1JPT01fTUVNQkVSU0hJUF9VTlNQRUNJRklFRBAAEhoKFlJPT01fTUVNQkVSU0hJUF9JTlZJVEUQARIYChRST09NX01FTUJFUlNISVBfSk9JThACEhkKFVJPT01fTUVNQkVSU0hJUF9MRUFWRRADEhcKE1JPT01fTUVNQkVSU0hJUF9CQU4QBCqmAgoLTGVhdmVSZWFzb24SHAoYTEVBVkVfUkVBU09OX1VOU1BFQ0lGSUVEEAASGAoUTEVBVkVfUkVBU09OX0hBTkdfVVAQARIeChpMRUFWRV9SRUFTT05fTEVBU0VfRVhQSVJFRBACEhkKFUxFQVZFX1JFQVNPTl9SRVBMQUNFRBADEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fUk9PTRAEEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fQ0FMTBAFEhsKF0xFQVZFX1JFQVNPTl9DQUxMX0VOREVEEAYSHwobTEVBVkVfUkVBU09OX0FDQ0VTU19SRVZPS0VEEAcSHgoaTEVBVkVfUkVBU09OX0VOVFJZX0VYUElSRUQQCGIGcHJvdG8z");
+  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiLgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwimQYKBUV2ZW50Eg8KB3Jvb21faWQYASABKAkSDgoGb3JpZ2luGAIgASgJEg4KBmtleV9pZBgDIAEoBxITCgtpbmNhcm5hdGlvbhgEIAEoDBIQCghzZXF1ZW5jZRgFIAEoBBIWCg5wcmV2aW91c19ldmVudBgGIAEoDBIXCg9jb250cm9sX3BhcmVudHMYByADKAwSDgoGc2VuZGVyGAggASgJEhUKDWNyZWF0ZWRfYXRfbXMYCSABKAMSIwoGaW50ZW50GAogASgOMhMucm9sbGNhbGwudjEuSW50ZW50EhYKDmludGVudF91c2VyX2lkGAsgASgMEhgKEGVyYXNlZF9iZWZvcmVfbXMYDyABKAMSFwoPY29uZmlybWVkX2F0X21zGA4gASgDEhsKE2lzX2RhdGVfdW5jb25maXJtZWQYHiABKAgSEwoLaXNfYmFzZWxpbmUYDSABKAgSFgoOcmVwZWF0ZWRfZXZlbnQYGSABKAwSKQoGY3JlYXRlGBAgASgLMhcucm9sbGNhbGwudjEuUm9vbUNyZWF0ZUgAEjAKDHBvd2VyX2xldmVscxgRIAEoCzIYLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzSAASLAoKam9pbl9ydWxlcxgSIAEoCzIWLnJvbGxjYWxsLnYxLkpvaW5SdWxlc0gAEikKBm1lbWJlchgTIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21NZW1iZXJIABIlCgRuYW1lGBQgASgLMhUucm9sbGNhbGwudjEuUm9vbU5hbWVIABIwCgxjYWxsX3JlbW92YWwYFSABKAsyGC5yb2xsY2FsbC52MS5DYWxsUmVtb3ZhbEgAEiwKCmNhbGxfZW50cnkYFiABKAsyFi5yb2xsY2FsbC52MS5DYWxsRW50cnlIABIsCgpjYWxsX2xlYXZlGBcgASgLMhYucm9sbGNhbGwudjEuQ2FsbExlYXZlSAASMAoMcm9vbV91cGdyYWRlGBggASgLMhgucm9sbGNhbGwudjEuUm9vbVVwZ3JhZGVIAEIJCgdjb250ZW50IjEKClJvb21DcmVhdGUSFAoMcm9vbV92ZXJzaW9uGAEgASgNEg0KBW5vbmNlGAIgASgMIiMKC1Jvb21VcGdyYWRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDSKGAwoLUG93ZXJMZXZlbHMSMgoFdXNlcnMYASADKAsyIy5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5Vc2Vyc0VudHJ5EhoKDXVzZXJzX2RlZmF1bHQYAiABKANIAIgBARI0CgZldmVudHMYAyADKAsyJC5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5FdmVudHNFbnRyeRIaCg1zdGF0ZV9kZWZhdWx0GAQgASgDSAGIAQESEwoGaW52aXRlGAUgASgDSAKIAQESEQoEa2ljaxgGIAEoA0gDiAEBEhAKA2JhbhgHIAEoA0gEiAEBGiwKClVzZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ARotCgtFdmVudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhAKDl91c2Vyc19kZWZhdWx0QhAKDl9zdGF0ZV9kZWZhdWx0QgkKB19pbnZpdGVCBwoFX2tpY2tCBgoEX2JhbiI1CglKb2luUnVsZXMSKAoJam9pbl9ydWxlGAEgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUiXgoKUm9vbU1lbWJlchIPCgd1c2VyX2lkGAEgASgJEi8KCm1lbWJlcnNoaXAYAiABKA4yGy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyc2hpcBIOCgZyZWFzb24YAyABKAkiGAoIUm9vbU5hbWUSDAoEbmFtZRgBIAEoCSJvCgtDYWxsUmVtb3ZhbBIPCgd1c2VyX2lkGAEgASgJEhsKE21lbWJlcnNoaXBfcHJlZml4ZXMYAiADKAYSMgoOY2FsbF9wb3NpdGlvbnMYAyABKAsyGi5yb2xsY2FsbC52MS5DYWxsUG9zaXRpb25zIjsKDUNhbGxQb3NpdGlvbnMSKgoHc3RyZWFtcxgBIAMoCzIZLnJvbGxjYWxsLnYxLkNhbGxQb3NpdGlvbiI8CgxDYWxsUG9zaXRpb24SGgoSaW5jYXJuYXRpb25fcHJlZml4GAEgASgHEhAKCHNlcXVlbmNlGAIgASgEIssBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0iXAoJQ2FsbExlYXZlEhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEigKBnJlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uKmoKBkludGVudBIWChJJTlRFTlRfVU5TUEVDSUZJRUQQABISCg5JTlRFTlRfUFJPTU9URRABEhEKDUlOVEVOVF9ERU1PVEUQAhIQCgxJTlRFTlRfVU5CQU4QAxIPCgtJTlRFTlRfS0lDSxAEKlEKCEpvaW5SdWxlEhkKFUpPSU5fUlVMRV9VTlNQRUNJRklFRBAAEhQKEEpPSU5fUlVMRV9QVUJMSUMQARIUChBKT0lOX1JVTEVfSU5WSVRFEAIqmwEKDlJvb21NZW1iZXJzaGlwEh8KG1JPT01fTUVNQkVSU0hJUF9VTlNQRUNJRklFRBAAEhoKFlJPT01fTUVNQkVSU0hJUF9JTlZJVEUQARIYChRST09NX01FTUJFUlNISVBfSk9JThACEhkKFVJPT01fTUVNQkVSU0hJUF9MRUFWRRADEhcKE1JPT01fTUVNQkVSU0hJUF9CQU4QBCqmAgoLTGVhdmVSZWFzb24SHAoYTEVBVkVfUkVBU09OX1VOU1BFQ0lGSUVEEAASGAoUTEVBVkVfUkVBU09OX0hBTkdfVVAQARIeChpMRUFWRV9SRUFTT05fTEVBU0VfRVhQSVJFRBACEhkKFUxFQVZFX1JFQVNPTl9SRVBMQUNFRBADEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fUk9PTRAEEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fQ0FMTBAFEhsKF0xFQVZFX1JFQVNPTl9DQUxMX0VOREVEEAYSHwobTEVBVkVfUkVBU09OX0FDQ0VTU19SRVZPS0VEEAcSHgoaTEVBVkVfUkVBU09OX0VOVFJZX0VYUElSRUQQCGIGcHJvdG8z");
 
 /**
  * SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -142,6 +142,14 @@ export type Event = Message<"rollcall.v1.Event"> & {
    * @generated from field: int64 confirmed_at_ms = 14;
    */
   confirmedAtMs: bigint;
+
+  /**
+   * Set in a call event if the origin has mirrors, and none has stated its time since the origin's start. Both dates may
+   * then be too early, so the retention period also counts from the event's arrival on each server.
+   *
+   * @generated from field: bool is_date_unconfirmed = 30;
+   */
+  isDateUnconfirmed: boolean;
 
   /**
    * Set in a control event of a room that was created with version 2, if the origin has nothing left to repeat there.
@@ -418,6 +426,13 @@ export type CallRemoval = Message<"rollcall.v1.CallRemoval"> & {
    * @generated from field: repeated fixed64 membership_prefixes = 2;
    */
   membershipPrefixes: bigint[];
+
+  /**
+   * The call events that the origin had. Without it, the removal may follow any join. Version 0.2 leaves it unset.
+   *
+   * @generated from field: rollcall.v1.CallPositions call_positions = 3;
+   */
+  callPositions?: CallPositions | undefined;
 };
 
 /**
@@ -426,6 +441,51 @@ export type CallRemoval = Message<"rollcall.v1.CallRemoval"> & {
  */
 export const CallRemovalSchema: GenMessage<CallRemoval> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 8);
+
+/**
+ * CallPositions has a position for each call stream of a room that a server has.
+ *
+ * @generated from message rollcall.v1.CallPositions
+ */
+export type CallPositions = Message<"rollcall.v1.CallPositions"> & {
+  /**
+   * @generated from field: repeated rollcall.v1.CallPosition streams = 1;
+   */
+  streams: CallPosition[];
+};
+
+/**
+ * Describes the message rollcall.v1.CallPositions.
+ * Use `create(CallPositionsSchema)` to create a new message.
+ */
+export const CallPositionsSchema: GenMessage<CallPositions> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 9);
+
+/**
+ * CallPosition is the highest sequence number that a server has applied in a call stream.
+ *
+ * @generated from message rollcall.v1.CallPosition
+ */
+export type CallPosition = Message<"rollcall.v1.CallPosition"> & {
+  /**
+   * The first 4 bytes, big-endian, of the stream's incarnation.
+   *
+   * @generated from field: fixed32 incarnation_prefix = 1;
+   */
+  incarnationPrefix: number;
+
+  /**
+   * @generated from field: uint64 sequence = 2;
+   */
+  sequence: bigint;
+};
+
+/**
+ * Describes the message rollcall.v1.CallPosition.
+ * Use `create(CallPositionSchema)` to create a new message.
+ */
+export const CallPositionSchema: GenMessage<CallPosition> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 10);
 
 /**
  * CallEntry is an m.rtc.member join (revision 0) or update. The sender is the device's user.
@@ -494,7 +554,7 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
  * Use `create(CallEntrySchema)` to create a new message.
  */
 export const CallEntrySchema: GenMessage<CallEntry> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 9);
+  messageDesc(file_rollcall_v1_event, 11);
 
 /**
  * CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -524,7 +584,7 @@ export type CallLeave = Message<"rollcall.v1.CallLeave"> & {
  * Use `create(CallLeaveSchema)` to create a new message.
  */
 export const CallLeaveSchema: GenMessage<CallLeave> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 10);
+  messageDesc(file_rollcall_v1_event, 12);
 
 /**
  * Intent states a change that an event's content does not show without the state that it replaces.
