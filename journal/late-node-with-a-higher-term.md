@@ -15,7 +15,9 @@ They keep their records and replay them, but it counted as intact and skipped th
 
 **Rejected, by reasoning.** The voters could keep their IDs and copy the late node's store. It would then serve without the writes of the majority until they were replayed.
 
-**Cost.** One failover when such a node returns. A report grows by about 15 bytes for each election in the retained log. Nodes of version 0.2 neither send nor check the terms. A second tester showed that one of them [still elects the late node](../test/known-issues/old-node-elects-another-branch), with the same outage.
-The late node cannot abstain instead: after an ordinary rollback the majority outranks another branch too, and would then elect nobody. The changelog says so.
+**Cost.** One failover when such a node returns. A report grows by about 15 bytes for each election in the retained log. Nodes of version 0.2 neither send nor check the terms. A second tester showed that one of them still elected the late node, with the same outage.
+The late node cannot abstain instead: after an ordinary rollback the majority outranks another branch too, and would then elect nobody.
+So a candidate makes the check for each old voter, from its last entry and applied index, and asks none on an outranked branch for a vote. That alone left the majority without a leader, since the old node deferred to the late node's log. The late node therefore reports an empty log to it.
+If the late node runs version 0.2 too, [the two are a majority without any new code](../test/known-issues/old-node-elects-another-branch). Old nodes were tested only as an overlay of the present source.
 
-**Test.** `TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority` and `TestLateNodeThatIsAheadOfAllOthersIsNotIntact` in `internal/node`.
+**Test.** `TestNodeAsksNoOldNodeOnAnOutrankedBranchForItsVote`, `TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority` and `TestLateNodeThatIsAheadOfAllOthersIsNotIntact` in `internal/node`.

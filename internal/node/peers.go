@@ -160,7 +160,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
 		n.sendSnapshot(p, message)
-	case p == nil || p.writer == nil:
+	case p == nil || p.writer == nil || n.isForbiddenVoteRequest(p, message):
 		n.raft.ReportUnreachable(message.GetTo())
 	default:
 		wrapped := n.newMessage()
@@ -191,7 +191,7 @@ func (n *Node) sendReports() {
 			continue
 		}
 		message.Body, message.StreamId, message.EchoedStreamIds = &pb.NodeMessage_Report{Report: report}, p.streamID, p.listEchoedStreamIDs()
-		p.writer.Send(message)
+		p.writer.Send(n.hideOtherBranch(p, message))
 		if n.isReachable(p) && p.report.DirectoryVersion < current.GetVersion() {
 			message.Body = &pb.NodeMessage_Directory{Directory: current.Encode()}
 			p.writer.Send(message)
