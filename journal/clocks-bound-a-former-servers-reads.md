@@ -23,4 +23,7 @@ A cut link counts as up for 3 s, and events that were sent on it stay readable.
 **Not covered.** A peer [without a limit](../test/known-issues/exit-without-a-read-limit) still compares dates. Serving nothing would lose every earlier exit's stays under correct clocks too.
 In that comparison, an unban let a banned server's future-dated leave count up to the unban's date. The ban now caps it.
 
-**Tests.** `internal/core/read_limits_test.go`, `test/former_server_test.go` and `TestUnbanDoesNotExtendTheReadFilter`.
+**Refusal.** That omission was silent. Such a peer now names the streams that it ends only for a date. While a restored server lacks their next events, its exports and that room's history fail with the peer and the room.
+A stay that truly followed the exit, on a cut-off server, causes that too, and so can a hostile peer until it is revoked. It ends when another peer supplies the events, or a user joins the room again.
+
+**Tests.** `TestExportFailsWhilePeersWithholdStaysByDate`, `internal/core/read_limits_test.go`, `test/former_server_test.go` and `TestUnbanDoesNotExtendTheReadFilter`.

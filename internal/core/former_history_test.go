@@ -136,3 +136,29 @@ func TestExportFailsUntilAPeerServesTheStaysOfALeftRoom(t *testing.T) {
 		f.expectCallEventCounts(roomID, b.getUserID("earlier"), map[string]int{"a": 2})
 	})
 }
+
+// D3: a and b lose their read limits with their disks, and the exit of c is dated before the stay.
+func TestExportFailsWhilePeersWithholdStaysByDate(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID := f.shareRoomWithClockOffset(-time.Hour)
+		f.servers["b"].visitCall("u", roomID)
+		f.servers["a"].applyMemberAction("owner", roomID, "@u:c", requests.ActionLeave)
+		for _, name := range abc {
+			time.Sleep(10 * time.Second)
+			f.servers[name].restartWithEmptyDisk()
+		}
+		c := f.servers["c"]
+		for range 2 {
+			time.Sleep(2 * idleTimeout)
+			expectErrorCode(f.t, c.engine.WaitForResync(context.Background()), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "withholds stays")
+			_, err := c.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID})
+			expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "withholds stays")
+			c.restart()
+		}
+		time.Sleep(10 * time.Second)
+		must(0, c.joinRoom("u", roomID))
+		time.Sleep(10 * time.Second)
+		must(0, c.engine.WaitForResync(context.Background()))
+		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"c": 2})
+	})
+}

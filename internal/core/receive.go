@@ -176,6 +176,8 @@ func (e *Engine) applyOriginInput(r *room, o *replication.Origin, body any) {
 		e.handleDeletions(r, o, body)
 	case inbound.HistoryRequest:
 		e.replication.ServeHistory(o, body.Cursors, body.AcceptsDeletions)
+	case inbound.WithheldCursors:
+		o.SetWithheldCursors(body)
 	case inbound.HistoryPageEnd:
 		e.replication.FinishFetch(o, body)
 	case inbound.ProofPageEnd:

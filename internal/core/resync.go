@@ -58,6 +58,9 @@ func (e *Engine) WaitForResync(ctx context.Context) error {
 	if len(progress.OutdatedPeers) > 0 {
 		return e.newOutdatedPeerError(progress.OutdatedPeers...)
 	}
+	if progress.WithheldRoomID != "" {
+		return e.newWithheldEventsError(progress.WithholdingPeer, progress.WithheldRoomID)
+	}
 	for cursor, hasMore := []byte(nil), len(progress.UnlinkedPeers) > 0; hasMore; hasMore = cursor != nil {
 		var rooms []store.RoomDigest
 		err := e.options.Store.RunRead(func() (err error) {
@@ -82,6 +85,9 @@ func (e *Engine) checkResync(r *room) error {
 	for _, remote := range r.ListRemoteOrigins() {
 		if e.resync.NeedsUpgrade(remote.Peer.Name) && r.IsFormerServerTo(remote.Peer.Name) {
 			return e.newOutdatedPeerError(remote.Peer.Name)
+		}
+		if slices.Contains(e.resync.ListWithheldRooms(remote.Peer.Name), r.ID) {
+			return e.newWithheldEventsError(remote.Peer.Name, r.ID)
 		}
 	}
 	var names []string
@@ -119,6 +125,12 @@ func (e *Engine) newOutdatedPeerError(peerNames ...string) error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the history may be incomplete: server %s has lost data, and release 0.2 returns no stay of a room that it has left; upgrade %s",
 		e.options.ServerName, strings.Join(peerNames, ", "))
+}
+
+func (e *Engine) newWithheldEventsError(peerName, roomID string) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the history may be incomplete: server %s has lost data, and %s withholds stays of room %s that only their dates put after its exit; let one of its users join that room again",
+		e.options.ServerName, peerName, roomID)
 }
 
 // resyncHost implements resync.Host.

@@ -44,6 +44,15 @@ func (r *receiver) handleEvents(batch *pb.EventBatch) error {
 	if err := r.addEvents(events, false); err != nil {
 		return err
 	}
+	if len(batch.Withheld) > 0 {
+		cursors, err := r.decodeWatermarks(batch.Withheld)
+		if err != nil {
+			return err
+		}
+		if err := r.addInput(WithheldCursors(cursors)); err != nil {
+			return err
+		}
+	}
 	if r.Lane == federation.LaneHistory {
 		return r.addInput(HistoryPageEnd(events))
 	}

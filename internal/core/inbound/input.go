@@ -65,6 +65,9 @@ type Events struct {
 	IsCheckpoint bool
 }
 
+// WithheldCursors is EventBatch.withheld.
+type WithheldCursors map[string][]stream.Watermark
+
 // HistoryPageEnd follows the Events of a history page, and has all of them.
 type HistoryPageEnd []*event.Event
 

@@ -292,7 +292,7 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 		case reader.getReadLimit().State == stream.ReadLimitClosed:
 			page.Events = m.readLimitedEvents(reader, served)
 		default:
-			page.Events = m.readFormerEvents(reader, served)
+			page.Events, page.Withheld = m.readFormerEvents(reader, served)
 		}
 		if acceptsDeletions {
 			page.Deletions = r.encodeDeletions(cursors)

@@ -113,7 +113,7 @@ func (o *Origin) mayAlwaysRead(checked event.Stream) bool {
 
 // readFormerEvents returns a history page for a former server whose read limit is unknown. It ends each call stream of
 // another origin after the last event whose parents and date precede the exit of the last user of reader.
-func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent) {
+func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent, withheld []*pb.StreamMark) {
 	history, sizeLimit, lookaheadLimit, cost := reader.Room.history, MaxPageSize, MaxPageSize, 0
 	var filter func(*event.Event) bool
 	isReadable := func(checked *event.Event) bool {
@@ -132,21 +132,25 @@ func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (
 		}
 		read, _ := history.ReadStream(cursor.Stream, cursor.Complete, 1)
 		cost += len(read)
-		if readableCount, isFinal := countReadableEvents(read, isReadable); readableCount == 0 && (isFinal || lookaheadLimit <= 0) {
+		readableCount, isFinal := countReadableEvents(read, isReadable)
+		if len(read) == 0 || isFinal {
 			continue
 		}
-		read, size := history.ReadStream(cursor.Stream, cursor.Complete, sizeLimit)
-		readableCount, _ := countReadableEvents(read, isReadable)
+		size := 0
+		if readableCount > 0 || lookaheadLimit > 0 {
+			read, size = history.ReadStream(cursor.Stream, cursor.Complete, sizeLimit)
+			readableCount, _ = countReadableEvents(read, isReadable)
+		}
 		// A stream without a readable event must not use up sizeLimit, because an empty page ends the fetch.
 		if readableCount == 0 {
-			lookaheadLimit -= size
+			lookaheadLimit, withheld = lookaheadLimit-size, append(withheld, cursor.Encode())
 		} else {
 			sizeLimit -= size
 		}
 		cost, events = cost+len(read), append(events, read[:readableCount]...)
 	}
 	m.chargeWork(reader.Peer, cost)
-	return events
+	return events, withheld
 }
 
 // countReadableEvents returns the length of the readable prefix of events, which are of one stream. If isFinal, no further event

@@ -1,6 +1,11 @@
 package replication
 
-import "slices"
+import (
+	"maps"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/stream"
+)
 
 // This file has the exchanges that package resync starts.
 
@@ -37,6 +42,22 @@ func (m *Machine) FinishResync(r *Room, p *Peer, isOverdue bool) bool {
 func (r *Room) IsFormerServerTo(peerName string) bool {
 	remote := r.FindOrigin(peerName)
 	return !r.Own.IsParticipant && r.Own.wasAdmitted() && remote != nil && remote.wasAdmitted() && !remote.hasStated
+}
+
+// SetWithheldCursors records the EventBatch.withheld of o.
+func (o *Origin) SetWithheldCursors(cursors map[string][]stream.Watermark) {
+	if o.Room.Own.wasAdmitted() && o.wasAdmitted() {
+		all := slices.Concat(slices.Collect(maps.Values(cursors))...)
+		o.withheldCursors = slices.Clone(all[:min(len(all), maxOfferCount)])
+	}
+}
+
+// LacksEventsWithheldBy reports whether this server has left r, and lacks a call event that the peer cannot order against that exit.
+func (r *Room) LacksEventsWithheldBy(peerName string) bool {
+	remote := r.FindOrigin(peerName)
+	return !r.Own.IsParticipant && remote != nil && slices.ContainsFunc(remote.withheldCursors, func(cursor stream.Watermark) bool {
+		return r.GetWatermark(cursor.Stream).Complete <= cursor.Complete
+	})
 }
 
 // markOwingUnlessResyncing keeps a server that is down from holding every compared room in memory. The peer from which

@@ -65,6 +65,8 @@ type Origin struct {
 	checkedEventCount uint64
 	// interruptedOffers is the offers of the last link, until the peer's next summary.
 	interruptedOffers []historyOffer
+	// withheldCursors is the last EventBatch.withheld of the peer.
+	withheldCursors []stream.Watermark
 	// readLimit is nil until getReadLimit has read it.
 	readLimit *stream.ReadLimit
 	exchange

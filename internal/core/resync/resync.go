@@ -86,9 +86,16 @@ type job struct {
 	running map[string]clock.Time
 	// hasRefusedRoom is set if the peer, which lacksLists, has refused the call events of a room that this server has left.
 	hasRefusedRoom bool
+	// withheldRoomIDs has the rooms in which LacksEventsWithheldBy holds for the peer after a loss. They stay loaded.
+	withheldRoomIDs []string
 }
 
 func (j *job) hasEnded() bool { return j.hasListEnded && len(j.queue)+len(j.running) == 0 }
+
+// isBlocked reports whether the comparison has ended without events that the peer refuses.
+func (j *job) isBlocked() bool {
+	return j.hasEnded() && (j.hasRefusedRoom || len(j.withheldRoomIDs) > 0)
+}
 
 // New returns a Table that continues the comparisons after an earlier loss. With needsRestore it begins them again.
 func New(options Options, needsRestore bool) *Table {
@@ -145,7 +152,7 @@ func (t *Table) RecordStart() {
 // MayHaveLostEvents reports whether serverName has yet to be compared after a loss.
 func (t *Table) MayHaveLostEvents(serverName string) bool {
 	j := t.jobs[serverName]
-	return j != nil && j.isAfterLoss && !t.NeedsUpgrade(serverName)
+	return j != nil && j.isAfterLoss && !j.isBlocked()
 }
 
 // NeedsUpgrade reports whether serverName has been compared after a loss, except for the call events of rooms that this server
@@ -153,6 +160,14 @@ func (t *Table) MayHaveLostEvents(serverName string) bool {
 func (t *Table) NeedsUpgrade(serverName string) bool {
 	j := t.jobs[serverName]
 	return j != nil && j.hasRefusedRoom && j.hasEnded()
+}
+
+// ListWithheldRooms returns the rooms in which serverName withholds call events that this server may have lost.
+func (t *Table) ListWithheldRooms(serverName string) []string {
+	if j := t.jobs[serverName]; j != nil {
+		return j.withheldRoomIDs
+	}
+	return nil
 }
 
 // Progress says which comparisons are not finished.
@@ -163,6 +178,8 @@ type Progress struct {
 	LinkedPeers, UnlinkedPeers []string
 	// OutdatedPeers has those for which NeedsUpgrade holds, sorted.
 	OutdatedPeers []string
+	// WithheldRoomID is one result of ListWithheldRooms, for WithholdingPeer, or empty.
+	WithholdingPeer, WithheldRoomID string
 }
 
 // GetProgress returns the present Progress.
@@ -173,6 +190,10 @@ func (t *Table) GetProgress() (progress Progress) {
 			continue
 		}
 		j := t.jobs[name]
+		if j.isBlocked() {
+			progress.WithholdingPeer, progress.WithheldRoomID = name, j.withheldRoomIDs[0]
+			continue
+		}
 		progress.IsRunning = progress.IsRunning || j.peer.IsLinked() || j.isRetained || j.dialledAt == 0
 		switch {
 		case !j.isAfterLoss:
@@ -192,7 +213,7 @@ func (t *Table) Tick(now clock.Time) {
 		if isActive {
 			t.advanceJob(j, now)
 		}
-		if !isActive || j.hasEnded() && !j.hasRefusedRoom {
+		if !isActive || j.hasEnded() && !j.isBlocked() {
 			t.setRetained(j, false)
 			delete(t.jobs, name)
 			if j.isAfterLoss {
@@ -203,6 +224,10 @@ func (t *Table) Tick(now clock.Time) {
 }
 
 func (t *Table) advanceJob(j *job, now clock.Time) {
+	j.withheldRoomIDs = slices.DeleteFunc(j.withheldRoomIDs, func(roomID string) bool {
+		r, err := t.options.Host.FindRoom(roomID)
+		return err == nil && (r == nil || !r.LacksEventsWithheldBy(j.peer.Name))
+	})
 	if j.peer.IsLinked() || j.dialledAt == 0 || j.isAfterLoss && now.Sub(j.dialledAt) >= redialInterval {
 		j.dialledAt = now
 	}
@@ -215,8 +240,8 @@ func (t *Table) advanceJob(j *job, now clock.Time) {
 		j.linkEpoch, j.requestedAt, j.hasSentPage, j.lacksLists = epoch, 0, false, false
 		j.queue = slices.AppendSeq(j.queue, maps.Keys(j.running))
 		clear(j.running)
-		if j.hasRefusedRoom {
-			j.cursor, j.queue, j.hasListEnded, j.hasRefusedRoom = nil, nil, false, false
+		if j.hasRefusedRoom || len(j.withheldRoomIDs) > 0 {
+			j.cursor, j.queue, j.hasListEnded, j.hasRefusedRoom, j.withheldRoomIDs = nil, nil, false, false, nil
 		}
 	}
 	maps.DeleteFunc(j.running, func(roomID string, startedAt clock.Time) bool {
@@ -224,6 +249,9 @@ func (t *Table) advanceJob(j *job, now clock.Time) {
 		isFinished := err == nil && t.options.Replication.FinishResync(r, j.peer, now.Sub(startedAt) >= summaryTimeout)
 		if isFinished && j.isAfterLoss && j.lacksLists && r != nil && r.IsFormerServerTo(j.peer.Name) {
 			j.hasRefusedRoom = true
+		}
+		if isFinished && j.isAfterLoss && r != nil && r.LacksEventsWithheldBy(j.peer.Name) {
+			j.withheldRoomIDs = append(j.withheldRoomIDs, roomID)
 		}
 		return isFinished
 	})

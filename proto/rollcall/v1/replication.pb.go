@@ -506,7 +506,9 @@ type EventBatch struct {
 	// call events up to them. The receiver fetches those later.
 	Checkpoint []*StreamMark `protobuf:"bytes,2,rep,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// In a history page: every deletion in the room of each origin that the page serves. They apply before `events`.
-	Deletions     []*StreamDeletion `protobuf:"bytes,3,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Deletions []*StreamDeletion `protobuf:"bytes,3,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// In a history page for a former server: the cursors whose next event the sender refuses only for its date.
+	Withheld      []*StreamMark `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +560,13 @@ func (x *EventBatch) GetCheckpoint() []*StreamMark {
 func (x *EventBatch) GetDeletions() []*StreamDeletion {
 	if x != nil {
 		return x.Deletions
+	}
+	return nil
+}
+
+func (x *EventBatch) GetWithheld() []*StreamMark {
+	if x != nil {
+		return x.Withheld
 	}
 	return nil
 }
@@ -2634,14 +2643,15 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
 	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
-	"\x04body\"\xb2\x01\n" +
+	"\x04body\"\xe7\x01\n" +
 	"\n" +
 	"EventBatch\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x127\n" +
 	"\n" +
 	"checkpoint\x18\x02 \x03(\v2\x17.rollcall.v1.StreamMarkR\n" +
 	"checkpoint\x129\n" +
-	"\tdeletions\x18\x03 \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\"\xde\x01\n" +
+	"\tdeletions\x18\x03 \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\x123\n" +
+	"\bwithheld\x18\x04 \x03(\v2\x17.rollcall.v1.StreamMarkR\bwithheld\"\xde\x01\n" +
 	"\x0eStreamDeletion\x12/\n" +
 	"\x06anchor\x18\x01 \x01(\v2\x17.rollcall.v1.StreamMarkR\x06anchor\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\fR\x03tip\x12)\n" +
@@ -2881,35 +2891,36 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	31, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	5,  // 23: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	5,  // 24: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	11, // 25: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	9,  // 26: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	5,  // 27: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	10, // 28: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	10, // 29: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	15, // 30: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	5,  // 31: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	20, // 32: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	31, // 33: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	31, // 34: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	28, // 35: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	23, // 36: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	24, // 37: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	26, // 38: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	3,  // 39: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	4,  // 40: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	32, // 41: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	25, // 42: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	24, // 43: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	25, // 44: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	32, // 45: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	29, // 46: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	5,  // 23: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
+	5,  // 24: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	5,  // 25: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	11, // 26: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	9,  // 27: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	5,  // 28: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	10, // 29: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	10, // 30: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 31: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	5,  // 32: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	20, // 33: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	31, // 34: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	31, // 35: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	28, // 36: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	23, // 37: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	24, // 38: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	26, // 39: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	3,  // 40: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	4,  // 41: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	32, // 42: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	25, // 43: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	24, // 44: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	25, // 45: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	32, // 46: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	29, // 47: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
