@@ -19,6 +19,7 @@ Each room that the transaction has reached answers no request until it ends, and
 **Cost.** A lost ban, suspension or leave takes effect only when the last record has arrived. If the mirror fails for good before that, none does. A restart, a failover or 10 minutes without a chunk starts the fetch again.
 The records take their disk space twice until then. Nodes have one more kind of connection, so a late node's records wait for a leader that knows it.
 
-**Limit.** A room whose replayed events take over 5 s to attach enforces its state from then on, because P4 outranks a kept membership. It still admits nobody.
+**Limit.** A room whose replayed events take over 5 s to attach [enforces its state](../test/known-issues/slow-replay-enforces-a-lifted-ban) from then on, because P4 outranks a kept membership. It still admits nobody.
+Sparing a user whose last replayed event is a join was rejected, by reasoning: the resolution may drop that join, and a new ban may be among the waiting events.
 
 **Tests.** `TestLateMirrorEnforcesOnlyTheOutcomeOfItsRecords` on real processes, `TestNodeThatReturnsLateEnforcesNoSupersededBan`, `TestLateReplayAppliesNothingBeforeItsLastRecord`, and those in `internal/core/replayed_decisions_test.go`.

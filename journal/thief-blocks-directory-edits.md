@@ -40,5 +40,6 @@ Until the first edit, it keeps its link to a server that has the replacement. A 
 | Design that was not built | Why not |
 | --- | --- |
 | Higher limits for a new authority, in a signed field that no later edit may change | The thief can give each server another full directory, and one server several in a row. With 40 servers the replacement needs at least 40 MiB, which a peer sends before it is authenticated |
+| Writing each name once, or compressing the archive | Keys are random and stay in memory, so the thief only needs a few times more directories |
 | Allowing one key under two names | The thief then fills the directory instead, so it closes nothing |
 | Omitting the thief's keys, and attaching an unverifiable event as rejected if another event names it as a parent | Streams, summaries and quotas assume a listed origin, and release 0.2 closes the link on such an event |

@@ -115,7 +115,7 @@ func (r *room) lacksControlEvents() bool {
 
 // checkFetchedAdmission refuses a join that has outlasted maxDeferral, and that only a part of a backlog admits.
 func (r *room) checkFetchedAdmission(userID string) error {
-	if !r.mayReverseAdmission(userID) || r.authorizeJoin(userID) != nil {
+	if isUncertain := r.mayReverseAdmission(userID) && r.authorizeJoin(userID) == nil; !isUncertain {
 		return nil
 	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,

@@ -90,3 +90,18 @@ func TestPeerWithoutAModeratorDelaysAJoinOnlyForAHeal(t *testing.T) {
 		must(0, f.servers["b"].joinRoom("guest", f.stallFetchAfterUnban("c")))
 	})
 }
+
+func TestSlowLateReplayAdmitsNobody(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, roomID := f.servers["a"], f.shareRoom("a")
+		records := a.loseUnbanAndBan(roomID)
+		release := a.suspendGraph(roomID)
+		a.replayLate(records...)
+		time.Sleep(2 * maxReplayDeferral)
+		results := make(chan error, 1)
+		go func() { results <- a.joinRoom("u", roomID) }()
+		time.Sleep(time.Second)
+		release()
+		expectErrorCode(f.t, <-results, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+	})
+}
