@@ -12,6 +12,8 @@ type cycleSearch struct {
 	stack    []*cycleVertex
 	// victims has one event of each component that depends on no other.
 	victims []nodeIndex
+	// grantees has the events of such a component that wait for a grant in it. That component has no victim yet.
+	grantees []nodeIndex
 }
 
 type cycleVertex struct {
@@ -20,16 +22,25 @@ type cycleVertex struct {
 	isOnStack      bool
 	// isRevoker is set if a concurrent event of the same component waits for this one.
 	isRevoker bool
+	// isGrantee is set if the event waits for a grant of the same component.
+	isGrantee bool
 	// isBlocked is set if the event waits for another component.
 	isBlocked bool
 }
 
 // breakCycles drops the revoker of the lowest priority in each group of pending events that wait only for each other,
 // as two moderators do who ban each other. Such groups are independent, so their order does not matter.
+// A grant whose own status depends on the event that it would permit does not count, which ends a cycle without a drop.
 func (r *resolution) breakCycles(pending []nodeIndex) {
 	search := cycleSearch{resolution: r, vertices: make(map[nodeIndex]*cycleVertex)}
 	for _, index := range pending {
 		search.visitEvent(index)
+	}
+	if r.ignoresGrants == nil {
+		r.ignoresGrants = make(map[nodeIndex]bool)
+	}
+	for _, grantee := range search.grantees {
+		r.ignoresGrants[grantee] = true
 	}
 	for _, victim := range search.victims {
 		r.statuses[victim-r.floor] = statusDropped
@@ -52,6 +63,7 @@ func (s *cycleSearch) visitEvent(index nodeIndex) *cycleVertex {
 			vertex.isBlocked = true
 		}
 	}
+	vertex.isGrantee = slices.ContainsFunc(awaited.grants, func(grant nodeIndex) bool { return s.vertices[grant].isOnStack })
 	if vertex.lowLink == vertex.order {
 		s.finishComponent(s.stack[stackLength:])
 		s.stack = s.stack[:stackLength]
@@ -60,16 +72,22 @@ func (s *cycleSearch) visitEvent(index nodeIndex) *cycleVertex {
 }
 
 func (s *cycleSearch) finishComponent(component []*cycleVertex) {
-	var revokers []nodeIndex
+	var revokers, grantees []nodeIndex
 	isBlocked := false
 	for _, vertex := range component {
 		vertex.isOnStack, isBlocked = false, isBlocked || vertex.isBlocked
 		if vertex.isRevoker {
 			revokers = append(revokers, vertex.index)
 		}
+		if vertex.isGrantee {
+			grantees = append(grantees, vertex.index)
+		}
 	}
-	// Ancestors form no cycle, so a component that is not blocked has a revoker.
-	if !isBlocked {
+	switch {
+	case isBlocked:
+	case len(grantees) > 0:
+		s.grantees = append(s.grantees, grantees...)
+	default: // Ancestors form no cycle, so the component has a revoker.
 		s.victims = append(s.victims, slices.MinFunc(revokers, s.comparePriorities))
 	}
 }

@@ -15,11 +15,12 @@ func (r *resolution) keepsAuthority(checked *checkedEvent, auth authInputs, awai
 	}
 	// The sender was removed, and its return is dropped.
 	remainingCount := maxTracedEventCount
-	var traced dependencies
+	traced := dependencies{ignoresGrants: awaited.ignoresGrants}
 	if r.isRevokedAtLevel(checked.auth[inputSender], r.readSenderLevel(r.nodes.At(checked.index)), &remainingCount, &traced) {
 		return false
 	}
 	awaited.concurrent, awaited.ancestors = append(awaited.concurrent, traced.concurrent...), traced.ancestors
+	awaited.grants = append(awaited.grants, traced.grants...)
 	return true
 }
 

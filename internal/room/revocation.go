@@ -39,6 +39,8 @@ type resolution struct {
 	revokers map[keyIndex][]nodeIndex
 	// finalJoinRule is the join rule that descends from all others, or noNode.
 	finalJoinRule nodeIndex
+	// ignoresGrants has the events that have waited for a grant in a cycle. See isPermittedByGrant.
+	ignoresGrants map[nodeIndex]bool
 }
 
 // resolveRevocations returns the resolution of events under version 3, and the events that it drops. The caller owns
@@ -131,6 +133,9 @@ func (r *resolution) decideEvents(events []nodeIndex) {
 // dependencies is the undecided events on which an event's status depends.
 type dependencies struct {
 	concurrent, ancestors []nodeIndex
+	// grants has those of concurrent that isPermittedByGrant awaits, which it never does if ignoresGrants is set.
+	grants        []nodeIndex
+	ignoresGrants bool
 }
 
 // decideEvent returns the status of index. If that is statusUndecided, awaited has the reasons.
@@ -146,6 +151,7 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 	if source := r.nodes.At(index); source.isIsolatedJoin && source.auth[authJoinRules] == r.finalJoinRule && r.getStatus(r.finalJoinRule) == statusKept {
 		return statusKept
 	}
+	awaited.ignoresGrants = r.ignoresGrants[index]
 	checked := r.newCheckedEvent(index)
 	checked.isSettled = r.upgrades.isSettled(index)
 	auth := checked.auth
@@ -227,7 +233,7 @@ var grantRoles = map[int]int{inputJoinRules: inputSender, inputSenderLevel: inpu
 // false if it adds to awaited.
 func (r *resolution) isPermittedByGrant(checked *checkedEvent, auth authInputs, revokerRole int, awaited *dependencies) bool {
 	role, hasRole := grantRoles[revokerRole]
-	if !hasRole || checked.keys[role] == noKey {
+	if !hasRole || checked.keys[role] == noKey || awaited.ignoresGrants {
 		return false
 	}
 	isCandidate := func(index nodeIndex) bool {
@@ -244,7 +250,7 @@ func (r *resolution) isPermittedByGrant(checked *checkedEvent, auth authInputs, 
 	previousCount := len(awaited.concurrent)
 	winner := r.selectWinner(checked.keys[role], r.ancestors, func(index nodeIndex) bool {
 		if isCandidate(index) && r.getStatus(index) == statusUndecided {
-			awaited.concurrent = append(awaited.concurrent, index)
+			awaited.concurrent, awaited.grants = append(awaited.concurrent, index), append(awaited.grants, index)
 		}
 		return isCandidate(index) && r.getStatus(index) == statusKept
 	})

@@ -55,6 +55,9 @@ var conflictCases = map[string]conflictCase{
 	"ban during a promotion of its target and a reversed one of its sender": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendLevel(0, 2, 50, h.sendLevel(0, 4, 50, h.sendLevel(0, 2, 100, base)))}, []int{h.sendStep(opBan, 2, 4, base)}
 	},
+	"kick that would revoke its own grant": func(h *history, base int) (held, lost []int) {
+		return []int{h.sendLevel(2, 2, 0, h.sendLevel(0, 1, 50, base))}, []int{h.sendStep(opKick, 1, 2, base)}
+	},
 	"kick against ban": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendStep(opBan, 2, 4, base)}, []int{h.sendStep(opKick, 3, 4, base)}
 	},
