@@ -6,8 +6,11 @@
 
 **Cause.** A store with a room of version 3 proves that every server supported it. That counted for a server whose probe had failed, but not for one whose probe was still running.
 
-**Fix.** It counts for both.
+**Fix.** For new rooms it counts for both.
+
+**Regression.** The first fix also upgraded existing rooms that early. A second tester rolled one server back to release 0.2, and let it enter a room while another restarted. That one then upgraded the room,
+and split the call. Upgrades wait for the probes again.
 
 **Cost.** A server of release 0.2 that was added later is also refused the rooms that are created before its first hello.
 
-**Test.** `TestRoomIsUpgradedOnlyOnceEveryServerSupportsIt`.
+**Test.** `TestRoomIsUpgradedOnlyOnceEveryServerSupportsIt` and `TestNoRoomIsUpgradedBeforeTheFirstProbesEnd`.

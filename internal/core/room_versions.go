@@ -17,27 +17,29 @@ import (
 
 // roomVersions is what the engine knows of the federation's support for event.LatestRoomVersion.
 type roomVersions struct {
-	// isSupported is set while new rooms get that version.
+	// isSupported is set while rooms are upgraded to that version.
 	isSupported bool
+	// isUsedForNewRooms is also set while only the first answers of this run are missing, and the store has such a room.
+	isUsedForNewRooms bool
 	// blockingServer is one that has been found to prevent that, or "".
 	blockingServer string
 	// unheardServers is the active servers that this run has not reached. No room that one was in is upgraded.
 	unheardServers []string
 }
 
-// readRoomVersions counts a server that has not been reached as supporting if the store has a room of the latest version,
+// readRoomVersions counts a server that cannot be reached as supporting if the store has a room of the latest version,
 // because every server supported it then.
 func (e *Engine) readRoomVersions() roomVersions {
-	next := roomVersions{isSupported: true}
+	next := roomVersions{isSupported: true, isUsedForNewRooms: true}
 	for _, name := range e.options.Directory.ListActive() {
 		switch support := e.options.GetRoomSupport(name); {
-		case (support == federation.SupportUnknown || support == federation.SupportUnreachable) && e.options.Store.HasLatestRooms():
+		case support == federation.SupportUnreachable && e.options.Store.HasLatestRooms():
 			next.unheardServers = append(next.unheardServers, name)
 		case support == federation.SupportOutdated && e.options.Store.HasLatestRooms():
 		case support == federation.SupportUnknown || support == federation.SupportOutdated:
-			next.isSupported = false
+			next.isSupported, next.isUsedForNewRooms = false, next.isUsedForNewRooms && e.options.Store.HasLatestRooms()
 		case support != federation.SupportFull:
-			next.isSupported, next.blockingServer = false, name
+			next.isSupported, next.isUsedForNewRooms, next.blockingServer = false, false, name
 		}
 	}
 	return next
@@ -60,7 +62,7 @@ func (e *Engine) refreshRoomVersions() {
 }
 
 func (e *Engine) selectRoomVersion() uint32 {
-	if e.readRoomVersions().isSupported {
+	if e.readRoomVersions().isUsedForNewRooms {
 		return event.LatestRoomVersion
 	}
 	return event.RoomVersion

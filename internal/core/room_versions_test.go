@@ -131,6 +131,17 @@ func TestRoomOfAnUnreachableServerIsNotUpgraded(t *testing.T) {
 	})
 }
 
+// The server that has not answered may have entered the room while this one was down.
+func TestNoRoomIsUpgradedBeforeTheFirstProbesEnd(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		f.servers["a"].createRoom() // It has the latest version.
+		roomID := f.startModeratedRoom(federation.SupportNone)
+		f.roomSupports.Store("c", federation.SupportUnknown)
+		time.Sleep(time.Second)
+		f.expectRoomVersion(roomID, abc[:2], event.RoomVersion)
+	})
+}
+
 func TestRoomOfVersion3IsRefusedToAnEarlierRelease(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b := f.servers["a"], f.servers["b"]
