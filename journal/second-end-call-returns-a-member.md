@@ -7,10 +7,13 @@ new joiner sealed its key for that member.
 
 **Cause.** The second end replaces the first in the state. It named only the memberships that its own server still had. [Removals of one user](second-removal-readmits-device.md) repeated the earlier ones, and ends of the call did not.
 
-**Fix.** Both repeat the latest 1,024 memberships of the event that they replace. For two minutes they repeat all that fit in an event, so that a town hall is covered. After that the entries have expired everywhere.
+**Fix.** An end of the call also excludes the memberships of the ends that it replaced, directly or through others. Each server derives that from its graph, whichever release wrote the events.
 
-**Rejected.** Always repeating all: every end of a long-lived hall's call would grow to 160 KB.
+**Failed attempts.**
 
-**Cost.** Up to 8 KB more in each end of a call. A moderator's server of release 0.2 still omits them.
+- Repeating the memberships in the event: the latest 1,024, and all for two minutes. A second tester ended calls back to back, which used up the server's quota after 525 ends.
+- Counting every earlier event of the key. The property test showed that this depends on the order of delivery when one sender's events are concurrent.
+
+**Cost.** 16 bytes of the graph's paged index for each membership that an end has ever named. A server of release 0.2 still lists the member again.
 
 **Test.** `TestSecondEndOfTheCallReturnsNoMemberToAServerWithoutItsLeave`.

@@ -68,7 +68,7 @@ func (g *Graph) WasAdmitted(name string) bool { return slices.Contains(g.admitte
 // ListServers returns the servers that have a joined user, sorted.
 func (g *Graph) ListServers() []string { return slices.Sorted(maps.Keys(g.joinedCounts)) }
 
-// GetRemovalReason returns why a CallRemoval in the resolved state ends the
+// GetRemovalReason returns why a CallRemoval in the resolved state, or an end of the call that it replaced, ends the
 // membership id of userID, or UNSPECIFIED when none covers it.
 func (g *Graph) GetRemovalReason(userID string, id event.MembershipID) pb.LeaveReason {
 	switch prefix := id.GetPrefix(); {
@@ -114,13 +114,52 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 			change.Type, change.UserID = TypeMember, change.Type
 		case kindCallRemoval:
 			change.Type, change.UserID = TypeCallRemoval, g.readRemovedUser(index)
-			g.compactRemovals()
+			g.countRemovals(change.UserID, previous, current)
 		}
 		changes.addChange(change)
 	})
 	g.sets.release(g.current)
 	g.current = state
 	return changes.elements
+}
+
+// countRemovals updates g.removals when one sender's removal of userID changes from previous to current. An end of the call
+// includes its sender's earlier ones, since it omits the memberships whose leaves only its own server may have.
+func (g *Graph) countRemovals(userID string, previous, current nodeIndex) {
+	countPrefixes := func(index nodeIndex, delta int32) {
+		g.removals.addCounts(g.internRemovedUser(userID), g.readRemovedPrefixes(index), delta)
+	}
+	if userID != "" {
+		countPrefixes(previous, -1)
+		countPrefixes(current, +1)
+		g.compactRemovals()
+		return
+	}
+	for previous != current {
+		if current > previous {
+			countPrefixes(current, +1)
+			current = g.findReplacedCallEnd(current)
+		} else {
+			countPrefixes(previous, -1)
+			previous = g.findReplacedCallEnd(previous)
+		}
+		g.compactRemovals()
+	}
+}
+
+// findReplacedCallEnd returns the latest event of the same key that the state at a parent of index has, or noNode.
+func (g *Graph) findReplacedCallEnd(index nodeIndex) (replaced nodeIndex) {
+	for _, parent := range g.appendNodeParents(nil, index) {
+		candidate := g.nodes.At(index).previousOfKey
+		for candidate != noNode && !g.sets.contains(g.nodes.At(parent).state, candidate) {
+			g.countStep()
+			candidate = g.nodes.At(candidate).previousOfKey
+		}
+		if candidate != noNode && (replaced == noNode || g.compareTimes(candidate, replaced) > 0) {
+			replaced = candidate
+		}
+	}
+	return replaced
 }
 
 // compactRemovals merges the runs of g.removals after a removal was counted. Counting one can take long, so it
@@ -165,7 +204,6 @@ func (g *Graph) countEvent(index nodeIndex, delta int) {
 		addCount(g.joinedCounts, event.GetServerName(g.copyKeyName(counted.key)), delta)
 	case counted.kind == kindCallRemoval:
 		g.toggleCallEnd(index)
-		g.removals.addCounts(g.internRemovedUser(g.readRemovedUser(index)), g.readRemovedPrefixes(index), int32(delta))
 	}
 }
 
