@@ -11,6 +11,6 @@ been processed, so the Go SDK needs no number. Returning the first response was 
 
 **Cost.** At most 131,072 digests in the leader's memory.
 
-**Not covered.** [A copy that reaches another process](../test/known-issues/resent-write-reaches-a-new-leader), after a failover or restart. The numbers would have to be committed with each write.
+**Second fix.** A copy that reached another process, after a failover or restart, still ran. The numbers are now [committed with each write](failed-write-runs-at-the-heal.md), like the epochs.
 
-**Test.** `TestWriteThatABrowserResendsIsExecutedOnce`.
+**Tests.** `TestWriteThatABrowserResendsIsExecutedOnce` and `TestAbandonedAndResentWritesAreRefusedAfterAFailover`.

@@ -23,7 +23,11 @@ executed the first unban, and the user joined (P8, R1). With the whole machine c
 **Cost.** One more round trip between nodes for a forwarded write. Its 503 comes up to 2 s later if the leader is lost after the "100 Continue". A write that overlaps another's
 failure, and is then overtaken by a third, is sent twice. The first version failed it instead, and a model tester saw that in 7 of 1,600 writes to a healthy server while another was down.
 
-**Not covered.** A request that got no answer is concurrent with every later request of other programs, and of its own unless it states an epoch. The epochs are in the leader's memory,
-so a second failover before the heal [forgets them](../test/known-issues/abandoned-write-after-a-failover).
+**Not covered.** A request that got no answer is concurrent with every later request of other programs, and of its own unless it states an epoch.
+Each run of the CLI is another program. A restore from the mirrors [forgets the epochs](../test/known-issues/abandoned-write-after-a-disk-loss); adding them to the mirror log has not been tried.
 
-**Tests.** `internal/gateway/stale_writes_test.go`, `internal/writeepoch`, and `web/test/unit/services.test.ts`.
+**Second fix.** The epochs were only in the leader's memory, so a restart or failover forgot them. The core now stores a raised epoch in the turn that executes its write, so it is durable whenever
+that write is. A ring bounds the rows to the latest 131,072 changes, and release 0.2 does not read them. That costs one read of the store for each write, and three small rows for each raised epoch or request number, in the write's own sync.
+Binding a request to the leader's incarnation was rejected: it changes both SDKs, and costs each client a round trip after each start.
+
+**Tests.** `internal/gateway/stale_writes_test.go`, `internal/writeepoch`, `web/test/unit/services.test.ts`, and `write_epochs_test.go` in the core, the store and the simulation.

@@ -28,6 +28,10 @@ func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Ev
 			finish(err)
 			return
 		}
+		if err := e.admitWrite(ctx); err != nil {
+			finish(err)
+			return
+		}
 		start(func(committed *event.Event, err error) {
 			var eventID []byte
 			if committed != nil {
@@ -134,8 +138,8 @@ func (e requestHost) CreateRoom(userID string) (*requests.Room, *event.Event, er
 	return r.newRequestRoom(), create, nil
 }
 
-func (e requestHost) JoinRoom(roomID, userID string, finish func(*event.Event, error)) {
-	e.withResidentRoom(roomID, userID, func(r *room, err error) {
+func (e requestHost) JoinRoom(ctx context.Context, roomID, userID string, finish func(*event.Event, error)) {
+	e.writeInResidentRoom(ctx, roomID, userID, func(r *room, err error) {
 		if err != nil {
 			finish(nil, err)
 			return

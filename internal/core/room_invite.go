@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -14,8 +15,8 @@ import (
 const maxVersion2DeclineCount = replication.MaxOutsiderEventCount / 2
 
 // DeclineInvite bootstraps the room if this server is not in it, because only the room's servers know of the invite.
-func (e requestHost) DeclineInvite(roomID, userID string, finish func(*event.Event, error)) {
-	e.withResidentRoom(roomID, userID, func(r *room, err error) {
+func (e requestHost) DeclineInvite(ctx context.Context, roomID, userID string, finish func(*event.Event, error)) {
+	e.writeInResidentRoom(ctx, roomID, userID, func(r *room, err error) {
 		if err == nil && r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
 			err = cmp.Or[error](r.checkIdle(), apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not invited to room %s", userID, roomID))
 		}

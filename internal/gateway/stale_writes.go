@@ -75,27 +75,37 @@ func bufferBody(request *http.Request) error {
 // readStartKey holds a clock.Time before the first read of a request's body, which sends the "100 Continue".
 type readStartKey struct{}
 
-// writeEpochKey holds a func() error, which admits or refuses a request by its epoch.
+// writeEpochKey holds a connect.UnaryInterceptorFunc, which admits or refuses a request by its epoch.
 type writeEpochKey struct{}
 
 // attachWriteEpoch sets writeEpochKey. connect.Peer has no query in gRPC and gRPC-Web.
 func (g *Gateway) attachWriteEpoch(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		query := (&url.URL{RawQuery: cmp.Or(request.Header.Get(writeEpochHeader), request.URL.RawQuery)}).Query()
-		admitWrite := func() error {
-			switch err := g.writeEpochs.AdmitWrite(auth.GetIdentity(request.Context()).UserID, query); {
-			case errors.Is(err, writeepoch.ErrSuperseded):
-				writer.Header().Set(writeepoch.StaleHeader, "1")
-				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
-			case errors.Is(err, writeepoch.ErrDuplicate):
-				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
-			case err != nil:
-				return newInvalidError("%v", err)
-			}
-			return nil
-		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), writeEpochKey{}, admitWrite)))
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), writeEpochKey{}, g.newEpochInterceptor(query, writer.Header()))))
 	})
+}
+
+// newEpochInterceptor checks the epoch in query, and passes it on to the core, which checks it again against its store.
+func (g *Gateway) newEpochInterceptor(query url.Values, responseHeader http.Header) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+			write, err := writeepoch.ParseWrite(auth.GetIdentity(ctx).UserID, query)
+			if err != nil {
+				return nil, newInvalidError("%v", err)
+			}
+			err = g.writeEpochs.AdmitWrite(write)
+			if err == nil {
+				response, err = next(writeepoch.WithWrite(ctx, write), request)
+			}
+			if errors.Is(err, writeepoch.ErrSuperseded) {
+				responseHeader.Set(writeepoch.StaleHeader, "1")
+			} else if !errors.Is(err, writeepoch.ErrDuplicate) {
+				return response, err
+			}
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", err)
+		}
+	}
 }
 
 // refuseStaleWrites keeps the writes that a follower or their client has given up from next. It runs after the body was read.
@@ -105,10 +115,6 @@ func (g *Gateway) refuseStaleWrites(next connect.UnaryFunc) connect.UnaryFunc {
 		if hasNodes && request.Header().Get(fenceHeader) != "" && g.options.Clock.Now().Sub(startedAt) >= fenceTimeout {
 			return nil, errLateBody
 		}
-		admitWrite := ctx.Value(writeEpochKey{}).(func() error)
-		if err := admitWrite(); err != nil {
-			return nil, err
-		}
-		return next(ctx, request)
+		return ctx.Value(writeEpochKey{}).(connect.UnaryInterceptorFunc)(next)(ctx, request)
 	}
 }

@@ -6,6 +6,7 @@
 package writeepoch
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -24,6 +25,8 @@ const (
 	clientParameter, epochParameter, requestParameter = "client", "epoch", "request"
 	// minClientCount is how many of the latest clients, and of the latest requests, a Table keeps at least. It needs no client that has had no failure.
 	minClientCount = 1 << 16
+	// minSharedIDLength is the length from which a client ID applies to all users. Another user could guess a shorter one.
+	minSharedIDLength = 16
 )
 
 var readProcedurePattern = regexp.MustCompile(`/(Get|List|Watch|Compare|Diagnose)\w+$`)
@@ -53,7 +56,7 @@ var ErrSuperseded = errors.New("the request was not executed, because it arrived
 // ErrDuplicate marks a write whose request ID has been seen. A browser sends a POST again if its connection is reset.
 var ErrDuplicate = errors.New("the request arrived twice, and its first copy may or may not have taken effect")
 
-// Table has the latest epoch of each client. It is safe for concurrent use.
+// Table has the latest epoch of each client in memory, which also covers the writes that use no store. It is safe for concurrent use.
 type Table struct {
 	mutex            sync.Mutex // guards the fields below
 	epochs, requests boundedMap
@@ -62,41 +65,88 @@ type Table struct {
 // boundedMap keeps at least the minClientCount keys that were set last.
 type boundedMap struct {
 	// recent replaces older when it is full.
-	recent, older map[[sha256.Size]byte]uint64
+	recent, older map[Digest]uint64
 }
 
-// raiseValue sets the value of key to at least value, and returns its previous one. That of an absent key is 0.
-func (m *boundedMap) raiseValue(key string, value uint64) (previous uint64) {
-	digest := sha256.Sum256([]byte(key))
+// raiseValue is a RaiseFunc.
+func (m *boundedMap) raiseValue(digest Digest, value uint64) (previous uint64) {
 	previous = max(m.recent[digest], m.older[digest])
 	if value > 0 && value >= previous {
 		if m.recent == nil || len(m.recent) == minClientCount {
-			m.older, m.recent = m.recent, map[[sha256.Size]byte]uint64{}
+			m.older, m.recent = m.recent, map[Digest]uint64{}
 		}
 		m.recent[digest] = value
 	}
 	return previous
 }
 
-// AdmitWrite records the epoch in the query of a write by userID. It returns ErrSuperseded, ErrDuplicate, or an error for a malformed epoch.
-func (t *Table) AdmitWrite(userID string, query url.Values) error {
+// Digest identifies a client or one of its requests.
+type Digest = [sha256.Size]byte
+
+// RaiseFunc sets the value of digest to at least value, and returns its previous one. That of an absent digest is 0.
+type RaiseFunc func(digest Digest, value uint64) (previous uint64)
+
+// Write is what one request states. The zero Write states nothing, and is always admitted.
+type Write struct {
+	client, request Digest
+	epoch           uint64
+}
+
+// ParseWrite decodes the query of a write by userID.
+func ParseWrite(userID string, query url.Values) (Write, error) {
 	clientID, text := query.Get(clientParameter), query.Get(epochParameter)
 	if clientID == "" && text == "" {
-		return nil
+		return Write{}, nil
 	}
 	epoch, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || clientID == "" {
-		return fmt.Errorf("the query needs both a %s and a decimal %s, but has %.40q and %.40q", clientParameter, epochParameter, clientID, text)
+		return Write{}, fmt.Errorf("the query needs both a %s and a decimal %s, but has %.40q and %.40q", clientParameter, epochParameter, clientID, text)
 	}
-	key := userID + "\x00" + clientID
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	if len(clientID) >= minSharedIDLength {
+		userID = "" // One program may hold the tokens of several users.
+	}
+	write := Write{client: sha256.Sum256(fmt.Appendf(nil, "%q%q", userID, clientID)), epoch: epoch}
+	if requestID := query.Get(requestParameter); requestID != "" {
+		write.request = sha256.Sum256(fmt.Appendf(nil, "%q%q%q", userID, clientID, requestID))
+	}
+	return write, nil
+}
+
+func (w Write) recordAndCheck(raiseEpoch, raiseRequest RaiseFunc) error {
 	// This check is first, because a client repeats a write after ErrSuperseded.
-	if requestID := query.Get(requestParameter); requestID != "" && t.requests.raiseValue(key+"\x00"+requestID, 1) > 0 {
+	if w.request != (Digest{}) && raiseRequest(w.request, 1) > 0 {
 		return ErrDuplicate
 	}
-	if t.epochs.raiseValue(key, epoch) > epoch {
+	if w.client != (Digest{}) && raiseEpoch(w.client, w.epoch) > w.epoch {
 		return ErrSuperseded
 	}
 	return nil
+}
+
+// AdmitWrite records write at its arrival. It returns nil, ErrSuperseded or ErrDuplicate.
+func (t *Table) AdmitWrite(write Write) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return write.recordAndCheck(t.epochs.raiseValue, t.requests.raiseValue)
+}
+
+type writeKey struct{}
+
+// WithWrite returns a context that carries write to AdmitAttempt.
+func WithWrite(ctx context.Context, write Write) context.Context {
+	return context.WithValue(ctx, writeKey{}, &write)
+}
+
+// AdmitAttempt records the write of ctx, if any, before each attempt to execute it. It returns nil, ErrSuperseded or
+// ErrDuplicate. Calls for the same write must not overlap.
+func AdmitAttempt(ctx context.Context, raiseValue RaiseFunc) error {
+	write, hasWrite := ctx.Value(writeKey{}).(*Write)
+	if !hasWrite {
+		return nil
+	}
+	err := write.recordAndCheck(raiseValue, raiseValue)
+	if err == nil {
+		write.request = Digest{} // A further attempt is no duplicate.
+	}
+	return err
 }

@@ -12,10 +12,14 @@ func admitQuery(t *testing.T, table *Table, userID, query string) error {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return table.AdmitWrite(userID, values)
+	write, err := ParseWrite(userID, values)
+	if err != nil {
+		return err
+	}
+	return table.AdmitWrite(write)
 }
 
-func TestOnlyAnEarlierEpochOfTheSameClientAndUserIsRefused(t *testing.T) {
+func TestOnlyAnEarlierEpochOfTheSameClientIsRefused(t *testing.T) {
 	var table Table
 	counter := NewCounter()
 	abandoned, abandon := counter.BeginWrite()
@@ -27,7 +31,8 @@ func TestOnlyAnEarlierEpochOfTheSameClientAndUserIsRefused(t *testing.T) {
 		expected      error
 	}{
 		{"alice", abandoned, nil}, {"alice", later, nil}, {"alice", later, nil}, {"alice", abandoned, ErrSuperseded},
-		{"bob", abandoned, nil}, {"alice", otherClient, nil}, {"alice", "", nil},
+		{"bob", abandoned, ErrSuperseded}, {"alice", otherClient, nil}, {"alice", "", nil},
+		{"alice", "client=short&epoch=1", nil}, {"bob", "client=short&epoch=0", nil}, {"alice", "client=short&epoch=0", ErrSuperseded},
 	} {
 		if err := admitQuery(t, &table, step.userID, step.query); !errors.Is(err, step.expected) {
 			t.Errorf("step %d: %v, expected %v", index, err, step.expected)

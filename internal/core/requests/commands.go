@@ -126,7 +126,7 @@ func (s *Service) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Rece
 			finish(nil, err)
 			return
 		}
-		s.host.JoinRoom(roomID, userID, finish)
+		s.host.JoinRoom(ctx, roomID, userID, finish)
 	})
 }
 

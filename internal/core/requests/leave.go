@@ -21,7 +21,7 @@ func (s *Service) LeaveRoom(ctx context.Context, roomID, userID string) (*pb.Rec
 			finish(nil, err)
 			return
 		}
-		s.host.DeclineInvite(roomID, userID, finish)
+		s.host.DeclineInvite(ctx, roomID, userID, finish)
 	})
 	if isRefusal(err) {
 		return nil, leaveErr

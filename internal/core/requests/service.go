@@ -59,9 +59,9 @@ type Host interface {
 	CreateRoom(userID string) (*Room, *event.Event, error)
 	// JoinRoom joins userID to the room, and calls finish in this turn or a later one. The event is nil if userID
 	// is a member already.
-	JoinRoom(roomID, userID string, finish func(*event.Event, error))
+	JoinRoom(ctx context.Context, roomID, userID string, finish func(*event.Event, error))
 	// DeclineInvite is like JoinRoom, but commits the leave of an invited user.
-	DeclineInvite(roomID, userID string, finish func(*event.Event, error))
+	DeclineInvite(ctx context.Context, roomID, userID string, finish func(*event.Event, error))
 	// SendToPeer sends message to serverName if a link to it is up, and reports whether one is.
 	SendToPeer(serverName string, message *pb.ReplicationMessage) bool
 }

@@ -1,0 +1,30 @@
+package core
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/rollcall/rollcall/internal/writeepoch"
+)
+
+// admitWrite refuses the API write of ctx if it is superseded or a duplicate. It must run in the turn that executes the
+// write, so that no later write runs in between, and the epoch is durable whenever the write is.
+func (e *Engine) admitWrite(ctx context.Context) error {
+	raiseValue := func(digest writeepoch.Digest, value uint64) uint64 {
+		previous, err := e.getStore().RaiseWriteValue(e.getWrites, digest, value)
+		e.checkStore(err)
+		return previous
+	}
+	err := writeepoch.AdmitAttempt(ctx, raiseValue)
+	return cmp.Or(e.err, err)
+}
+
+// writeInResidentRoom is withResidentRoom for the API write of ctx, which a later one may supersede during a bootstrap.
+func (e *Engine) writeInResidentRoom(ctx context.Context, roomID, userID string, resume residentRequest) {
+	e.withResidentRoom(roomID, userID, func(r *room, err error) {
+		if err == nil {
+			err = e.admitWrite(ctx)
+		}
+		resume(r, err)
+	})
+}

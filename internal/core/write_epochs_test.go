@@ -1,0 +1,90 @@
+package core
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/writeepoch"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func newWriteContext(query string) context.Context {
+	return writeepoch.WithWrite(context.Background(), must(writeepoch.ParseWrite("@owner:a", must(url.ParseQuery("client=c&"+query)))))
+}
+
+func (s *testServer) expectRenameResult(t *testing.T, roomID, query string, expected error) {
+	t.Helper()
+	if _, err := s.engine.SetRoomName(newWriteContext(query), roomID, "@owner:a", query); !errors.Is(err, expected) {
+		t.Errorf("the write with %s returned %v, expected %v", query, err, expected)
+	}
+}
+
+func TestAbandonedAndResentWritesAreRefusedAfterACrash(t *testing.T) {
+	runModeratedRoom(t, func(r moderatedRoom) {
+		r.expectRenameResult(t, r.roomID, "epoch=1&request=2", nil)
+		r.restart()
+		time.Sleep(10 * time.Second)
+		r.expectRenameResult(t, r.roomID, "epoch=0&request=1", writeepoch.ErrSuperseded)
+		r.expectRenameResult(t, r.roomID, "epoch=1&request=2", writeepoch.ErrDuplicate)
+		r.expectRenameResult(t, r.roomID, "epoch=1&request=3", nil)
+	})
+}
+
+func TestWriteInABusyRoomIsRefusedOnlyIfSuperseded(t *testing.T) {
+	for laterQuery, expected := range map[string]error{"epoch=0&request=2": nil, "epoch=1&request=2": writeepoch.ErrSuperseded} {
+		runModeratedRoom(t, func(r moderatedRoom) {
+			results := make(chan error)
+			var attemptErr error = newBusyError("busy")
+			go func() {
+				_, err := requestHost{r.engine}.Write(newWriteContext("epoch=0&request=1"), func(finish func(*event.Event, error)) { finish(nil, attemptErr) })
+				results <- err
+			}()
+			synctest.Wait()
+			r.expectRenameResult(t, r.roomID, laterQuery, nil)
+			err := r.engine.update(func() error {
+				attemptErr = nil
+				r.engine.resumeWaiting("busy")
+				return nil
+			})
+			if err := errors.Join(err, <-results); !errors.Is(err, expected) {
+				t.Errorf("the write that %s overtook returned %v, expected %v", laterQuery, err, expected)
+			}
+		})
+	}
+}
+
+// startJoinInBootstrap returns once a JoinRoom of the invited @bob:b waits for the bootstrap of roomID.
+func (f *testFederation) startJoinInBootstrap(ctx context.Context) (roomID string, result <-chan error) {
+	a, results := f.servers["a"], make(chan error, 1)
+	roomID = a.createPrivateRoom()
+	a.applyMemberAction("owner", roomID, "@bob:b", requests.ActionInvite)
+	f.cut("a", "b")
+	go func() {
+		_, err := f.servers["b"].engine.JoinRoom(ctx, roomID, "@bob:b")
+		results <- err
+	}()
+	synctest.Wait()
+	return roomID, results
+}
+
+func TestJoinThatIsSupersededDuringItsBootstrapIsRefused(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		b := f.servers["b"]
+		otherRoomID := b.createRoom()
+		roomID, result := f.startJoinInBootstrap(newWriteContext("epoch=0"))
+		must(b.engine.SetRoomName(newWriteContext("epoch=1"), otherRoomID, "@owner:b", "later"))
+		f.connect("a", "b")
+		if err := <-result; !errors.Is(err, writeepoch.ErrSuperseded) {
+			t.Errorf("the join returned %v, expected ErrSuperseded", err)
+		}
+		must(b.engine.JoinRoom(newWriteContext("epoch=1&request=1"), roomID, "@bob:b"))
+		time.Sleep(time.Second)
+		f.servers["a"].expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	})
+}
