@@ -24,7 +24,8 @@ func (s *Service) LeaveRoom(ctx context.Context, roomID, userID string) (*pb.Rec
 		s.host.DeclineInvite(ctx, roomID, userID, finish)
 	})
 	if isRefusal(err) {
-		return nil, leaveErr
+		// A join may have replaced the invite since the first attempt.
+		return s.ChangeMember(ctx, roomID, userID, userID, ActionLeave, "")
 	}
 	return receipt, err
 }
