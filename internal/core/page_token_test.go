@@ -38,3 +38,15 @@ func TestRestrictedPageTokensRevealNoEvent(t *testing.T) {
 		}
 	})
 }
+
+func TestPageTokenThatDoesNotDecryptIsRefusedForAModerator(t *testing.T) {
+	runModeratedRoom(t, func(r moderatedRoom) {
+		r.enterRoom("@member:a")
+		request := &pb.ListEventsRequest{RoomId: r.roomID, PageSize: 1}
+		request.PageToken = must(r.engine.ListEvents(context.Background(), "@member:a", request)).NextPageToken
+		must(r.setLevel("@owner:a", "@member:a", 50))
+		request.PageToken[len(request.PageToken)-1]++ // The tag fails, as it does under another signing key.
+		_, err := r.engine.ListEvents(context.Background(), "@member:a", request)
+		expectRefusalCode(t, "the second page", err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
+	})
+}

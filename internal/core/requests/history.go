@@ -35,10 +35,10 @@ func (s *Service) ListEvents(ctx context.Context, userID string, request *pb.Lis
 	if err != nil {
 		return nil, err
 	}
+	if len(token) > 0 && !wasSealed && (response.IsRestricted || hasSealedPrefix(token)) {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is not valid for this reader: list again from the first page")
+	}
 	if response.IsRestricted {
-		if len(token) > 0 && !wasSealed {
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is not valid for this reader: list again from the first page")
-		}
 		response.NextPageToken = s.sealPageToken(request.RoomId, response.NextPageToken)
 		response.Events = slices.DeleteFunc(response.Events, func(listed *pb.HistoryEvent) bool { return !isReadableByMember(listed.Event, userID) })
 	}
