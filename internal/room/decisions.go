@@ -3,7 +3,6 @@ package room
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -87,10 +86,9 @@ func (g *Graph) toggleCallEnd(index nodeIndex) {
 }
 
 // ListRemovedPrefixes returns the membership prefixes of the removal of userID by sender that the resolved state has, in the
-// order of its event, and that event's timestamp.
-func (g *Graph) ListRemovedPrefixes(sender, userID string) (prefixes []uint64, createdAt time.Time) {
-	index := g.findCurrent(formatRemovalKey(sender, userID))
-	return g.readRemovedPrefixes(index), time.UnixMilli(g.nodes.At(index).createdAtMs)
+// order of its event.
+func (g *Graph) ListRemovedPrefixes(sender, userID string) []uint64 {
+	return g.readRemovedPrefixes(g.findCurrent(formatRemovalKey(sender, userID)))
 }
 
 // ListRevokedPrefixes returns the membership prefixes of each sender's latest removal of userID, if the resolved state lacks it.

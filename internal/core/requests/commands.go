@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
@@ -223,29 +222,24 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
 		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
-			return r.buildRemoval(userID, targetID, deviceID, s.options.Clock.WallTime())
+			return r.buildRemoval(userID, targetID, deviceID)
 		})
 	}
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", "", s.options.Clock.WallTime())
+		return r.buildRemoval(userID, "", "")
 	})
 	return attachResult(receipt, result), err
 }
 
-const (
-	// maxRepeatedPrefixCount bounds the memberships that a removal takes from the one that it replaces, and so its size.
-	maxRepeatedPrefixCount = 1024
-	// maxFullRepetitionAge is the age of the replaced removal up to which that bound does not apply, because a server that lacks the
-	// leaves may not have expired the entries yet. It is twice the 60 s of P2.
-	maxFullRepetitionAge = 2 * time.Minute
-)
+// maxRepeatedPrefixCount bounds the memberships that a removal takes from the one that it replaces, and so its size.
+const maxRepeatedPrefixCount = 1024
 
 // buildRemoval returns an event that removes the matching devices from the call. In the room's state it replaces
 // this moderator's previous removal of targetID, so it also names the memberships that were removed earlier. That
 // includes those that have left, because one whose lease fired first could rejoin.
-func (r *Room) buildRemoval(moderatorID, targetID, deviceID string, wallTime time.Time) (*pb.Event, error) {
+func (r *Room) buildRemoval(moderatorID, targetID, deviceID string) (*pb.Event, error) {
 	if err := r.CheckEntries(); err != nil {
 		return nil, err
 	}
@@ -264,23 +258,9 @@ func (r *Room) buildRemoval(moderatorID, targetID, deviceID string, wallTime tim
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
 	}
 	if targetID != "" {
-		removal.MembershipPrefixes = append(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID == "")...)
+		added := slices.Concat(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID == ""))
+		repeated := slices.DeleteFunc(r.getState().ListRemovedPrefixes(moderatorID, targetID), func(prefix uint64) bool { return slices.Contains(added, prefix) })
+		removal.MembershipPrefixes = slices.Concat(repeated[max(len(repeated)-maxRepeatedPrefixCount, 0):], added)
 	}
-	removal.MembershipPrefixes = slices.Concat(r.listRepeatedPrefixes(moderatorID, removal, wallTime), removal.MembershipPrefixes)
 	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
-}
-
-// listRepeatedPrefixes returns the latest prefixes that removal lacks of the one that it replaces.
-func (r *Room) listRepeatedPrefixes(moderatorID string, removal *pb.CallRemoval, wallTime time.Time) []uint64 {
-	replaced, createdAt := r.getState().ListRemovedPrefixes(moderatorID, removal.UserId)
-	maxCount := limits.MaxCallSize - len(removal.MembershipPrefixes)
-	if wallTime.Sub(createdAt).Abs() > maxFullRepetitionAge {
-		maxCount = min(maxCount, maxRepeatedPrefixCount)
-	}
-	added := slices.Sorted(slices.Values(removal.MembershipPrefixes))
-	replaced = slices.DeleteFunc(replaced, func(prefix uint64) bool {
-		_, isAdded := slices.BinarySearch(added, prefix)
-		return isAdded
-	})
-	return replaced[max(len(replaced)-max(maxCount, 0), 0):]
 }
