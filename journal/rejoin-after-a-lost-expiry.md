@@ -8,6 +8,11 @@
 
 **Fix.** When a peer returns the leave of an expired lease, the server writes an `Expiry` with that leave's control parents. Every end, removal or kick that does not precede them forbids the rejoin.
 
-**Cost.** One record for each such leave. A server that is serving already replaces no `Expiry`, since that may belong to a later membership. The hang-up of a reloading page gets none, because its leave does not say that a rejoin may follow.
+The first fix stored it under the device's key, and a model tester found two gaps. An older `Expiry` from a mirror kept that key, and the hang-up of a reloading page got none. It is now also stored under the membership's ID, for a hang-up too.
+A rejoin of which no record remains is dated by its `age_ms`, like a delayed first join.
 
-**Test.** `TestRejoinAfterALostExpiryIsOrderedByItsLeave`. On the real servers the device now ends with `CALL_ENDED`, and rejoins if the end preceded its join.
+**Cost.** One record for each such leave, until retention deletes the stay.
+
+**Limit.** A reload resets `age_ms`. So a page whose entry and leave are both lost with every copy counts as joining at its reload.
+
+**Tests.** `TestRejoinAfterALostExpiryIsOrderedByItsLeave` and `internal/core/lost_expiry_test.go`. On the real servers the device now ends with `CALL_ENDED`, and rejoins if the end preceded its join.

@@ -7,9 +7,13 @@ After the heal another moderator removed all of the user's devices, but the expi
 
 **Fix.** A new removal also counts the markers of revoked ones. The event's format is unchanged, so a home server of release 0.2 obeys it too.
 
-**Cost.** 8 bytes in the event for each revoked removal, of which at most 64 count. A model developer showed that the bug remained after 70. So from 65 markers on, the home server
-refuses the rejoin after any removal of that user that does not precede the membership in the graph, even one of another device.
+That missed three cases: over 64 revoked removals, which a model developer found, and two that a model tester found. The revoked removal's sender had since removed a single device, or the new removal came from release 0.2.
+So the home server now also traces the highest marker to the removal that added it. If an ancestor of that removal had the marker already, and the removal does not precede the membership, it forbids the rejoin.
+
+**Rejected.** Ancestry alone: the removal of one device would forbid the rejoin of the user's others.
+
+**Cost.** 8 bytes in the event for each revoked removal, of which at most 64 count. Each check of a rejoin whose user was once removed reads that user's removals.
 
 **Limit.** Two removals that are concurrent share a number. A device that joins between them, unseen by the second moderator, stays whether or not its lease expires.
 
-**Tests.** `TestRemovalAfterARevokedOneForbidsARejoin` and `TestRemovalAfterManyRevokedOnesForbidsARejoin`.
+**Tests.** `TestRemovalAfterARevokedOneForbidsARejoin`, `TestRemovalAfterManyRevokedOnesForbidsARejoin` and `TestRemovalThatReusesARevokedMarkerForbidsARejoin`.

@@ -214,15 +214,32 @@ func (r roomState) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
 	return r.getState().HasRoomExitAfter(userID, parentIDs)
 }
 
+func (r roomState) HasReplacedExitAfter(userID string, parentIDs [][]byte) bool {
+	return r.getState().HasReplacedExitAfter(userID, parentIDs)
+}
+
+func (r roomState) FindOwnMemberEvent(userID string, beforeMs int64) []byte {
+	return r.getState().FindOwnMemberEvent(userID, beforeMs)
+}
+
 func (r roomState) HasCallRemovalAfter(userID string, expiry *pb.Expiry) bool {
-	return r.getState().HasCallRemovalAfter(userID, expiry.ControlParents, func(id event.ID) bool {
+	return r.getState().HasCallRemovalAfter(userID, expiry.ControlParents, r.newRemovalFilter(expiry))
+}
+
+func (r roomState) HasMarkerReuseAfter(userID string, marker uint64, expiry *pb.Expiry) bool {
+	return r.getState().HasMarkerReuseAfter(userID, marker, expiry.ControlParents, r.newRemovalFilter(expiry))
+}
+
+// newRemovalFilter returns a predicate for the removals that precede the membership of expiry, although its control parents lack them.
+func (r roomState) newRemovalFilter(expiry *pb.Expiry) func(event.ID) bool {
+	return func(id event.ID) bool {
 		if slices.ContainsFunc(expiry.UndoneRemovalIds, func(undoneID []byte) bool { return bytes.Equal(undoneID, id[:]) }) {
 			return true
 		}
 		removal, err := r.engine.getStore().FindControlEvent(r.hash, id)
 		r.engine.checkStore(err)
 		return removal != nil && replication.PrecedesJoin(removal.Body, expiry.FirstJoin)
-	})
+	}
 }
 
 func (r roomState) ListUndoneRemovals(userID string) [][]byte {

@@ -64,3 +64,35 @@ func TestRemovalAfterManyRevokedOnesForbidsARejoin(t *testing.T) {
 		}
 	})
 }
+
+// R9: the removal of one device replaces the revoked removal, so the next removal of all devices has the same marker.
+func TestRemovalThatReusesARevokedMarkerForbidsARejoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, expired := f.servers["a"], f.servers["b"], f.expireAfterRevokedRemovals("@guest:b", 1, 0)
+		keyNumber := byte(0)
+		joinAndRemove := func(s *testServer, moderatorID, deviceID string) {
+			laptop := &testDevice{server: b, userID: expired.userID, deviceID: "laptop", roomID: expired.roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+			keyNumber++
+			laptop.publicKey[1] = keyNumber
+			laptop.connect(false)
+			time.Sleep(time.Second)
+			must(s.engine.RemoveFromCall(context.Background(), expired.roomID, moderatorID, expired.userID, deviceID))
+			time.Sleep(2 * time.Second)
+		}
+		must(a.engine.SetPowerLevel(context.Background(), expired.roomID, "@owner:a", "@bob:b", 50))
+		joinAndRemove(b, "@bob:b", "laptop")
+		joinAndRemove(a, "@owner:a", "")
+		if actual := expired.rejoinAfterEnd().getView().endReason; actual != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
+			t.Errorf("the rejoin has the end reason %v, expected REMOVED_FROM_CALL", actual)
+		}
+
+		// P6: removals of another device only copy the marker.
+		expired = b.join("guest", expired.roomID)
+		expired.expireLease()
+		joinAndRemove(b, "@bob:b", "laptop")
+		joinAndRemove(a, "@owner:a", "laptop")
+		if actual := expired.rejoinAfterEnd().getView().endReason; actual != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			t.Errorf("the rejoin of a later membership has the end reason %v, expected none", actual)
+		}
+	})
+}

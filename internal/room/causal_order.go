@@ -58,6 +58,51 @@ func (g *Graph) HasCallRemovalAfter(userID string, parentIDs [][]byte, isIgnored
 	})
 }
 
+// HasMarkerReuseAfter reports whether the resolved state has marker from a removal of userID that does not precede an entry
+// with parentIDs, and that added marker again after a resolution had dropped it. It ignores the events that isIgnored selects.
+func (g *Graph) HasMarkerReuseAfter(userID string, marker uint64, parentIDs [][]byte, isIgnored func(event.ID) bool) bool {
+	var marked []nodeIndex
+	for _, sender := range g.removalSenders {
+		for index := g.getRemovalKey(sender, userID).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
+			if g.countStep(); slices.Contains(g.readRemovedPrefixes(index), marker) {
+				marked = append(marked, index)
+			}
+		}
+	}
+	slices.Sort(marked)
+	for _, index := range marked {
+		if !g.hasTakenEffect(index) {
+			continue
+		}
+		source := g.findMarkerSource(index, marked)
+		id := g.nodes.At(source).id
+		isReused := slices.ContainsFunc(marked, func(other nodeIndex) bool { return other < source && g.precedesEntry(other, [][]byte{id[:]}) })
+		if isReused && !g.precedesEntry(source, parentIDs) && !isIgnored(id) {
+			return true
+		}
+	}
+	return false
+}
+
+// findMarkerSource returns the removal that added the marker which index has. A removal copies the markers of those in the
+// state before it. marked has every event with that marker, in ascending order.
+func (g *Graph) findMarkerSource(index nodeIndex, marked []nodeIndex) nodeIndex {
+	index = g.getOriginal(index)
+	for _, earlier := range slices.Backward(marked) {
+		if g.countStep(); earlier >= index {
+			continue
+		}
+		stateNodes := []nodeIndex{index}
+		if g.nodes.At(earlier).key == g.nodes.At(index).key {
+			stateNodes = g.appendNodeParents(nil, index)
+		}
+		if slices.ContainsFunc(stateNodes, func(other nodeIndex) bool { return g.sets.contains(g.nodes.At(other).state, earlier) }) {
+			index = g.getOriginal(earlier)
+		}
+	}
+	return index
+}
+
 // ListUndoneRemovals returns the ID of the original of each sender's latest removal of userID from the call, if the
 // resolved state lacks that removal. It returns at most limits.MaxControlParentCount.
 func (g *Graph) ListUndoneRemovals(userID string) (eventIDs [][]byte) {
@@ -86,6 +131,36 @@ func (g *Graph) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
 		}
 	}
 	return false
+}
+
+// HasReplacedExitAfter reports whether userID has a leave, or an authorized kick or ban, that does not precede an entry with
+// parentIDs. Unlike HasRoomExitAfter, it includes one that has lost to a concurrent join.
+func (g *Graph) HasReplacedExitAfter(userID string, parentIDs [][]byte) bool {
+	for index := g.keys.At(g.findKey(userID)).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
+		g.countStep()
+		exit := *g.nodes.At(index)
+		if exit.getMembership() < membershipLeave || g.isRepetition(index) {
+			continue
+		}
+		if g.precedesEntry(index, parentIDs) {
+			break // The rest were attached before it.
+		}
+		if exit.sender == exit.key || g.HasTakenEffect(exit.id) {
+			return true
+		}
+	}
+	return false
+}
+
+// FindOwnMemberEvent returns the ID of the last join or leave that userID sent before beforeMs, by the clock of that user's server, or nil.
+func (g *Graph) FindOwnMemberEvent(userID string, beforeMs int64) []byte {
+	for index := g.keys.At(g.findKey(userID)).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
+		g.countStep()
+		if found := *g.nodes.At(index); found.sender == found.key && found.createdAtMs < beforeMs {
+			return found.id[:]
+		}
+	}
+	return nil
 }
 
 // PrecedesEntry reports whether the graph has the accepted event id, as one of parentIDs or an ancestor of one.

@@ -50,10 +50,11 @@ func (b *Batch) DeleteLiveEntry(room RoomHash, id event.MembershipID) {
 	b.deleteRow(encodeMembershipKey(prefixLive, room, id))
 }
 
-// DeleteTombstones deletes a membership's Leave and its LocalTombstone.
+// DeleteTombstones deletes a membership's Leave, its LocalTombstone, and the Expiry that was restored from its leave.
 func (b *Batch) DeleteTombstones(room RoomHash, id event.MembershipID) {
 	b.deleteRow(encodeMembershipKey(prefixLeave, room, id))
 	b.deleteRow(append([]byte{prefixTombstone}, id[:]...))
+	b.DeleteExpiry(id[:])
 }
 
 // DeleteExpiry deletes the row of PutExpiry.

@@ -129,8 +129,28 @@ func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
 	m.addEffect(Record{&pb.LogRecord{Tombstones: []*pb.LocalTombstone{{MembershipId: id, Reason: reason}}}})
 }
 
-// findExpiry returns the last Expiry of the join's device in its room, or nil.
+// findExpiry returns the Expiry of the membership that j resumes or continues. Without one, it is findDeviceExpiry.
 func (m *Machine) findExpiry(j *Join) *pb.Expiry {
+	expiry := m.findDeviceExpiry(j)
+	if coversMembership(expiry, j.id) || j.continuesMembership(expiry) {
+		return expiry
+	}
+	return cmp.Or(m.findRestoredExpiry(j), expiry)
+}
+
+// findRestoredExpiry returns the Expiry that RestoreExpiry wrote for the membership that j resumes or continues, or nil.
+func (m *Machine) findRestoredExpiry(j *Join) *pb.Expiry {
+	switch {
+	case j.message.IsResume:
+		return m.host.FindExpiry(j.id[:])
+	case len(j.message.PreviousPublicKey) > 0:
+		return m.host.FindExpiry(j.previousID[:])
+	}
+	return nil
+}
+
+// findDeviceExpiry returns the last Expiry of the join's device in its room, or nil.
+func (m *Machine) findDeviceExpiry(j *Join) *pb.Expiry {
 	deviceKey := ComputeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
 	return m.host.FindExpiry(deviceKey[:])
 }
@@ -155,7 +175,7 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	if len(j.message.PreviousPublicKey) > 0 {
 		reason = cmp.Or(reason, m.findLaterDecision(r, j, j.previousID))
 	} else if r != nil {
-		reason = cmp.Or(reason, m.findRemovalDuringJoin(r, j))
+		reason = cmp.Or(reason, m.findRemovalDuring(r, j.session.userID, j.getDelay(m.now)))
 	}
 	if live != nil && j.decidedAt.isBefore(live.decidedAt) {
 		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
@@ -184,6 +204,10 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 	}
 	if !coversMembership(expiry, id) {
 		expiry = &pb.Expiry{MembershipId: id[:]}
+		if j.decidedAt != unknownDecisionTime && m.findDeviceMembership(r, userID, j.session.deviceID) == nil {
+			// No record orders the membership, so the rejoin counts as a first Join that was delayed since the user's decision.
+			reason = cmp.Or(reason, m.findRemovalDuring(r, userID, joinDelay{j.decidedBy, m.now}))
+		}
 	}
 	reason = cmp.Or(reason, m.findReportedRemoval(r, expiry))
 	if time.Duration(j.message.UnconfirmedMs)*time.Millisecond >= limits.MinRetentionPeriod && !r.hasLeave(id) {

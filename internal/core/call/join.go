@@ -1,6 +1,7 @@
 package call
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -190,9 +191,16 @@ func (m *Machine) checkAdmission(j *Join) error {
 // again if the user's join was lost with a disk.
 func (m *Machine) checkRoomRejoin(j *Join) error {
 	r, userID := j.room, j.session.userID
-	relation, _ := r.state.GetMember(userID)
-	isInvitedAfterExit := relation == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE && r.state.HasRoomExitAfter(userID, m.listContinuedParents(j))
-	if relation != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && !isInvitedAfterExit {
+	switch relation, eventID := r.state.GetMember(userID); relation {
+	case pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE:
+		if bytes.Equal(eventID[:], m.findLostJoinParent(j)) {
+			return nil
+		}
+	case pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
+		if !r.state.HasRoomExitAfter(userID, append(m.listContinuedParents(j), m.findLostJoinParent(j))) {
+			return nil
+		}
+	default:
 		return nil
 	}
 	if r.state.DeferDecision() || m.awaitsControlParents(r, j) {

@@ -27,13 +27,16 @@ func (m *Machine) recordJoin(j *Join, committed *pb.Event) {
 		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
 	}
 	decisions := &pb.LogRecord{Joins: []*pb.JoinRecord{record}}
-	if expiry := m.findExpiry(j); len(expiry.GetMembershipId()) > 0 {
+	if expiry := m.findDeviceExpiry(j); len(expiry.GetMembershipId()) > 0 {
 		if j.continuesMembership(expiry) {
 			record.Predecessor = expiry
 		} else {
 			m.recordTombstone(expiry.MembershipId, pb.LeaveReason_LEAVE_REASON_REPLACED)
 		}
 		decisions.Expiries = []*pb.Expiry{{DeviceKey: expiry.DeviceKey}}
+	}
+	if record.Predecessor == nil {
+		record.Predecessor = m.findRestoredExpiry(j)
 	}
 	if record.Predecessor == nil && len(j.message.PreviousPublicKey) > 0 {
 		// The previous membership was still live, or its Expiry was lost with a disk.
@@ -136,19 +139,24 @@ func (m *Machine) recordExpiry(expired *membership) {
 	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
 }
 
-// RestoreExpiry must be called for each leave of this server that a peer returns. The Expiry of an expired lease was lost
-// with it, and the leave's control parents are the heads of that time.
+// RestoreExpiry must be called for each leave of this server that a peer returns. The Expiry of an expired lease or of a reload
+// was lost with it, and the leave's control parents are the heads of that time. The order of a device's restored memberships is
+// unknown, so each Expiry is stored under its membership ID. The copy under the device key serves joins that name no membership.
 func (m *Machine) RestoreExpiry(leave *event.Event) {
-	content := leave.Body.GetCallLeave()
-	if content.Reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+	content, id := leave.Body.GetCallLeave(), leave.MembershipID
+	hasExpired := content.Reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
+	if !hasExpired && content.Reason != pb.LeaveReason_LEAVE_REASON_HANG_UP {
 		return
 	}
-	deviceKey := ComputeDeviceKey(leave.RoomID, leave.Body.Sender, content.DeviceId)
-	if m.recovery.IsServing() && len(m.host.FindExpiry(deviceKey[:]).GetMembershipId()) > 0 {
-		return // It may be that of a later membership.
+	keys, deviceKey := [][]byte{id[:]}, ComputeDeviceKey(leave.RoomID, leave.Body.Sender, content.DeviceId)
+	if hasExpired && (!m.recovery.IsServing() || len(m.host.FindExpiry(deviceKey[:]).GetMembershipId()) == 0) {
+		keys = append(keys, deviceKey[:])
 	}
-	expiry := &pb.Expiry{DeviceKey: deviceKey[:], MembershipId: bytes.Clone(leave.MembershipID[:]), ControlParents: leave.Body.ControlParents}
-	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
+	record := &pb.LogRecord{}
+	for _, key := range keys {
+		record.Expiries = append(record.Expiries, &pb.Expiry{DeviceKey: key, MembershipId: id[:], ControlParents: leave.Body.ControlParents})
+	}
+	m.addEffect(Record{record})
 }
 
 // retainPredecessors records an Expiry for a rejoin that ends before its lease, so that a further rejoin inherits its
@@ -199,10 +207,9 @@ func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplet
 // hasUserRemovalSince reports whether all devices of userID were removed from the call after the membership of expiry.
 func (r *Room) hasUserRemovalSince(userID string, expiry *pb.Expiry) bool {
 	removalCount := r.countUserRemovals(userID)
-	// A removal repeats at most maxRevokedMarkerCount revoked markers, so beyond that only the graph shows that it is new.
-	mayLackMarkers := removalCount > maxRevokedMarkerCount && len(expiry.ControlParents) > 0
-	if removalCount <= expiry.UserRemovalCount && !mayLackMarkers {
-		return false
+	if removalCount <= expiry.UserRemovalCount {
+		// The Expiry may have counted removals that were revoked since, and a new removal may have the marker of one.
+		return removalCount > 0 && r.state.HasMarkerReuseAfter(userID, computeRemovalMarker(r.ID, userID, removalCount-1).GetPrefix(), expiry)
 	}
 	// A removal that applies by its proof is not in the graph yet, and so counts as later.
 	return removalCount > r.countMarkers(userID, r.state.GetAttachedModeration) || r.state.HasCallRemovalAfter(userID, expiry)
@@ -218,6 +225,27 @@ func (r *Room) hasRoomExitSince(userID string, expiry *pb.Expiry) bool {
 		return len(expiry.ControlParents) > 0 && r.state.HasRoomExitAfter(userID, expiry.ControlParents)
 	}
 	return relation != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN || !r.state.PrecedesEntry(eventID, expiry.ControlParents)
+}
+
+// hasLateRoomExit reports whether the user of the rejoin member has an exit from the room that arrived after its admission. A
+// join of the room that has replaced the exit is no request to join the call.
+func (member *membership) hasLateRoomExit() bool {
+	state, userID, predecessor := member.room.state, member.entry.UserID, member.predecessor
+	if !state.HasReplacedExitAfter(userID, predecessor.ControlParents) {
+		return false
+	}
+	parentIDs := state.ListEntryParents(member.entry.ID)
+	earlierID := state.FindOwnMemberEvent(userID, predecessor.FirstJoin.GetDecidedAtMs())
+	return state.HasAllEvents(parentIDs) && state.HasReplacedExitAfter(userID, slices.Concat(parentIDs, predecessor.ControlParents, [][]byte{earlierID}))
+}
+
+// findLostJoinParent returns the ID of an event that precedes the membership that j continues, if no copy of that membership
+// remains, or nil. It is a join or leave of the user, which this server has dated, from before the user's decision and the loss.
+func (m *Machine) findLostJoinParent(j *Join) []byte {
+	if j.decidedAt == unknownDecisionTime || j.room.hasLeave(j.previousID) || m.memberships[j.previousID] != nil {
+		return nil
+	}
+	return j.room.state.FindOwnMemberEvent(j.session.userID, m.convertToWallTime(min(j.decidedBy, m.recovery.GetStartTime()))/1000)
 }
 
 // listContinuedParents returns Expiry.ControlParents for the membership that j continues, or nil if there is none or no record of it.

@@ -66,6 +66,7 @@ type Recovery interface {
 	IsRenewing() bool
 	IsServing() bool
 	HasLostEvents() bool
+	GetStartTime() clock.Time
 	HasDecidedMemberships() bool
 	MayRecoverLostEvents(now clock.Time) bool
 	IsLeaseProven(keepAliveAt clock.Time) bool

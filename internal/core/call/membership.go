@@ -198,6 +198,9 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	reason = cmp.Or(reason, member.getLateRemoval())
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
 		reason = omitRoomRemoval(member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room)))
+		if m.isStateComplete(member.room) && member.hasLateRoomExit() {
+			reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+		}
 	}
 	return cmp.Or(reason, m.findReportedLeave(member))
 }

@@ -111,11 +111,10 @@ func (j *Join) getDelay(now clock.Time) joinDelay {
 	return joinDelay{j.decidedBy, now}
 }
 
-// findRemovalDuringJoin returns why a removal ends j before its admission, or UNSPECIFIED.
-func (m *Machine) findRemovalDuringJoin(r *Room, j *Join) pb.LeaveReason {
+// findRemovalDuring returns why a removal during delay ends a join of userID before its admission, or UNSPECIFIED.
+func (m *Machine) findRemovalDuring(r *Room, userID string, delay joinDelay) pb.LeaveReason {
 	m.settleRemovals(r)
-	delay := j.getDelay(m.now)
-	return cmp.Or(delay.getReason(m.findRemoval(r, j.session.userID)), delay.getReason(m.findRemoval(r, "")))
+	return cmp.Or(delay.getReason(m.findRemoval(r, userID)), delay.getReason(m.findRemoval(r, "")))
 }
 
 // getLateRemoval returns why a removal that arrived after the admission of member ends it, or UNSPECIFIED.

@@ -24,6 +24,9 @@ type RoomState interface {
 	HasAllEvents(eventIDs [][]byte) bool
 	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
 	HasRoomExitAfter(userID string, parentIDs [][]byte) bool
+	HasReplacedExitAfter(userID string, parentIDs [][]byte) bool
+	FindOwnMemberEvent(userID string, beforeMs int64) []byte
+	HasMarkerReuseAfter(userID string, marker uint64, expiry *pb.Expiry) bool
 	HasCallRemovalAfter(userID string, expiry *pb.Expiry) bool
 	// ListUndoneRemovals returns the IDs of the user's removals from the call that a resolution has dropped.
 	ListUndoneRemovals(userID string) [][]byte

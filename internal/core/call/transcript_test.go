@@ -65,6 +65,7 @@ func (*transcript) HasReplayed() bool                               { return tru
 func (*transcript) IsRenewing() bool                                { return true }
 func (s *transcript) IsServing() bool                               { return s.readyError == nil }
 func (*transcript) HasLostEvents() bool                             { return false }
+func (*transcript) GetStartTime() clock.Time                        { return 0 }
 func (*transcript) HasDecidedMemberships() bool                     { return true }
 func (*transcript) MayRecoverLostEvents(clock.Time) bool            { return false }
 func (*transcript) IsLeaseProven(clock.Time) bool                   { return true }
@@ -107,6 +108,10 @@ func (*transcript) PrecedesEntry(event.ID, [][]byte) bool        { return false 
 func (*transcript) HasRoomExitAfter(string, [][]byte) bool       { return false }
 func (*transcript) HasCallRemovalAfter(string, *pb.Expiry) bool  { return true }
 func (*transcript) ListUndoneRemovals(string) [][]byte           { return nil }
+
+func (*transcript) HasReplacedExitAfter(string, [][]byte) bool          { return false }
+func (*transcript) FindOwnMemberEvent(string, int64) []byte             { return nil }
+func (*transcript) HasMarkerReuseAfter(string, uint64, *pb.Expiry) bool { return false }
 
 func formatUserID(number uint64) string { return fmt.Sprintf("@u%d:a", number%10) }
 

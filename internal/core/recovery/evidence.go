@@ -35,6 +35,9 @@ func (m *Machine) GetLogStatus(now clock.Time, mirrored LogStatus) LogStatus {
 	}
 }
 
+// GetStartTime returns when this run began.
+func (m *Machine) GetStartTime() clock.Time { return m.startedAt }
+
 // HasLostEvents reports whether a peer or a mirror has returned an own event that the disk lacked.
 func (m *Machine) HasLostEvents() bool { return m.hasLostEvents }
 
