@@ -119,6 +119,28 @@ func TestRestartDuringALateReplayEnforcesNoReinstatement(t *testing.T) {
 	})
 }
 
+func TestLateReplayDelaysItsOwnRulesAndNoRequest(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		f.startCall(abc[:1])
+		expectDenialCount := func(step string, expected int) {
+			if actual := len(must(a.engine.ListDenials(context.Background()))); actual != expected {
+				t.Errorf("%s: %d denials, expected %d", step, actual, expected)
+			}
+		}
+		a.replayLate(encodeAccessRecord(true, 1, 0))
+		must(0, a.engine.ReplayDecisions(func(yield func([][]byte, error) bool) {
+			yield(slices.Repeat([][]byte{encodeAccessRecord(false, 2, 1)}, 10_000), nil)
+			expectDenialCount("during the replay", 1)
+			a.setAccess("@other:a", true)
+			expectDenialCount("after a requested suspension", 2)
+			a.setAccess("@other:a", false)
+			expectDenialCount("after a requested reinstatement", 1)
+		}))
+		expectDenialCount("after the replay", 0)
+	})
+}
+
 // The crash follows the unban, and precedes the ban.
 func TestStartCompletesAnInterruptedLateReplay(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {

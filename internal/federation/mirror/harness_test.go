@@ -66,6 +66,8 @@ type testServer struct {
 	isPurgePending atomic.Bool
 	// probes has the last onConfirmed of Options.SendErasureProbe for each peer.
 	probes sync.Map
+	// depths has the last depth that Options.AddDepth got for each payload.
+	depths sync.Map
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
 	isSyncSlow atomic.Bool
 
@@ -153,6 +155,10 @@ func (f *testFederation) startServer(s *testServer) {
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }
+		},
+		AddDepth: func(payload []byte, depth uint64) []byte {
+			s.depths.Store(string(payload), depth)
+			return payload
 		},
 		ReplayDecisions: func(records iter.Seq2[[][]byte, error]) error {
 			payloadCount := 0

@@ -57,3 +57,26 @@ func TestLateReplayAppliesNothingBeforeItsLastRecord(t *testing.T) {
 		})
 	}
 }
+
+// An access rule of release 0.2 states no depth, so only that of its segment orders it before a restore.
+func TestLostRecordIsReplayedWithADepthFromBeforeTheRestore(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		a := f.servers["a"]
+		f.commitMirrored("a", "first")
+		time.Sleep(time.Second)
+		f.crash("c")
+		f.commitMirrored("a", "lost")
+		expected := a.GetDepth()
+		f.crash("b")
+		f.wipe("a")
+		f.start("c", "a")
+		requireNoError(f.t, a.AcceptLoss([]string{"b"}, false))
+		f.waitRecovered("a")
+		restoredDepth := a.GetDepth()
+		f.start("b")
+		time.Sleep(5 * time.Second)
+		if actual, _ := a.depths.Load("lost"); actual != expected || GetRestoreEpoch(expected) >= GetRestoreEpoch(restoredDepth) {
+			f.t.Errorf("the lost record has depth %v, expected %d, in an earlier epoch than %d", actual, expected, restoredDepth)
+		}
+	})
+}
