@@ -25,7 +25,7 @@ For a loss that nobody has noticed, the store remembers its last request for eac
 **Cost.** A stored rule grows by about 20 bytes, and by 6 for each earlier decision on its user or device, up to 1,024. Beyond that, every ID below the kept ones counts as replaced.
 
 **What remains.** All of it needs a loss that the server did not notice. If the later decision is lost too, [the suspension wins](../test/known-issues/lost-suspension-undoes-a-reinstatement), or the branch with more restores.
-By the code, release 0.2's clock still decides then, and also if that release wrote its rule in a deeper segment, which takes two lost runs.
+Release 0.2's clock [still decides](../test/known-issues/clock-ahead-undoes-a-suspension) then. By the code, it also does if that release wrote its rule in a deeper segment, which takes two lost runs.
 
 **Tests.** `TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock` and `TestDecisionAfterAnAcceptedLossOutlastsTheLostOnes` on real processes, `TestReplayOfTwoConcurrentRulesUndoesNoSuspension`,
 `TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule`, `TestAccessHistoryMatchesTheCausalModel`, and those in `internal/core/lost_access_rules_test.go`.

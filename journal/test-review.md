@@ -81,6 +81,24 @@ Another model, which had written none of them, read each changed test. No scenar
 Six more remainders of fixes were only in the journal. Each is a known issue now, whose test fails in 40 of 40 runs and passes without its trigger. None was run on real processes, and no fix was tried:
 `abandoned-write-after-a-failover`, `rejoin-after-a-restore-undoes-a-kick`, `banned-server-reads-concurrent-stays`, `restore-omits-stays-of-a-left-room`, `expiry-before-a-repeated-call-end` (since fixed) and `join-before-a-repeated-call-end`.
 
+## From 27c8acc to 9184fe2
+
+Another model, which had written none of them, read each changed or deleted test since d57b2b7, and the commits 0a3b7bd, 980e25f and 27640a4. No scenario file or rule of the simulation's checker changed.
+
+| Change | Verdict |
+| --- | --- |
+| `clock-ahead-undoes-a-suspension` was removed | **Weaker, and corrected.** Its successor puts a restore between the two rules. Without one the suspension is still undone, in 20 of 20 runs, so a narrower expected failure is back. The successor also supplies the depths itself, and `TestLostRecordIsReplayedWithADepthFromBeforeTheRestore` now requires them of the mirror |
+| The tests of `DeferRules` in the core | **Weaker, and corrected.** Nothing checked any more that an operator's request applies during a replay: `TestLateReplayDelaysItsOwnRulesAndNoRequest` |
+| The mirror's test of `DeferRules` | Stricter on partial replays. Its bound of 5 s for a lost suspension is gone, which is a [recorded cost](late-replay-enforces-superseded-bans.md). A rolled-back server still stops serving during a slow fetch: `TestSlowChunkOfALateMirrorEndsTheRun` |
+| `TestLateReplayEnforcesNoSupersededUnban` races its joins against the replay | As strict in practice: it fails 20 of 20 runs if the room does not wait |
+| `TestRevertedKickForbidsNoRejoinAfterAnUnrecordedJoin` | Stricter: a device rejoins twice and must be on the roster, where an internal call had to succeed once. A new test has the opposite case |
+| `TestNodeSettings` accepts two addresses | The old case asserted [a bug](two-nodes-cannot-restart.md), and P8 covers only three or more nodes. Both bounds are tested now |
+| The abandoned and the resent write after a failover | One successor has both, on simulated nodes that share a log. It states the epochs itself, and the gateway's tests keep the SDK's part |
+| Another user's earlier epoch of the same client is refused | Stricter. A short client ID keeps the old case |
+| `restart-during-a-late-replay` and `lost-suspension-undoes-a-reinstatement` | Their successors have the same assertions through the new interface. The second keeps a narrower expected failure |
+| The nine other removed known issues | Their tests are regular ones, unchanged or with more assertions |
+| A `TMPDIR` for each expected failure, the fixes of data races, shared helpers and new signatures | The same timing and assertions |
+
 ## Still weaker
 
 - Overlapping faults of nodes have [two excuses](checker-excuses.md#overlapping-faults-of-nodes).
