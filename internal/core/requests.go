@@ -11,7 +11,6 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
-	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -164,8 +163,8 @@ func (r roomState) CheckRoster() error {
 	return cmp.Or(r.engine.requireRoster(r.room), r.engine.requireWholeRoster(r.room))
 }
 
-func (r roomState) IsRevoked(entry *roster.Entry) bool {
-	return !r.engine.options.Directory.IsActive(event.GetServerName(entry.UserID))
+func (r roomState) IsRevoked(serverName string) bool {
+	return !r.engine.options.Directory.IsActive(serverName)
 }
 
 func (r roomState) CommitEvent(body *pb.Event) (*event.Event, error) {

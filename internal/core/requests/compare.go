@@ -23,7 +23,7 @@ type rosterQuery struct {
 	answered       chan struct{}
 }
 
-// CompareRosters returns the roster digest of every server of a room.
+// CompareRosters returns the roster digest of every unrevoked server of a room.
 func (s *Service) CompareRosters(ctx context.Context, roomID, userID string) ([]*pb.RosterDigest, error) {
 	var query *rosterQuery
 	err := s.host.Run(ctx, func() error {
@@ -83,6 +83,9 @@ func (s *Service) startRosterQuery(r *Room) *rosterQuery {
 	query := &rosterQuery{id: s.queryCount, remainingCount: 1, answered: make(chan struct{})}
 	s.queries[query.id] = query
 	for _, name := range r.getState().ListServers() {
+		if name != s.options.ServerName && r.IsRevoked(name) {
+			continue
+		}
 		query.digests = append(query.digests, &pb.RosterDigest{ServerName: name})
 		isSent := s.host.SendToPeer(name, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: query.id}})
 		if isSent {

@@ -77,8 +77,8 @@ type Room struct {
 // RoomHost is the core's part of a Room.
 type RoomHost interface {
 	GetExclusion(entry *roster.Entry) pb.LeaveReason
-	// IsRevoked reports whether the directory excludes the home server of entry.
-	IsRevoked(entry *roster.Entry) bool
+	// IsRevoked reports whether the directory excludes serverName.
+	IsRevoked(serverName string) bool
 	// CheckIdle returns a busy error while the resolved state may lack an acknowledged event.
 	CheckIdle() error
 	// CheckCaughtUp returns a busy error while a ban may be unapplied, because the room's events are still being
