@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
@@ -31,13 +30,14 @@ type waitingFrame struct {
 type framePrinter struct {
 	call                       frameDecryptor
 	emit                       emitFunc
+	names                      *senderNames
 	queues                     map[client.MembershipID][]waitingFrame
 	waitingCount, waitingBytes int
 	isFailing                  map[client.MembershipID]bool
 }
 
 func newFramePrinter(call frameDecryptor, emit emitFunc) *framePrinter {
-	return &framePrinter{call: call, emit: emit, queues: map[client.MembershipID][]waitingFrame{}, isFailing: map[client.MembershipID]bool{}}
+	return &framePrinter{call: call, emit: emit, names: newSenderNames(), queues: map[client.MembershipID][]waitingFrame{}, isFailing: map[client.MembershipID]bool{}}
 }
 
 func (p *framePrinter) addFrame(frame client.Frame, now time.Time) {
@@ -70,7 +70,7 @@ func (p *framePrinter) printQueue(sender client.MembershipID, now time.Time) {
 }
 
 func (p *framePrinter) printResult(sender client.MembershipID, text []byte, err error) {
-	name := fmt.Sprintf("%.8x", sender[:])
+	name := p.names.getName(sender)
 	if member, ok := p.call.GetMember(sender); ok {
 		name = member.UserID
 	}

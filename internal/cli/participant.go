@@ -168,6 +168,10 @@ func (p *terminalParticipant) receiveFrames(ctx context.Context, emit emitFunc) 
 		}
 	}()
 	printer := newFramePrinter(p.call, emit)
+	watchCtx, cancelWatch := context.WithCancel(ctx)
+	defer cancelWatch()
+	// The watcher of reportRosterChanges waits for the console, so frames can overtake it.
+	go printer.names.recordChanges(p.call.WatchRoster(watchCtx))
 	retries := time.NewTicker(keyRetryInterval)
 	defer retries.Stop()
 	for {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
 )
 
 type recordedLines []string
@@ -71,4 +72,36 @@ func TestLeaveDuringARosterResetIsPrinted(t *testing.T) {
 	}
 	reportRosterChanges(slices.Values(changes), func() []client.Member { return []client.Member{stayer} }, lines.emit)
 	lines.requireLines(t, "+ a (laptop)", "+ b (laptop)", "- b (laptop): no longer in the roster", "+ a (laptop)")
+}
+
+// emptyRosterDecryptor is a call whose senders have all left.
+type emptyRosterDecryptor struct{ scriptedDecryptor }
+
+func (emptyRosterDecryptor) GetMember(client.MembershipID) (client.Member, bool) {
+	return client.Member{}, false
+}
+
+func TestFrameOfADepartedSenderIsPrintedWithItsName(t *testing.T) {
+	var lines recordedLines
+	printer := newFramePrinter(emptyRosterDecryptor{}, lines.emit)
+	printer.names.recordChanges(slices.Values([]client.RosterChange{
+		{Kind: client.MemberAdded, Member: newLetterMember('a')}, {Kind: client.MemberRemoved, Member: newLetterMember('a')},
+		{Kind: client.MemberAdded, Member: newLetterMember('b')}, {Kind: client.RosterReset},
+		{Kind: client.MemberAdded, Member: newLetterMember('c')}, // Its removal has not reached the watcher.
+	}))
+	printFrames := func(senders ...byte) {
+		for _, sender := range senders {
+			printer.addFrame(client.Frame{Sender: client.MembershipID{sender}, Data: []byte("bye")}, time.Now())
+		}
+	}
+	printFrames('a', 'b', 'c', 'd')
+	lines.requireLines(t, "<a> bye", "<b> bye", "<c> bye", "<6400000000000000> bye")
+	for round, expected := range []string{"<a> bye", "<6100000000000000> bye"} {
+		for index := range limits.MaxCallSize {
+			member := client.Member{ID: client.MembershipID{byte(round), byte(index), byte(index >> 8)}}
+			printer.names.recordChanges(slices.Values([]client.RosterChange{{Kind: client.MemberRemoved, Member: member}}))
+		}
+		printFrames('a', 'c')
+		lines.requireLines(t, expected, "<c> bye")
+	}
 }
