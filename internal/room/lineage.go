@@ -1,6 +1,11 @@
 package room
 
-import "github.com/rollcall/rollcall/internal/event"
+import (
+	"iter"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
+)
 
 // lineage is what the rules of version 3 need of a node. A room of version 2 gets them only for an upgrade, or
 // for FindRevertedEvents.
@@ -79,16 +84,27 @@ func (g *Graph) descendsFrom(descendant, ancestor nodeIndex) bool {
 
 func (g *Graph) isConcurrent(a, b nodeIndex) bool { return !g.descendsFrom(max(a, b), min(a, b)) }
 
-// listKeyEvents returns the events of a lineage.key that are in set, newest first.
-func (g *Graph) listKeyEvents(key keyIndex, set stateSet) (events []nodeIndex) {
-	for index := g.keys.At(key).latest; index != noNode; index = g.lineages.At(index).previousOfKey {
-		g.totalCost++
-		g.countStep()
-		if g.sets.contains(set, index) {
-			events = append(events, index)
+// findOldestNonAncestor returns the least index in set that index does not descend from, or math.MaxUint32. set must have
+// index and its ancestors. A search for concurrent events stops there, so its cost does not grow with the room's history.
+func (g *Graph) findOldestNonAncestor(index nodeIndex, set stateSet) nodeIndex {
+	return g.sets.findFirstDifference(set, g.lineages.At(index).ancestors, 0)
+}
+
+// scanKeyEvents yields the events of a lineage.key that are in set, newest first.
+func (g *Graph) scanKeyEvents(key keyIndex, set stateSet) iter.Seq[nodeIndex] {
+	return func(yield func(nodeIndex) bool) {
+		for index := g.keys.At(key).latest; index != noNode; index = g.lineages.At(index).previousOfKey {
+			g.totalCost++
+			g.countStep()
+			if g.sets.contains(set, index) && !yield(index) {
+				return
+			}
 		}
 	}
-	return events
+}
+
+func (g *Graph) listKeyEvents(key keyIndex, set stateSet) []nodeIndex {
+	return slices.Collect(g.scanKeyEvents(key, set))
 }
 
 // findKeyEvent is lookup for a lineage.key.

@@ -35,7 +35,7 @@ type resolution struct {
 	floor     nodeIndex
 	// statuses is indexed from floor.
 	statuses []eventStatus
-	// revokers caches listRevokers.
+	// revokers caches listRevokers. The last element of each list is the next event to examine, or noNode.
 	revokers map[keyIndex][]nodeIndex
 	// finalJoinRule is the join rule that descends from all others, or noNode.
 	finalJoinRule nodeIndex
@@ -85,7 +85,7 @@ func (r *resolution) selectEvents() (selected []nodeIndex) {
 // findOldestAffected returns a lower bound of the events whose status revoker can change. Most bans concern a user
 // with no concurrent event. A looser bound would join overlapping bans into a range that spans the room's history.
 func (r *resolution) findOldestAffected(revoker nodeIndex) nodeIndex {
-	firstConcurrent, source := r.sets.findFirstDifference(r.ancestors, r.lineages.At(revoker).ancestors, 0), *r.nodes.At(revoker)
+	firstConcurrent, source := r.findOldestNonAncestor(revoker, r.ancestors), *r.nodes.At(revoker)
 	if source.kind != kindMember || (r.canRevoke(revoker) && r.keys.At(source.key).hasSentForOtherKey) {
 		return firstConcurrent
 	}
@@ -112,10 +112,19 @@ func (r *resolution) getStatus(index nodeIndex) eventStatus {
 	return statusKept
 }
 
-func (r *resolution) decideEvents(events []nodeIndex) {
-	if rules := r.listRevokers(joinRulesKey); len(rules) > 0 && !slices.ContainsFunc(rules, func(rule nodeIndex) bool { return !r.descendsFrom(rules[0], rule) }) {
-		r.finalJoinRule = rules[0]
+// findFinalJoinRule returns the value for finalJoinRule.
+func (r *resolution) findFinalJoinRule() nodeIndex {
+	final := r.findKeyEvent(r.ancestors, joinRulesKey)
+	for _, rule := range r.listRevokers(joinRulesKey, final, r.ancestors) {
+		if !r.descendsFrom(final, rule) {
+			return noNode
+		}
 	}
+	return final
+}
+
+func (r *resolution) decideEvents(events []nodeIndex) {
+	r.finalJoinRule = r.findFinalJoinRule()
 	for pending := slices.Clone(events); len(pending) > 0; {
 		previousCount := len(pending)
 		pending = slices.DeleteFunc(pending, func(index nodeIndex) bool {
@@ -187,7 +196,7 @@ func (r *resolution) isRevoked(checked *checkedEvent, role int, awaited *depende
 	// reversals has the concurrent events that permit checked. Each cancels the revokers that it descends from: after
 	// a lock and an unlock, or a demotion and a promotion, nothing forbids checked any more.
 	var reversals []nodeIndex
-	for _, revoker := range r.listRevokers(checked.keys[role]) {
+	for _, revoker := range r.listRevokers(checked.keys[role], checked.index, r.ancestors) {
 		r.totalCost++
 		r.countStep()
 		if !r.isConcurrent(revoker, checked.index) || r.getStatus(revoker) == statusDropped {
@@ -244,11 +253,17 @@ func (r *resolution) isPermittedByGrant(checked *checkedEvent, auth authInputs, 
 		return index != noNode && isCandidate(index) && r.permitsEvent(checked, auth)
 	}
 	// Waiting for events that cannot permit checked would only add cycles.
-	if !slices.ContainsFunc(r.listKeyEvents(checked.keys[role], r.ancestors), isGrant) {
+	oldest, hasGrant := r.findOldestNonAncestor(checked.index, r.ancestors), false
+	for index := range r.scanKeyEvents(checked.keys[role], r.ancestors) {
+		if hasGrant = isGrant(index); hasGrant || index < oldest {
+			break
+		}
+	}
+	if !hasGrant {
 		return false
 	}
 	previousCount := len(awaited.concurrent)
-	winner := r.selectWinner(checked.keys[role], r.ancestors, func(index nodeIndex) bool {
+	winner := r.selectWinnerFrom(oldest, checked.keys[role], r.ancestors, func(index nodeIndex) bool {
 		if isCandidate(index) && r.getStatus(index) == statusUndecided {
 			awaited.concurrent, awaited.grants = append(awaited.concurrent, index), append(awaited.grants, index)
 		}
@@ -272,7 +287,7 @@ func (r *resolution) findKeptAuthEvent(checked *checkedEvent, role int, awaited 
 	case status == statusUndecided:
 		awaited.ancestors = append(awaited.ancestors, original)
 		return original
-	case status == statusKept && !slices.ContainsFunc(r.listRevokers(key), mayOverride):
+	case status == statusKept && !slices.ContainsFunc(r.listRevokers(key, original, r.lineages.At(checked.index).ancestors), mayOverride):
 		return original
 	}
 	return r.selectWinner(key, r.lineages.At(checked.index).ancestors, func(index nodeIndex) bool {
@@ -283,19 +298,28 @@ func (r *resolution) findKeptAuthEvent(checked *checkedEvent, role int, awaited 
 	})
 }
 
-// listRevokers returns the events of key for which canRevoke holds, newest first.
-func (r *resolution) listRevokers(key keyIndex) []nodeIndex {
-	if latest := r.keys.At(key).latest; r.lineages.At(latest).previousOfKey == noNode && !r.canRevoke(latest) {
+// listRevokers returns events of key for which canRevoke holds, newest first. They include each one in set that is not an
+// ancestor of descendant.
+func (r *resolution) listRevokers(key keyIndex, descendant nodeIndex, set stateSet) []nodeIndex {
+	next := r.keys.At(key).latest
+	if r.lineages.At(next).previousOfKey == noNode && !r.canRevoke(next) {
 		return nil
 	}
-	revokers, isCached := r.revokers[key]
-	if !isCached {
-		revokers = slices.DeleteFunc(r.listKeyEvents(key, r.ancestors), func(index nodeIndex) bool {
-			r.countStep()
-			return !r.canRevoke(index)
-		})
-		r.revokers[key] = revokers
+	revokers, oldest := r.revokers[key], r.findOldestNonAncestor(descendant, set)
+	if last := len(revokers) - 1; last >= 0 {
+		revokers, next = revokers[:last], revokers[last]
 	}
+	if next < oldest {
+		return revokers
+	}
+	for ; next >= oldest; next = r.lineages.At(next).previousOfKey {
+		r.totalCost++
+		r.countStep()
+		if r.canRevoke(next) && r.sets.contains(r.ancestors, next) {
+			revokers = append(revokers, next)
+		}
+	}
+	r.revokers[key] = append(revokers, next)
 	return revokers
 }
 

@@ -46,14 +46,22 @@ func (g *Graph) replaceEvent(state stateSet, previous, next nodeIndex) stateSet 
 // selectWinner returns the value of key among the kept events in set, or noNode: the most restrictive of those
 // without a kept descendant. It does not call isKept for an ancestor of a kept event.
 func (g *Graph) selectWinner(key keyIndex, set stateSet, isKept func(nodeIndex) bool) nodeIndex {
+	return g.selectWinnerFrom(noNode, key, set, isKept)
+}
+
+// selectWinnerFrom is selectWinner for the events from index oldest on.
+func (g *Graph) selectWinnerFrom(oldest nodeIndex, key keyIndex, set stateSet, isKept func(nodeIndex) bool) nodeIndex {
 	var candidates []nodeIndex
-	for _, index := range g.listKeyEvents(key, set) {
+	for index := range g.scanKeyEvents(key, set) {
+		if index < oldest {
+			break
+		}
 		isReplaced := slices.ContainsFunc(candidates, func(candidate nodeIndex) bool {
 			g.countStep()
 			return g.descendsFrom(candidate, index)
 		})
 		if !isReplaced && isKept(index) {
-			candidates = append(candidates, index)
+			candidates, oldest = append(candidates, index), max(oldest, g.findOldestNonAncestor(index, set))
 		}
 	}
 	if len(candidates) == 0 {
