@@ -77,3 +77,7 @@ func expectConstantMergeCost(t *testing.T, eventCount, lag, moderationInterval i
 func TestMergeCostIsIndependentOfKeyHistory(t *testing.T) {
 	expectConstantMergeCost(t, 4000, 4, 60)
 }
+
+func TestMergeCostIsIndependentOfOverlappingRevokers(t *testing.T) {
+	expectConstantMergeCost(t, 1200, 12, 8)
+}

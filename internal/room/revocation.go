@@ -23,7 +23,7 @@ const (
 	statusDropped
 )
 
-// resolution decides the events of ancestors from index floor on. No such event can affect an earlier one, so those
+// resolution decides the events of ancestors that selectEvents returns, none of which is below index floor. The others
 // have the status that they have at one of the resolved events.
 type resolution struct {
 	*Graph
@@ -62,26 +62,6 @@ func (g *Graph) resolveRevocations(events []nodeIndex) (state, dropped stateSet)
 	return r.applyStatuses(decided)
 }
 
-// selectEvents sets floor, and returns the events from it on, oldest first.
-func (r *resolution) selectEvents() (selected []nodeIndex) {
-	r.floor = min(r.nodes.Len(), r.sets.findFirstDifference(r.ancestors, r.base.ancestors, 0))
-	for index := r.nodes.Len() - 1; index >= r.floor; index-- {
-		r.totalCost++
-		r.countStep()
-		if !r.sets.contains(r.ancestors, index) {
-			continue
-		}
-		selected = append(selected, index)
-		if r.canAffectConcurrent(index) {
-			r.floor = min(r.floor, r.findOldestAffected(index))
-		}
-	}
-	r.totalCost += decisionCost * int64(len(selected))
-	r.statuses = make([]eventStatus, r.nodes.Len()-r.floor)
-	slices.Reverse(selected)
-	return selected
-}
-
 // findOldestAffected returns a lower bound of the events whose status revoker can change. Most bans concern a user
 // with no concurrent event. A looser bound would join overlapping bans into a range that spans the room's history.
 func (r *resolution) findOldestAffected(revoker nodeIndex) nodeIndex {
@@ -103,10 +83,14 @@ func (r *resolution) findOldestAffected(revoker nodeIndex) nodeIndex {
 const decisionCost = 8
 
 func (r *resolution) getStatus(index nodeIndex) eventStatus {
-	switch {
-	case index >= r.floor:
+	if index >= r.floor {
 		return r.statuses[index-r.floor]
-	case r.sets.contains(r.base.dropped, index):
+	}
+	return r.getBaseStatus(index)
+}
+
+func (r *resolution) getBaseStatus(index nodeIndex) eventStatus {
+	if r.sets.contains(r.base.dropped, index) {
 		return statusDropped
 	}
 	return statusKept

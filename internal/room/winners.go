@@ -7,7 +7,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// applyStatuses returns the state and the dropped events of the resolution, of which decided has the events from floor on.
+// applyStatuses returns the state and the dropped events of the resolution. decided is the result of selectEvents.
 func (r *resolution) applyStatuses(decided []nodeIndex) (state, dropped stateSet) {
 	state, dropped = r.baseState, r.base.dropped
 	isKept := func(index nodeIndex) bool { return r.getStatus(index) == statusKept }
