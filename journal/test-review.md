@@ -81,13 +81,14 @@ Another model, which had written none of them, read each changed test. No scenar
 Six more remainders of fixes were only in the journal. Each is a known issue now, whose test fails in 40 of 40 runs and passes without its trigger. None was run on real processes, and no fix was tried:
 `abandoned-write-after-a-failover`, `rejoin-after-a-restore-undoes-a-kick`, `banned-server-reads-concurrent-stays`, `restore-omits-stays-of-a-left-room`, `expiry-before-a-repeated-call-end` (since fixed) and `join-before-a-repeated-call-end`.
 
-## From 27c8acc to 9184fe2
+## From 27c8acc to 482422d
 
 Another model, which had written none of them, read each changed or deleted test since d57b2b7, and the commits 0a3b7bd, 980e25f and 27640a4. No scenario file or rule of the simulation's checker changed.
 
 | Change | Verdict |
 | --- | --- |
 | `clock-ahead-undoes-a-suspension` was removed | **Weaker, and corrected.** Its successor puts a restore between the two rules. Without one the suspension is still undone, in 20 of 20 runs, so a narrower expected failure is back. The successor also supplies the depths itself, and `TestLostRecordIsReplayedWithADepthFromBeforeTheRestore` now requires them of the mirror |
+| `expectRevocations` skips an event that a concurrent grant permits | The old rule required [a bug](revocation-ignores-concurrent-grants.md), but the exception was **too wide, and is corrected**: a dropped invite or level, or a replaced level, excused an event too. It now takes the dropped events from the resolver. 4,700 seeds pass. None of them fails if the resolver accepts a replaced level, which only a fixed case detects |
 | The tests of `DeferRules` in the core | **Weaker, and corrected.** Nothing checked any more that an operator's request applies during a replay: `TestLateReplayDelaysItsOwnRulesAndNoRequest` |
 | The mirror's test of `DeferRules` | Stricter on partial replays. Its bound of 5 s for a lost suspension is gone, which is a [recorded cost](late-replay-enforces-superseded-bans.md). A rolled-back server still stops serving during a slow fetch: `TestSlowChunkOfALateMirrorEndsTheRun` |
 | `TestLateReplayEnforcesNoSupersededUnban` races its joins against the replay | As strict in practice: it fails 20 of 20 runs if the room does not wait |

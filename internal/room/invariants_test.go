@@ -11,7 +11,7 @@ import (
 )
 
 // This file checks the resolved state of random graphs against invariants. It has its own auth rules, and reads only
-// the values of a Graph's state.
+// a Graph's state and its dropped events.
 
 var historyUsers = []string{creator, "@u1:b", "@u2:c", "@u3:d", "@u4:e", "@u5:f", "@u6:g"}
 
@@ -303,16 +303,35 @@ func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
 }
 
 // hasConcurrentGrant reports whether a concurrent event outweighs revokerKey in values for the event at index: an invite
-// outweighs a lock, and one user's level that of another.
+// outweighs a lock, and one user's level that of another. A dropped grant does not count, nor does a level that another
+// concurrent one has replaced or undercut.
 func (h *history) hasConcurrentGrant(index, revokerKey int, values roomValues) bool {
+	state, dropped := h.resolveWithDropped(h.heads)
+	defer h.sets.release(state)
+	defer h.sets.release(dropped)
+	var candidates []int
 	for otherIndex, other := range h.steps {
-		key, value := other.getEffect()
+		key, _ := other.getEffect()
 		isGrant := other.operation == opInvite && revokerKey == joinRuleOffset || other.operation == opLevel && key != revokerKey
-		if isGrant && otherIndex != index && !h.isAncestor(otherIndex, index) && !h.isAncestor(index, otherIndex) {
-			granted := values
-			if granted[key] = value; h.steps[index].isPermitted(granted) {
-				return true
-			}
+		if isGrant && !h.sets.contains(dropped, nodeIndex(otherIndex)) && otherIndex != index && !h.isAncestor(otherIndex, index) && !h.isAncestor(index, otherIndex) {
+			candidates = append(candidates, otherIndex)
+		}
+	}
+	outcomes := map[int]int64{}
+	for _, candidate := range candidates {
+		key, value := h.steps[candidate].getEffect()
+		isReplaced := slices.ContainsFunc(candidates, func(later int) bool {
+			laterKey, _ := h.steps[later].getEffect()
+			return laterKey == key && h.isAncestor(candidate, later)
+		})
+		if previous, hasOutcome := outcomes[key]; !isReplaced && (!hasOutcome || value < previous) {
+			outcomes[key] = value
+		}
+	}
+	for key, value := range outcomes {
+		granted := values
+		if granted[key] = value; h.steps[index].isPermitted(granted) {
+			return true
 		}
 	}
 	return false
