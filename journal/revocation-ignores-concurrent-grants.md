@@ -11,11 +11,11 @@ moderator to 100 and then a member to 50, while the moderator banned that member
 An invite therefore reopens the decision on its target's concurrent joins.
 
 **Regression.** A second tester made a kick wait for its target's self-demotion, which the kick would revoke. The cycle dropped the self-demotion, and then the kick too.
-An event now ignores its grants if it waits for one in a cycle.
+An event now ignores a grant for which it waits in a cycle. Ignoring all its grants was wrong too: a third tester let a moderator evade a ban by stepping down.
 
 **Rejected.** Reading the other values at the revoker's parents. A lock followed by an invite would still have dropped the join, although a lock followed by an unlock does not.
 
 **Cost.** It changes the resolution of version 3, which no release has.
 
-**Test.** Eight cases of `TestConcurrentEventsOfVersion3`, of which four failed before. `expectRevocations` required the old result, so it now skips an event that a concurrent grant permits.
+**Test.** Nine cases of `TestConcurrentEventsOfVersion3`, of which six failed before their fix. `expectRevocations` required the old result, so it now skips an event that a concurrent grant permits.
 With 12,000 seeds instead of 1,000 the upgrade's property test passed. The other stopped at seed 4750, also without the fix: its model forbids setting a level to its present value, which the rules permit.

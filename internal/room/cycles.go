@@ -13,7 +13,7 @@ type cycleSearch struct {
 	// victims has one event of each component that depends on no other.
 	victims []nodeIndex
 	// grantees has the events of such a component that wait for a grant in it. That component has no victim yet.
-	grantees []nodeIndex
+	grantees []*cycleVertex
 }
 
 type cycleVertex struct {
@@ -22,8 +22,8 @@ type cycleVertex struct {
 	isOnStack      bool
 	// isRevoker is set if a concurrent event of the same component waits for this one.
 	isRevoker bool
-	// isGrantee is set if the event waits for a grant of the same component.
-	isGrantee bool
+	// grants has those of the same component for which the event waits.
+	grants []nodeIndex
 	// isBlocked is set if the event waits for another component.
 	isBlocked bool
 }
@@ -36,11 +36,11 @@ func (r *resolution) breakCycles(pending []nodeIndex) {
 	for _, index := range pending {
 		search.visitEvent(index)
 	}
-	if r.ignoresGrants == nil {
-		r.ignoresGrants = make(map[nodeIndex]bool)
+	if r.ignoredGrants == nil {
+		r.ignoredGrants = make(map[nodeIndex][]nodeIndex)
 	}
 	for _, grantee := range search.grantees {
-		r.ignoresGrants[grantee] = true
+		r.ignoredGrants[grantee.index] = append(r.ignoredGrants[grantee.index], grantee.grants...)
 	}
 	for _, victim := range search.victims {
 		r.statuses[victim-r.floor] = statusDropped
@@ -63,7 +63,7 @@ func (s *cycleSearch) visitEvent(index nodeIndex) *cycleVertex {
 			vertex.isBlocked = true
 		}
 	}
-	vertex.isGrantee = slices.ContainsFunc(awaited.grants, func(grant nodeIndex) bool { return s.vertices[grant].isOnStack })
+	vertex.grants = slices.DeleteFunc(awaited.grants, func(grant nodeIndex) bool { return !s.vertices[grant].isOnStack })
 	if vertex.lowLink == vertex.order {
 		s.finishComponent(s.stack[stackLength:])
 		s.stack = s.stack[:stackLength]
@@ -72,15 +72,16 @@ func (s *cycleSearch) visitEvent(index nodeIndex) *cycleVertex {
 }
 
 func (s *cycleSearch) finishComponent(component []*cycleVertex) {
-	var revokers, grantees []nodeIndex
+	var revokers []nodeIndex
+	var grantees []*cycleVertex
 	isBlocked := false
 	for _, vertex := range component {
 		vertex.isOnStack, isBlocked = false, isBlocked || vertex.isBlocked
 		if vertex.isRevoker {
 			revokers = append(revokers, vertex.index)
 		}
-		if vertex.isGrantee {
-			grantees = append(grantees, vertex.index)
+		if len(vertex.grants) > 0 {
+			grantees = append(grantees, vertex)
 		}
 	}
 	switch {

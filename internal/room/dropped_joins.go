@@ -15,7 +15,7 @@ func (r *resolution) keepsAuthority(checked *checkedEvent, auth authInputs, awai
 	}
 	// The sender was removed, and its return is dropped.
 	remainingCount := maxTracedEventCount
-	traced := dependencies{ignoresGrants: awaited.ignoresGrants}
+	traced := dependencies{ignoredGrants: awaited.ignoredGrants}
 	if r.isRevokedAtLevel(checked.auth[inputSender], r.readSenderLevel(r.nodes.At(checked.index)), &remainingCount, &traced) {
 		return false
 	}

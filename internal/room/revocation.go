@@ -39,8 +39,8 @@ type resolution struct {
 	revokers map[keyIndex][]nodeIndex
 	// finalJoinRule is the join rule that descends from all others, or noNode.
 	finalJoinRule nodeIndex
-	// ignoresGrants has the events that have waited for a grant in a cycle. See isPermittedByGrant.
-	ignoresGrants map[nodeIndex]bool
+	// ignoredGrants has, by event, the grants for which it has waited in a cycle. See isPermittedByGrant.
+	ignoredGrants map[nodeIndex][]nodeIndex
 }
 
 // resolveRevocations returns the resolution of events under version 3, and the events that it drops. The caller owns
@@ -126,9 +126,8 @@ func (r *resolution) decideEvents(events []nodeIndex) {
 // dependencies is the undecided events on which an event's status depends.
 type dependencies struct {
 	concurrent, ancestors []nodeIndex
-	// grants has those of concurrent that isPermittedByGrant awaits, which it never does if ignoresGrants is set.
-	grants        []nodeIndex
-	ignoresGrants bool
+	// grants has those of concurrent that isPermittedByGrant awaits. It skips ignoredGrants.
+	grants, ignoredGrants []nodeIndex
 }
 
 // decideEvent returns the status of index. If that is statusUndecided, awaited has the reasons.
@@ -144,7 +143,7 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 	if source := r.nodes.At(index); source.isIsolatedJoin && source.auth[authJoinRules] == r.finalJoinRule && r.getStatus(r.finalJoinRule) == statusKept {
 		return statusKept
 	}
-	awaited.ignoresGrants = r.ignoresGrants[index]
+	awaited.ignoredGrants = r.ignoredGrants[index]
 	checked := r.newCheckedEvent(index)
 	checked.isSettled = r.upgrades.isSettled(index)
 	auth := checked.auth
@@ -226,11 +225,12 @@ var grantRoles = map[int]int{inputJoinRules: inputSender, inputSenderLevel: inpu
 // false if it adds to awaited.
 func (r *resolution) isPermittedByGrant(checked *checkedEvent, auth authInputs, revokerRole int, awaited *dependencies) bool {
 	role, hasRole := grantRoles[revokerRole]
-	if !hasRole || checked.keys[role] == noKey || awaited.ignoresGrants {
+	if !hasRole || checked.keys[role] == noKey {
 		return false
 	}
 	isCandidate := func(index nodeIndex) bool {
-		return r.canAffectConcurrent(index) && r.isConcurrent(index, checked.index) && r.getStatus(index) != statusDropped
+		return r.canAffectConcurrent(index) && r.isConcurrent(index, checked.index) && r.getStatus(index) != statusDropped &&
+			!slices.Contains(awaited.ignoredGrants, index)
 	}
 	isGrant := func(index nodeIndex) bool {
 		auth[role] = index

@@ -58,6 +58,10 @@ var conflictCases = map[string]conflictCase{
 	"kick that would revoke its own grant": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendLevel(2, 2, 0, h.sendLevel(0, 1, 50, base))}, []int{h.sendStep(opKick, 1, 2, base)}
 	},
+	"ban that would revoke one of its two grants": func(h *history, base int) (held, lost []int) {
+		base = h.sendLevel(0, 2, 75, base)
+		return []int{h.sendStep(opBan, 1, 2, base)}, []int{h.sendLevel(2, 2, 0, h.sendLevel(0, 1, 75, h.sendLevel(0, 2, 50, base)))}
+	},
 	"kick against ban": func(h *history, base int) (held, lost []int) {
 		return []int{h.sendStep(opBan, 2, 4, base)}, []int{h.sendStep(opKick, 3, 4, base)}
 	},
