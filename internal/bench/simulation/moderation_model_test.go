@@ -185,7 +185,10 @@ func (round requestRound) listAllowedValues(key string) (values []int64) {
 			mayBeReplaced := slices.ContainsFunc(writes, func(other *roomRequest) bool {
 				return other != winner && !other.isAncestorOf(winner) && (other.side == 0 || other.side == winner.side)
 			})
-			return round.isBinding(winner) && (candidate.isAncestorOf(winner) || winner.isRestrictiveOver(candidate) && !mayBeReplaced)
+			// The join of a joined user writes no event.
+			mayLackEvent := winner.kind == requestJoin && round.before[key] == winner.value &&
+				!slices.ContainsFunc(writes, func(other *roomRequest) bool { return other.value != winner.value && other.isAncestorOf(winner) })
+			return round.isBinding(winner) && (candidate.isAncestorOf(winner) || winner.isRestrictiveOver(candidate) && !mayBeReplaced && !mayLackEvent)
 		})
 		if !isOverridden && !round.isRevoked(candidate) {
 			values = append(values, candidate.value)
