@@ -41,7 +41,7 @@ func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*e
 		if received.Stream.Class != event.ClassControl || received.Body.Sequence <= r.GetWatermark(received.Stream).Complete {
 			continue
 		}
-		if userID, isAdmission := e.classifyAdmission(received.Body); isAdmission && r.Own.IsParticipant && r.IsFetchingControlEvents() {
+		if userID, isAdmission := e.classifyAdmission(received.Body); isAdmission && r.Own.IsParticipant && (r.IsFetchingControlEvents() || !sender.HasSummary()) {
 			e.extendHeal(r, sender.Peer)
 			if r.fetchedAdmissions == nil {
 				r.fetchedAdmissions = make(map[string]bool)
@@ -107,10 +107,25 @@ func (r *room) mayReverseAdmission(userID string) bool {
 // lacksControlEvents believes any peer during a heal. After it, it believes only a server with a moderator, which could
 // exclude the user anyway.
 func (r *room) lacksControlEvents() bool {
-	return r.heal != nil && r.IsFetchingControlEvents() || r.control.HasWaitingModeration() ||
+	return r.heal != nil && (r.IsFetchingControlEvents() || r.isAwaitingSummary()) || r.control.HasWaitingModeration() ||
 		slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *replication.Origin) bool {
 			return remote.HasUnfetchedControlEvents() && r.engine.options.Directory.IsActive(remote.Peer.Name) && r.getState().HasModerator(remote.Peer.Name)
 		})
+}
+
+// isAwaitingSummary reports whether a sender of the heal has not yet named its events. Its first answer precedes its summary.
+func (r *room) isAwaitingSummary() bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *replication.Origin) bool {
+		_, isSender := r.heal.awaitedRenewals[remote.Peer]
+		return isSender && !remote.HasSummary()
+	})
+}
+
+// observeLocalEvent lets a requested invite, unban or unlock admit without the backlog, as it does on a server that is cut off.
+func (e *Engine) observeLocalEvent(r *room, body *pb.Event) {
+	if userID, isAdmission := e.classifyAdmission(body); isAdmission {
+		delete(r.fetchedAdmissions, userID)
+	}
 }
 
 // checkFetchedAdmission refuses a join that has outlasted maxDeferral, and that only a part of a backlog admits.
@@ -153,7 +168,7 @@ func (r *room) mayLackBacklog() bool {
 			return true
 		}
 	}
-	return r.IsFetchingControlEvents() || r.control.HasWork() || r.control.HasWaitingModeration()
+	return r.IsFetchingControlEvents() || r.fetchedAdmissions != nil && r.isAwaitingSummary() || r.control.HasWork() || r.control.HasWaitingModeration()
 }
 
 func (e *Engine) applyExclusions(r *room) {

@@ -168,7 +168,11 @@ func (r roomState) IsRevoked(serverName string) bool {
 }
 
 func (r roomState) CommitEvent(body *pb.Event) (*event.Event, error) {
-	return r.engine.commitEvent(r.room, body)
+	committed, err := r.engine.commitEvent(r.room, body)
+	if err == nil {
+		r.engine.observeLocalEvent(r.room, body)
+	}
+	return committed, err
 }
 
 func (r roomState) CheckCaughtUp() error {

@@ -49,8 +49,8 @@ func TestPartOfAFetchedBacklogAdmitsNobody(t *testing.T) {
 	}
 }
 
-// stallFetchAfterUnban lets b fetch from source an unban of its guest, but not the ban at the end of that backlog.
-func (f *testFederation) stallFetchAfterUnban(source string) (roomID string) {
+// missUnbanAndBan isolates b from a long backlog that begins with an unban of its guest, and ends with a ban.
+func (f *testFederation) missUnbanAndBan() (roomID string) {
 	a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom(abc...)
 	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
 	time.Sleep(time.Second)
@@ -61,6 +61,12 @@ func (f *testFederation) stallFetchAfterUnban(source string) (roomID string) {
 	}
 	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
 	time.Sleep(5 * time.Second)
+	return roomID
+}
+
+// stallFetchAfterUnban lets b fetch from source an unban of its guest, but not the ban at the end of that backlog.
+func (f *testFederation) stallFetchAfterUnban(source string) (roomID string) {
+	b, roomID := f.servers["b"], f.missUnbanAndBan()
 	f.connect(source, "b")
 	link := f.getLink("b", source)
 	link.configure(func() {
@@ -82,6 +88,39 @@ func TestStalledOrInterruptedFetchAdmitsNobody(t *testing.T) {
 		f.connect("c", "b")
 		time.Sleep(10 * time.Second)
 		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+	})
+}
+
+func TestLocalInviteAdmitsDespiteAnInterruptedFetch(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
+		b.isolate()
+		time.Sleep(time.Minute)
+		must(0, b.joinRoom("other", roomID))
+		b.applyMemberAction("other", roomID, "@guest:b", requests.ActionInvite)
+		if err := b.joinRoom("guest", roomID); err != nil {
+			t.Errorf("the invited guest's join failed with %v, expected nil", err)
+		}
+	})
+}
+
+func TestBacklogThatPrecedesItsSummaryAdmitsNobody(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.missUnbanAndBan()
+		f.servers["c"].crash()
+		f.servers["a"].restart() // It sends no summary of an unloaded room until it is asked.
+		link := f.getLink("a", "b")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetSummary() != nil }
+		})
+		time.Sleep(time.Second)
+		must(0, inspectRoom(b, roomID, func(r *room) error { return r.authorizeJoin("@guest:b") }))
+		result := make(chan error, 1)
+		go func() { result <- b.joinRoom("guest", roomID) }()
+		time.Sleep(time.Second)
+		f.cut("a", "b")
+		f.connect("a", "b")
+		expectErrorCode(f.t, <-result, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
 	})
 }
 
