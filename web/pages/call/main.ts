@@ -16,6 +16,7 @@ import { PinStore } from "./pins.js";
 import { saveInterruptedCall, takeInterruptedCall } from "./reload.js";
 import { ignoreRepeatedClicks } from "./repeated-clicks.js";
 import { Room } from "./room.js";
+import { describeCall } from "./status.js";
 import { trackVisualViewport } from "./viewport.js";
 
 const renderIntervalMs = 100;
@@ -54,7 +55,12 @@ async function startPage(): Promise<void> {
     joinCall(context, interrupted.previousPublicKey);
     return;
   }
-  if (interrupted) showNotice("warning", { text: "You left the call when this page was reloaded or closed." });
+  if (interrupted?.endStatus?.notice) {
+    // The lobby has its own join button.
+    showNotice(interrupted.endStatus.severity, { ...interrupted.endStatus.notice, canRejoin: false });
+  } else if (interrupted) {
+    showNotice("warning", { text: "You left the call when this page was reloaded or closed." });
+  }
   await showLobby(context);
 }
 
@@ -152,11 +158,15 @@ function bindLifecycle(link: CallLink, context: PageContext): void {
       if (view !== leftView || !rejoinKey) return;
       takeInterruptedCall(link);
       joinCall(context, rejoinKey);
+      isNavigatingFromCall = true;
     }, unloadTimeoutMs);
   });
   addEventListener("pagehide", () => {
     if (isInCall()) leaveForUnload();
-    else if (isNavigatingFromCall) saveInterruptedCall(link, undefined, context.isMutedByUser);
+    else if (isNavigatingFromCall && view) {
+      const endStatus = describeCall(view.call.getState(), context.media.state, context.isMutedByUser);
+      saveInterruptedCall(link, undefined, context.isMutedByUser, endStatus);
+    }
   });
   // A page from the back/forward cache has hung up, and would say that its user did.
   addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

@@ -2,6 +2,7 @@
 
 import type { Bytes } from "@rollcall/client";
 import type { CallLink } from "./call-link.js";
+import type { CallStatus } from "./status.js";
 
 const storageKey = `call ${location.pathname}`;
 /** A tab that is restored later must not put its user into a call unasked. */
@@ -13,17 +14,25 @@ interface SavedCall {
   readonly unloadedAtMs: number;
   readonly previousPublicKey: number[] | undefined;
   readonly isMuted: boolean;
+  readonly endStatus: CallStatus | undefined;
 }
 
 export interface InterruptedCall {
   readonly isMuted: boolean;
   /** Set if the page rejoins. It names the membership, whose removal the page may have missed, to the server. */
   readonly previousPublicKey: Bytes | undefined;
+  /** Set if the call ended between the start of the navigation and the unload. */
+  readonly endStatus: CallStatus | undefined;
 }
 
-export function saveInterruptedCall({ roomId, token }: CallLink, rejoinKey: Bytes | undefined, isMuted: boolean): void {
+export function saveInterruptedCall(
+  { roomId, token }: CallLink,
+  rejoinKey: Bytes | undefined,
+  isMuted: boolean,
+  endStatus?: CallStatus,
+): void {
   const previousPublicKey = rejoinKey && [...rejoinKey];
-  const saved: SavedCall = { roomId, token, unloadedAtMs: Date.now(), previousPublicKey, isMuted };
+  const saved: SavedCall = { roomId, token, unloadedAtMs: Date.now(), previousPublicKey, isMuted, endStatus };
   sessionStorage.setItem(storageKey, JSON.stringify(saved));
 }
 
@@ -34,5 +43,5 @@ export function takeInterruptedCall({ roomId, token }: CallLink): InterruptedCal
   if (saved?.roomId !== roomId || saved.token !== token) return undefined;
   const isRecent = Math.abs(Date.now() - saved.unloadedAtMs) < maxReloadDurationMs;
   const previousPublicKey = isRecent && saved.previousPublicKey ? Uint8Array.from(saved.previousPublicKey) : undefined;
-  return { isMuted: saved.isMuted, previousPublicKey };
+  return { isMuted: saved.isMuted, previousPublicKey, endStatus: saved.endStatus };
 }

@@ -7,6 +7,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { createServices } from "@rollcall/client";
 import { type Browser, launch, type Page } from "puppeteer-core";
 import { findExecutable } from "../support/browser.js";
 import { Cluster } from "../support/cluster.js";
@@ -180,6 +181,40 @@ for (const name of ["Firefox", "Chromium"] as const) {
       return added.length === listRemovals().length;
     });
     for (const removal of listRemovals()) assert.match(removal.text, /HANG_UP/);
+  });
+
+  test(`a page that is kicked during its reload shows the reason in ${name}`, async (context) => {
+    const browser = await launchBrowser(name);
+    context.after(() => browser.close());
+    const { cluster, callLinks, proxies } = await startDeployment(context, false);
+    const { rooms } = createServices({ serverUrl: cluster.getServer(0).url, token: cluster.getServer(0).token });
+    const [page, proxy] = [await browser.newPage(), proxies[1]];
+    assert.ok(proxy);
+    await page.goto(callLinks[1] ?? "");
+    await submitText(page, "#display-name", "Bob");
+    await waitForText(page, "#call-status", /^Connected$/);
+
+    // The driver cannot evaluate scripts during a navigation, so the old document reports each status in a request.
+    const statuses: string[] = [];
+    let isDocumentRequested = false;
+    proxy.delayResponse = async (path) => {
+      if (path.startsWith("/status-")) statuses.push(path.slice("/status-".length));
+      if (path !== "/") return;
+      isDocumentRequested = true;
+      await waitUntil("the old document shows the removal", 2 * timeoutMs, () => statuses.includes("Removed"));
+    };
+    await page.evaluate(`{
+      const badge = document.getElementById("call-status");
+      new MutationObserver(() => fetch("status-" + badge.textContent)).observe(badge, { childList: true });
+      setTimeout(() => location.reload());
+    }`);
+    await waitUntil("the reload starts", timeoutMs, () => isDocumentRequested);
+    if (name === "Firefox") await waitUntil("the old document rejoins", timeoutMs, () => statuses.includes("Joining"));
+    const userId = `@bob:${cluster.getServer(1).name}`;
+    await rooms.kickUser({ roomId: cluster.description.room_id, userId, reason: "Off topic" });
+
+    await waitForText(page, "#join-form:not([hidden])", /Join/);
+    await waitForText(page, "#notice", /removed you from this room.*Off topic/);
   });
 
   for (const hasTls of [true, false]) {

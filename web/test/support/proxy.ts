@@ -7,6 +7,8 @@ import type { Duplex } from "node:stream";
 export class ReverseProxy {
   /** While true, it keeps its WebSockets open and forwards nothing on them. */
   isHung = false;
+  /** If set, each HTTP response waits for the returned promise. `path` lacks the prefix. */
+  delayResponse: ((path: string) => Promise<void>) | undefined;
   readonly refusedPaths: string[] = [];
   readonly #server: Server;
   readonly #sockets = new Set<Duplex>();
@@ -19,9 +21,11 @@ export class ReverseProxy {
       const path = this.#stripPrefix(incoming);
       if (path === undefined) return void response.writeHead(404).end();
       const { method, headers } = incoming;
-      const outgoing = request({ host: target.hostname, port: target.port, path, method, headers }, (answer) =>
-        answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers)),
-      );
+      const outgoing = request({ host: target.hostname, port: target.port, path, method, headers }, (answer) => {
+        const forwardResponse = () => answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
+        if (this.delayResponse) void this.delayResponse(path).then(forwardResponse);
+        else forwardResponse();
+      });
       incoming.pipe(outgoing.on("error", () => response.destroy()));
     });
     this.#server.on("connection", (socket) => this.#sockets.add(socket));
