@@ -8,7 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/stream"
 )
 
-// A read limit's row is empty if the limit is open. Otherwise it has a zero byte, and for each stream a
+// A read limit's row is empty if the limit is open. Otherwise it has its ControlEventCount in 8 bytes, and for each stream a
 // storedStreamLimit followed by the origin's name.
 type storedStreamLimit struct {
 	Incarnation event.Incarnation
@@ -22,7 +22,7 @@ func encodeReadLimitKey(room RoomHash, serverName string) []byte {
 
 // PutReadLimit stores which call events of room serverName may read.
 func (b *Batch) PutReadLimit(room RoomHash, serverName string, limit stream.ReadLimit) {
-	key, value := encodeReadLimitKey(room, serverName), []byte{0}
+	key, value := encodeReadLimitKey(room, serverName), binary.BigEndian.AppendUint64(nil, limit.ControlEventCount)
 	if limit.State != stream.ReadLimitClosed {
 		b.setFlag(key, limit.State == stream.ReadLimitOpen)
 		return
@@ -44,7 +44,11 @@ func (s *Store) FindReadLimit(room RoomHash, serverName string) (stream.ReadLimi
 		return stream.ReadLimit{State: stream.ReadLimitOpen}, err
 	}
 	limit := stream.ReadLimit{State: stream.ReadLimitClosed, Sequences: make(map[event.Stream]uint64)}
-	for value = value[1:]; len(value) > 0; {
+	headerSize, decodeError := binary.Decode(value, binary.BigEndian, &limit.ControlEventCount)
+	if decodeError != nil {
+		return stream.ReadLimit{}, fmt.Errorf("the read limit of server %s is truncated", serverName)
+	}
+	for value = value[headerSize:]; len(value) > 0; {
 		var stored storedStreamLimit
 		originStart, decodeError := binary.Decode(value, binary.BigEndian, &stored)
 		originEnd := originStart + int(stored.OriginSize)

@@ -19,4 +19,7 @@ type ReadLimit struct {
 	State ReadLimitState
 	// Sequences has the last readable sequence number of each call stream. It is never modified.
 	Sequences map[event.Stream]uint64
+	// ControlEventCount is the number of the peer's control events for which Sequences holds. A store that has more was
+	// written by release 0.2, which does not maintain read limits.
+	ControlEventCount uint64
 }

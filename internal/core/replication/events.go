@@ -45,6 +45,9 @@ func (m *Machine) BeginEvent(writer *Origin, arrived *event.Event, isCheckpoint 
 	if a.IsNew && arrived.Stream.Class == event.ClassCall {
 		m.closeReadLimits(writer.Room)
 	}
+	if arrived.Stream.Class == event.ClassControl {
+		writer.getReadLimit() // It must be compared with the streams before they advance.
+	}
 	a.target = writer.Room.findTargetedParticipant(arrived)
 	return a
 }
@@ -86,6 +89,8 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 	case isLocal && a.target != nil && !a.target.IsParticipant:
 		// Every stored event precedes an exit that this server decides, even if the target has no link.
 		m.closeReadLimit(a.target)
+	case writer.hasEventsAfterReadLimit():
+		m.setReadLimit(writer, writer.getReadLimit())
 	}
 	return changed
 }

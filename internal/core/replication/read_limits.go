@@ -16,7 +16,7 @@ import (
 func (o *Origin) getReadLimit() stream.ReadLimit {
 	if o.readLimit == nil {
 		o.readLimit = new(o.Room.history.FindReadLimit(o.Peer.Name))
-		if o.readLimit.State == stream.ReadLimitOpen && !o.IsParticipant {
+		if o.readLimit.State == stream.ReadLimitOpen && !o.IsParticipant || o.hasEventsAfterReadLimit() {
 			// Release 0.2 has stored the exit, or a restart has interrupted its resolution.
 			o.readLimit.State = stream.ReadLimitUnknown
 		}
@@ -24,7 +24,21 @@ func (o *Origin) getReadLimit() stream.ReadLimit {
 	return *o.readLimit
 }
 
+func (o *Origin) hasEventsAfterReadLimit() bool {
+	return o.readLimit != nil && o.readLimit.State == stream.ReadLimitClosed && o.countCompleteControlEvents() > o.readLimit.ControlEventCount
+}
+
+func (o *Origin) countCompleteControlEvents() (count uint64) {
+	for _, position := range o.Streams {
+		if position.Stream.Class == event.ClassControl {
+			count += position.Complete
+		}
+	}
+	return count
+}
+
 func (m *Machine) setReadLimit(reader *Origin, limit stream.ReadLimit) {
+	limit.ControlEventCount = reader.countCompleteControlEvents()
 	reader.readLimit = &limit
 	effects := m.getEffects()
 	effects.ReadLimits = append(effects.ReadLimits, OriginReadLimit{reader, limit})
