@@ -12,7 +12,7 @@
 or a server with a moderator has named events that are missing. That holds across a cut, until any peer supplies them, that server is revoked, or a moderator invites the user. Users who are in the room are not affected.
 
 **Later finds.** A second tester found two more on real servers. A restarted peer sends its first answer ahead of its summary, so nothing was known to be missing; the join now waits for that summary too.
-And the refusal outlasted a new unlock or invite on the joiner's own server, for as long as the peer stayed down; those now end it.
+And the refusal outlasted a new unlock or invite on the joiner's own server, for as long as the peer stayed down; those now end it. At first any member's invite did, with which a third tester admitted the banned user. It now takes one who may ban that user.
 
 **Limit.** A peer without a moderator is believed only for the 8 s, since it could otherwise block joins. A restart forgets the fetch. A server that reaches no moderator's server then acts on the events that it has, like any that is cut off.
 

@@ -50,7 +50,7 @@ func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*e
 		} else if received.Stream.Origin != sender.Peer.Name || e.now.Sub(sender.Entries.GetConfirmedAt()) > maxCurrentConfirmationAge {
 			e.extendHeal(r, sender.Peer)
 		} else if isAdmission && !sender.HasUnfetchedControlEvents() {
-			delete(r.fetchedAdmissions, userID)
+			e.observeLiveEvent(r, received.Body)
 		}
 	}
 }
@@ -121,9 +121,13 @@ func (r *room) isAwaitingSummary() bool {
 	})
 }
 
-// observeLocalEvent lets a requested invite, unban or unlock admit without the backlog, as it does on a server that is cut off.
-func (e *Engine) observeLocalEvent(r *room, body *pb.Event) {
-	if userID, isAdmission := e.classifyAdmission(body); isAdmission {
+// observeLiveEvent lets a moderator's new invite, unban or unlock admit without the backlog, as it does on a server that is cut off.
+func (e *Engine) observeLiveEvent(r *room, body *pb.Event) {
+	userID, isAdmission := e.classifyAdmission(body)
+	if !isAdmission || !r.fetchedAdmissions[userID] {
+		return
+	}
+	if userID == "" || r.getState().Authorize(event.NewMemberBody(body.Sender, userID, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")) == nil {
 		delete(r.fetchedAdmissions, userID)
 	}
 }

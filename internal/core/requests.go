@@ -170,7 +170,7 @@ func (r roomState) IsRevoked(serverName string) bool {
 func (r roomState) CommitEvent(body *pb.Event) (*event.Event, error) {
 	committed, err := r.engine.commitEvent(r.room, body)
 	if err == nil {
-		r.engine.observeLocalEvent(r.room, body)
+		r.engine.observeLiveEvent(r.room, body)
 	}
 	return committed, err
 }

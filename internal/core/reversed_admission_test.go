@@ -52,6 +52,7 @@ func TestPartOfAFetchedBacklogAdmitsNobody(t *testing.T) {
 // missUnbanAndBan isolates b from a long backlog that begins with an unban of its guest, and ends with a ban.
 func (f *testFederation) missUnbanAndBan() (roomID string) {
 	a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom(abc...)
+	must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:b", 50))
 	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
 	time.Sleep(time.Second)
 	b.isolate()
@@ -91,13 +92,16 @@ func TestStalledOrInterruptedFetchAdmitsNobody(t *testing.T) {
 	})
 }
 
-func TestLocalInviteAdmitsDespiteAnInterruptedFetch(t *testing.T) {
+func TestOnlyAModeratorsInviteAdmitsDespiteAnInterruptedFetch(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
 		b.isolate()
 		time.Sleep(time.Minute)
 		must(0, b.joinRoom("other", roomID))
 		b.applyMemberAction("other", roomID, "@guest:b", requests.ActionInvite)
+		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
+		b.applyMemberAction("u", roomID, "@guest:b", requests.ActionLeave)
+		b.applyMemberAction("u", roomID, "@guest:b", requests.ActionInvite)
 		if err := b.joinRoom("guest", roomID); err != nil {
 			t.Errorf("the invited guest's join failed with %v, expected nil", err)
 		}
