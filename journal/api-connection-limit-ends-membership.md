@@ -13,8 +13,13 @@ frame.
 leader knows that its device has no membership. The connection closes with `LIMIT_EXCEEDED` at any other request, or at its first frame after 10 s without a resume.
 Doing so for every `Hello` was rejected: each lobby above the limit would have been welcomed and then closed.
 
+**Third fix.** For 8 s after a start, a mirror or a peer can still return a membership, so every such `Hello` was welcomed: three real nodes accepted 64 lobbies against a limit of 32.
+A node now has a third answer, that it cannot know yet. If all nodes give it, none could answer a resume either, and the `Hello` is refused as `UNAVAILABLE`, which a client retries. The same nodes accept 32.
+A device whose membership is loaded is welcomed even before the server is ready. Each such refusal prolongs a running grace period, like a browser's health check, so a membership that a slow restore returns lasts until the redial.
+Withholding `Welcome` was rejected: the connections that their clients gave up meanwhile would fill the resumes' allowance.
+
 **Cost.** One read of the core, and one query of each node, for such a `Hello` above the limit. A lobby above the limit is welcomed and then closed if its device is in
-another call, or while the leader cannot know: during an election, and [just after a start](../test/known-issues/connection-limit-after-a-start).
+another call, or [while a node is silent and no other knows](../test/known-issues/connection-limit-in-an-election). After a disk loss, a device above the limit that waits for `Welcome` resumes one redial later.
 
 **Rejected.** Closing an older connection with the same device ID. A device has one for each of its calls, so they would close each other
 without end, and the free slot may have gone to another device.

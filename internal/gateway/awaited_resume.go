@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -14,8 +15,17 @@ import (
 // P6: a client may wait for Welcome before it sends its resume. So a Hello that is alone in its frame gets the limit of a
 // resume if its device may have a membership, and its connection is closed unless the resume follows.
 
-// lacksMembershipPath is served only to other nodes. Its answer is 1 or 0, the result of Options.LacksMembership.
+// lacksMembershipPath is served only to other nodes.
 const lacksMembershipPath = "/v1/nodes/lacks-membership"
+
+// The answers at lacksMembershipPath.
+const (
+	// membershipPossible is also the result of queryNode for a node that does not answer, which may be a busy leader.
+	membershipPossible = 0
+	membershipAbsent   = 1
+	// membershipUnknown is from a follower, or from a leader that may still recover the membership.
+	membershipUnknown = 2
+)
 
 // awaitedResume is the condition on which a connection exceeds its account's limit.
 type awaitedResume struct {
@@ -30,8 +40,11 @@ func (r *reader) countConnection(ctx context.Context, deviceID string, pipelined
 	g := r.gateway
 	counted := g.accounts.addConnection(r.userID)
 	refusal := g.checkConnectionLimit(ctx, r.userID, counted, slices.ContainsFunc(pipelined, isResumeRequest))
-	if refusal == nil || len(pipelined) > 0 || g.checkConnectionLimit(ctx, r.userID, counted, true) != nil || !g.mayResume(ctx, r.userID, deviceID) {
+	if refusal == nil || len(pipelined) > 0 || g.checkConnectionLimit(ctx, r.userID, counted, true) != nil {
 		return refusal
+	}
+	if err := g.checkMayResume(ctx, r.userID, deviceID, refusal); err != nil {
+		return err
 	}
 	r.awaitedResume = &awaitedResume{deadline: g.options.Clock.Now().Add(helloTimeout), refusal: refusal}
 	return nil
@@ -49,25 +62,44 @@ func (r *reader) checkAwaitedResume(messages []*pb.ClientMessage, now clock.Time
 	return nil
 }
 
-// mayResume is false only if the leader knows that the device has no membership.
-func (g *Gateway) mayResume(ctx context.Context, userID, deviceID string) bool {
-	if g.lacksMembership(ctx, userID, deviceID) {
-		return false
+// checkMayResume returns nil if a resume may follow the device's Hello, and refusal if the leader knows that it has no
+// membership. If every node answers that it cannot know yet, none could answer the resume either, so the device must redial.
+func (g *Gateway) checkMayResume(ctx context.Context, userID, deviceID string, refusal error) error {
+	answers := []int{g.queryMembership(ctx, userID, deviceID)}
+	if g.options.Nodes != nil && answers[0] != membershipAbsent {
+		query := url.Values{"user_id": {userID}, "device_id": {deviceID}}
+		answers = append(answers, g.queryNodes(ctx, g.options.Nodes.ListOtherAddresses(), lacksMembershipPath, query)...)
 	}
-	query := url.Values{"user_id": {userID}, "device_id": {deviceID}}
-	return g.options.Nodes == nil || !slices.Contains(g.queryNodes(ctx, g.options.Nodes.ListOtherAddresses(), lacksMembershipPath, query), 1)
+	switch {
+	case slices.Contains(answers, membershipAbsent):
+		return refusal
+	case slices.Contains(answers, membershipPossible):
+		return nil
+	}
+	if g.options.ReportResumeProbe != nil {
+		g.options.ReportResumeProbe() // P6: a membership that recovery returns must last until the redial.
+	}
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "%s has reached its limit of %d connections, and the server does not know yet whether device %s can resume",
+		userID, g.options.Config.Limits.MaxConnectionsPerUser, deviceID)
 }
 
-func (g *Gateway) lacksMembership(ctx context.Context, userID, deviceID string) bool {
+// queryMembership returns this node's answer at lacksMembershipPath.
+func (g *Gateway) queryMembership(ctx context.Context, userID, deviceID string) int {
+	if g.options.LacksMembership == nil {
+		return membershipAbsent
+	}
 	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
 	defer cancel()
-	return g.options.LacksMembership == nil || g.options.LacksMembership(ctx, userID, deviceID)
+	switch isLacking, err := g.options.LacksMembership(ctx, userID, deviceID); {
+	case err == nil && isLacking:
+		return membershipAbsent
+	case err == nil || ctx.Err() != nil:
+		return membershipPossible
+	}
+	return membershipUnknown
 }
 
 func (g *Gateway) serveLacksMembership(writer http.ResponseWriter, request *http.Request) {
-	answer := 0
-	if query := request.URL.Query(); g.lacksMembership(request.Context(), query.Get("user_id"), query.Get("device_id")) {
-		answer = 1
-	}
-	fmt.Fprintln(writer, answer)
+	query := request.URL.Query()
+	fmt.Fprintln(writer, g.queryMembership(request.Context(), query.Get("user_id"), query.Get("device_id")))
 }

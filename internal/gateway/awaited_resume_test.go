@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,8 +11,13 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func lacksMembershipUnlessPhone(_ context.Context, _, deviceID string) bool {
-	return deviceID != "phone"
+func lacksMembershipUnlessPhone(_ context.Context, _, deviceID string) (bool, error) {
+	return deviceID != "phone", nil
+}
+
+// failMembershipQuery is the answer of a follower, or of a server that is starting.
+func failMembershipQuery(context.Context, string, string) (bool, error) {
+	return false, errors.New("not ready")
 }
 
 func allowOneConnection(bounds *config.Limits) {
@@ -64,12 +70,26 @@ func TestFollowerAsksTheLeaderWhetherAResumeCanFollow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		harnesses := startNodes(t, allowOneConnection)
 		for _, h := range harnesses {
-			h.gateway.options.LacksMembership = func(context.Context, string, string) bool { return false }
+			h.gateway.options.LacksMembership = failMembershipQuery
 		}
 		harnesses["node0:1"].gateway.options.LacksMembership = lacksMembershipUnlessPhone
 		harnesses["node1:1"].connect(binarySubprotocol, "phone")
 		harnesses["node2:1"].sendBareHello("laptop").checkClosed(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED)
 		synctest.Wait()
 		harnesses["node2:1"].connect(binarySubprotocol, "phone")
+	})
+}
+
+func TestConnectionLimitHoldsWhileMembershipsAreUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		harnesses := startNodes(t, allowOneConnection)
+		for _, h := range harnesses {
+			h.gateway.options.LacksMembership = failMembershipQuery
+		}
+		harnesses["node1:1"].connect(binarySubprotocol, "laptop")
+		for _, h := range harnesses {
+			h.sendBareHello("phone").checkClosed(pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+			synctest.Wait()
+		}
 	})
 }

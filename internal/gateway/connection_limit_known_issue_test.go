@@ -8,11 +8,14 @@ import (
 	"testing/synctest"
 )
 
-func TestConnectionLimitHoldsWhileMembershipsAreUnknown(t *testing.T) {
+func TestConnectionLimitHoldsWhileANodeDoesNotAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := startHarness(t, func(o *Options) {
 			allowOneConnection(&o.Config.Limits)
-			o.LacksMembership = func(context.Context, string, string) bool { return false } // The answer of a server that is starting.
+			o.LacksMembership = func(ctx context.Context, _, _ string) (bool, error) {
+				<-ctx.Done()
+				return false, ctx.Err()
+			}
 		})
 		h.connect(binarySubprotocol, "laptop")
 		if h.isConnectionAccepted() {

@@ -43,9 +43,9 @@ type Options struct {
 	Nodes Nodes
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
 	CheckReady func() error
-	// LacksMembership reports whether this node knows that a device is in no call, which only a leader can. Nil means always.
-	LacksMembership func(ctx context.Context, userID, deviceID string) bool
-	// ReportResumeProbe is called for each health check with a valid resume mark, which precedes a browser's redial. It may be nil.
+	// LacksMembership reports whether a device is in no call. It fails if this node cannot know, which only a leader can. Nil means always.
+	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
+	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume. It may be nil.
 	ReportResumeProbe func()
 	// ReportMarkedHandshake is called when the first bytes of a connection show a valid resume mark. It may be nil.
 	ReportMarkedHandshake func()

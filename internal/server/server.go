@@ -145,9 +145,12 @@ func Run(ctx context.Context, options Options) error {
 
 		ReportResumeProbe:     s.edge.ReportResumeProbe,
 		ReportMarkedHandshake: s.edge.ReportMarkedHandshake,
-		LacksMembership: func(ctx context.Context, userID, deviceID string) bool {
+		LacksMembership: func(ctx context.Context, userID, deviceID string) (bool, error) {
 			current, err := s.peekRun()
-			return err == nil && current.engine.LacksMembership(ctx, userID, deviceID)
+			if err != nil {
+				return false, err
+			}
+			return current.engine.LacksMembership(ctx, userID, deviceID)
 		},
 	})
 	if err != nil {

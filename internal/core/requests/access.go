@@ -193,12 +193,18 @@ func (s *Service) storeAccessRule(rule accessRule) {
 	s.options.Calls.RecheckUser(rule.UserId)
 }
 
-// LacksMembership reports whether a device is certain to be in no call. It is false if the server cannot answer.
-func (s *Service) LacksMembership(ctx context.Context, userID, deviceID string) bool {
+// LacksMembership reports whether a device is in no call. It fails if recovery may still return a membership of it.
+func (s *Service) LacksMembership(ctx context.Context, userID, deviceID string) (bool, error) {
 	isLacking := false
 	err := s.host.Read(ctx, func() error {
-		isLacking = s.options.Calls.HasAllMemberships() && !slices.Contains(s.options.Calls.ListDevices(userID), deviceID)
+		isLacking = !slices.Contains(s.options.Calls.ListDevices(userID), deviceID)
+		switch {
+		case !isLacking:
+			return nil
+		case !s.options.Calls.HasAllMemberships():
+			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server may still recover a membership of device %s", deviceID)
+		}
 		return s.host.CheckReady()
 	})
-	return err == nil && isLacking
+	return err == nil && isLacking, err
 }
