@@ -21,4 +21,7 @@ the list is not even enough, since `ListEvents` shows a member its own invite as
 **Failed attempt.** A build answered the invite of a joined user with success, and wrote no event. `GetRoom` then listed an invited stranger and omitted the joined user, so one more request gave the same answer.
 The expected failure `invite-reveals-a-member` makes that request too.
 
+**Second review.** A model developer considered a room version in which the invite of a joined user is a valid event without effect, and did not build it. The receipts and `ListEvents` would then agree, but
+`GetRoom` would still have to omit that invite or list a joined user as invited, and existing rooms would keep their rules. Refusing both invites contradicts release 0.2's documented level 0 for an invite.
+
 **Test.** `TestAnswersToANonModeratorRevealNoAttendance` in `internal/core`.
