@@ -43,6 +43,8 @@ type Call struct {
 	startedAt clock.Time
 	// decidedAtUs is startedAt in Unix time.
 	decidedAtUs int64
+	// writeEpoch is the program's at startedAt, or nil.
+	writeEpoch *pb.WriteEpoch
 	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it last refused one since
 	// it last accepted one, or zero, and tokenRefusalDuration how long it has been refusing them.
 	wasWelcomed          bool
@@ -128,6 +130,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	defer call.mutex.Unlock()
 	now := call.readClock()
 	call.roomID, call.entry, call.startedAt, call.decidedAtUs = roomID, entry, now, call.clock.WallTime().UnixMicro()
+	call.writeEpoch = writeEpoch.GetJoinEpoch()
 	if options.Observer != nil {
 		call.observer = *options.Observer
 		call.connector.observer.Store(&call.observer)

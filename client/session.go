@@ -417,7 +417,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot,
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey,
-			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs,
+			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
 			DepartedPrefixes: own.departedPrefixes, DepartureProofs: own.departureProofs,
 			UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),

@@ -10,6 +10,11 @@
 
 **Cost.** A user who learns a program's client ID, for example as the operator of another server that it calls, can raise its epoch. That program's writes to the user's server then fail as `UNAVAILABLE` until the program restarts.
 
-**Not covered.** The tester also showed that [an abandoned `LeaveRoom` ends a later call](../test/known-issues/abandoned-leave-ends-a-later-call). The fix needs the epoch in `Join`, in both SDKs and between the edge and the core. It has not been tried.
+**Second fix.** The tester also showed that an abandoned `LeaveRoom` ended a call that the program joined later, because a `Join` stated no epoch. Both SDKs now send `write_epoch`, and the core stores it
+before the join's bootstrap, so it is durable whenever the membership is. It is the epoch at the application's request, so an automatic rejoin supersedes no later `LeaveRoom`. No `Join` is refused for its epoch.
+A program that has had no failed write sends nothing; any other adds under 60 bytes to a `Join`, and one read of the store to its admission. Release 0.2 ignores the field.
 
-**Test.** `TestOnlyAnEarlierEpochOfTheSameClientIsRefused`.
+**Not covered.** A `LeaveRoom` that runs between the application's request and the arrival of its `Join` [refuses that join](../test/known-issues/abandoned-leave-refuses-a-pending-join). The server keeps only a user's last removal,
+so exempting the leave would also hide a moderator's removal before it. Keeping both, with the leave's epoch, has not been tried.
+
+**Tests.** `TestOnlyAnEarlierEpochOfTheSameClientIsRefused`, `TestAbandonedLeaveEndsNoLaterCall`, `client/write_epoch_test.go` and `web/test/unit/write-epoch.test.ts`.

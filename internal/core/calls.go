@@ -17,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -27,6 +28,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	case call.MarkDirty:
 		e.markDirty(e.rooms[effect.Room.ID])
 	case call.BootstrapRoom:
+		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.raiseWriteValue)
 		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleBootstrap(effect.Join, r.getCall(), err) })
 	case call.JoinRoom:
 		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.IsRejoin, effect.ContinuedParents...)

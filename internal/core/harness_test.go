@@ -394,6 +394,7 @@ type testDevice struct {
 	deviceID string
 	// previousPublicKey is set for an automatic rejoin.
 	previousPublicKey []byte
+	writeEpoch        *pb.WriteEpoch
 
 	mu      sync.Mutex
 	members map[uint32]string
@@ -417,6 +418,7 @@ func (s *testServer) join(user, roomID string) *testDevice {
 func (d *testDevice) newJoin(isResume bool) *pb.ClientMessage {
 	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs, AgeMs: d.ageMs}
 	join.IsRejoin, join.PreviousPublicKey = d.previousPublicKey != nil, d.previousPublicKey
+	join.WriteEpoch = d.writeEpoch
 	return &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: join}}
 }
 

@@ -10,13 +10,15 @@ import (
 // admitWrite refuses the API write of ctx if it is superseded or a duplicate. It must run in the turn that executes the
 // write, so that no later write runs in between, and the epoch is durable whenever the write is.
 func (e *Engine) admitWrite(ctx context.Context) error {
-	raiseValue := func(digest writeepoch.Digest, value uint64) uint64 {
-		previous, err := e.getStore().RaiseWriteValue(e.getWrites, digest, value)
-		e.checkStore(err)
-		return previous
-	}
-	err := writeepoch.AdmitAttempt(ctx, raiseValue)
+	err := writeepoch.AdmitAttempt(ctx, e.raiseWriteValue)
 	return cmp.Or(e.err, err)
+}
+
+// raiseWriteValue is a writeepoch.RaiseFunc.
+func (e *Engine) raiseWriteValue(digest writeepoch.Digest, value uint64) uint64 {
+	previous, err := e.getStore().RaiseWriteValue(e.getWrites, digest, value)
+	e.checkStore(err)
+	return previous
 }
 
 // writeInResidentRoom is withResidentRoom for the API write of ctx, which a later one may supersede during a bootstrap.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net/url"
 	"testing"
@@ -86,5 +87,39 @@ func TestJoinThatIsSupersededDuringItsBootstrapIsRefused(t *testing.T) {
 		must(b.engine.JoinRoom(newWriteContext("epoch=1&request=1"), roomID, "@bob:b"))
 		time.Sleep(time.Second)
 		f.servers["a"].expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	})
+}
+
+func TestAbandonedLeaveEndsNoLaterCall(t *testing.T) {
+	runModeratedRoom(t, func(r moderatedRoom) {
+		r.enterRoom("@bob:a")
+		leaveRoom := func(epoch string) error {
+			write := must(writeepoch.ParseWrite("@bob:a", url.Values{"client": {"c"}, "epoch": {epoch}}))
+			_, err := r.engine.LeaveRoom(writeepoch.WithWrite(context.Background(), write), r.roomID, "@bob:a")
+			return err
+		}
+		// The second Join has a lower epoch, and is admitted too.
+		for index, deviceID := range []string{"phone", "laptop"} {
+			device := &testDevice{server: r.testServer, userID: "@bob:a", deviceID: deviceID, roomID: r.roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+			rand.Read(device.publicKey)
+			device.writeEpoch = &pb.WriteEpoch{ClientId: "c", Epoch: uint64(2 - index)}
+			device.connect(false)
+			time.Sleep(10 * time.Second)
+			if err := leaveRoom("1"); !errors.Is(err, writeepoch.ErrSuperseded) {
+				t.Fatalf("the abandoned LeaveRoom returned %v after the join of %s, expected ErrSuperseded", err, deviceID)
+			}
+			entries := must(r.engine.GetRoomView(context.Background(), r.roomID, "@owner:a", pb.RoomView_ROOM_VIEW_UNSPECIFIED)).Entries
+			if len(entries) != index+1 {
+				t.Errorf("the call has %d entries after the join of %s, expected %d", len(entries), deviceID, index+1)
+			}
+		}
+		r.restart()
+		time.Sleep(10 * time.Second)
+		if err := leaveRoom("1"); !errors.Is(err, writeepoch.ErrSuperseded) {
+			t.Errorf("the abandoned LeaveRoom returned %v after a restart, expected ErrSuperseded", err)
+		}
+		if err := leaveRoom("2"); err != nil {
+			t.Errorf("the LeaveRoom with the join's epoch returned %v", err)
+		}
 	})
 }

@@ -16,11 +16,15 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
 	// StaleHeader marks the refusal of a write for its epoch. A client that still awaits the write repeats it with the current one.
 	StaleHeader = "Rollcall-Stale-Epoch"
+	// MaxJoinClientIDLength bounds the client ID in a Join, which an edge keeps in memory.
+	MaxJoinClientIDLength = 256
 
 	clientParameter, epochParameter, requestParameter = "client", "epoch", "request"
 	// minClientCount is how many of the latest clients, and of the latest requests, a Table keeps at least. It needs no client that has had no failure.
@@ -48,6 +52,14 @@ func (c *Counter) BeginWrite() (query string, abandon func()) {
 	epoch := c.epoch.Load()
 	values := url.Values{clientParameter: {c.clientID}, epochParameter: {strconv.FormatUint(epoch, 10)}}
 	return values.Encode(), func() { c.epoch.CompareAndSwap(epoch, epoch+1) }
+}
+
+// GetJoinEpoch returns the write_epoch of a Join that the application requests now. It is nil for epoch 0, which supersedes no write.
+func (c *Counter) GetJoinEpoch() *pb.WriteEpoch {
+	if epoch := c.epoch.Load(); epoch > 0 {
+		return &pb.WriteEpoch{ClientId: c.clientID, Epoch: epoch}
+	}
+	return nil
 }
 
 // ErrSuperseded marks a write from before the latest epoch of its client.
@@ -102,14 +114,25 @@ func ParseWrite(userID string, query url.Values) (Write, error) {
 	if err != nil || clientID == "" {
 		return Write{}, fmt.Errorf("the query needs both a %s and a decimal %s, but has %.40q and %.40q", clientParameter, epochParameter, clientID, text)
 	}
+	return newWrite(userID, clientID, query.Get(requestParameter), epoch), nil
+}
+
+func newWrite(userID, clientID, requestID string, epoch uint64) Write {
 	if len(clientID) >= minSharedIDLength {
 		userID = "" // One program may hold the tokens of several users.
 	}
 	write := Write{client: sha256.Sum256(fmt.Appendf(nil, "%q%q", userID, clientID)), epoch: epoch}
-	if requestID := query.Get(requestParameter); requestID != "" {
+	if requestID != "" {
 		write.request = sha256.Sum256(fmt.Appendf(nil, "%q%q%q", userID, clientID, requestID))
 	}
-	return write, nil
+	return write
+}
+
+// RecordJoin supersedes the writes that precede stated, the write_epoch of a Join by userID, which may be nil.
+func RecordJoin(userID string, stated *pb.WriteEpoch, raiseValue RaiseFunc) {
+	if stated.GetEpoch() > 0 {
+		raiseValue(newWrite(userID, stated.ClientId, "", stated.Epoch).client, stated.Epoch)
+	}
 }
 
 func (w Write) recordAndCheck(raiseEpoch, raiseRequest RaiseFunc) error {

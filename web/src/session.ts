@@ -13,6 +13,7 @@ import { keyRecordSize } from "./keyring/receiver.js";
 import { encodeAge, Membership } from "./membership.js";
 import type { FindPin } from "./roster.js";
 import { Transport, type TransportListener, type TransportOptions } from "./transport.js";
+import { getJoinEpoch } from "./write-epoch.js";
 
 const minRetryDelay = 200 * millisecond;
 /** A restarted server waits 5 s for its devices, so a member never waits longer than this to try again. */
@@ -89,6 +90,7 @@ export class Session implements TransportListener {
   /** `#startedAt` in active time, which no step of the wall clock advances. */
   readonly #startedAtActiveTime: number;
   readonly #decidedAtUs = BigInt(Math.floor(Date.now() * millisecond));
+  readonly #writeEpoch = getJoinEpoch();
   /** The server's last refusal of a token since it last accepted one, and how long it has been refusing them. */
   #tokenRefusal: { readonly refusedAt: number; readonly duration: number } | undefined;
   /** Resolves once every key record received so far is installed. */
@@ -359,6 +361,7 @@ export class Session implements TransportListener {
         ageMs: Math.max(encodeAge(this.device.clock.getTime() - this.#startedAt), 1),
         minAgeMs: Math.max(encodeAge(this.device.clock.getActiveTime() - this.#startedAtActiveTime), 1),
         decidedAtUs: this.#decidedAtUs,
+        writeEpoch: this.#writeEpoch,
         rosterVersion: membership.rosterVersion,
         departedPrefixes,
         departureProofs,

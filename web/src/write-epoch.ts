@@ -26,3 +26,8 @@ export function beginWrite(pathname: string): Write | undefined {
   const hasStaleEpoch = ({ headers }: Response): boolean => epoch < currentEpoch && headers.has("Rollcall-Stale-Epoch");
   return { query: `?client=${clientId}&epoch=${epoch}&request=${++requestCount}`, abandon, hasStaleEpoch };
 }
+
+/** Returns the `write_epoch` of a Join that the application requests now. Epoch 0 supersedes no write, and is omitted. */
+export function getJoinEpoch(): { clientId: string; epoch: bigint } | undefined {
+  return clientId !== undefined && currentEpoch > 0 ? { clientId, epoch: BigInt(currentEpoch) } : undefined;
+}

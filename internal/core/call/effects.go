@@ -16,6 +16,8 @@ type Effect interface{ isEffect() }
 type BootstrapRoom struct {
 	Join           *Join
 	RoomID, UserID string
+	// WriteEpoch may be nil. The owner records it first, so that no API write that the client has given up ends the join.
+	WriteEpoch *pb.WriteEpoch
 }
 
 // JoinRoom makes a user a member of a room, unless the user is one. The owner answers with HandleRoomJoin.

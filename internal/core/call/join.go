@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -61,6 +62,9 @@ func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
 	}
 	if err := validateDepartures(message); err != nil {
 		return err
+	}
+	if size := len(message.WriteEpoch.GetClientId()); size > writeepoch.MaxJoinClientIDLength {
+		return newInvalidArgumentError(fmt.Errorf("write_epoch.client_id has %d bytes, expected at most %d", size, writeepoch.MaxJoinClientIDLength))
 	}
 	j.id = event.ComputeMembershipID(message.RoomId, s.userID, s.deviceID, message.PublicKey)
 	if size := len(message.PreviousPublicKey); size == event.PublicKeySize {
@@ -126,7 +130,7 @@ func (m *Machine) startJoin(j *Join) {
 		return
 	}
 	m.setState(j, joinBootstrapping)
-	m.addEffect(BootstrapRoom{Join: j, RoomID: message.RoomId, UserID: s.userID})
+	m.addEffect(BootstrapRoom{Join: j, RoomID: message.RoomId, UserID: s.userID, WriteEpoch: message.WriteEpoch})
 }
 
 // HandleBootstrap takes the result of BootstrapRoom. r is ignored with an error.

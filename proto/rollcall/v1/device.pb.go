@@ -382,8 +382,11 @@ type Join struct {
 	MinAgeMs uint32 `protobuf:"varint,17,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`
 	// Empty, or for each of `departed_prefixes` the `departure_proof` of its Removal, or zero if it had none.
 	DepartureProofs []uint64 `protobuf:"fixed64,18,rep,packed,name=departure_proofs,json=departureProofs,proto3" json:"departure_proofs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The program's epoch when the application asked to join. The server then refuses the API writes of earlier epochs,
+	// and never refuses the Join for its epoch. It may be unset for epoch 0, and has no effect on a resume.
+	WriteEpoch    *WriteEpoch `protobuf:"bytes,19,opt,name=write_epoch,json=writeEpoch,proto3" json:"write_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -535,6 +538,67 @@ func (x *Join) GetDepartureProofs() []uint64 {
 	return nil
 }
 
+func (x *Join) GetWriteEpoch() *WriteEpoch {
+	if x != nil {
+		return x.WriteEpoch
+	}
+	return nil
+}
+
+// WriteEpoch has the query parameters `client` and `epoch` of a program's API writes.
+type WriteEpoch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256 bytes.
+	ClientId      string `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteEpoch) Reset() {
+	*x = WriteEpoch{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteEpoch) ProtoMessage() {}
+
+func (x *WriteEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteEpoch.ProtoReflect.Descriptor instead.
+func (*WriteEpoch) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WriteEpoch) GetClientId() string {
+	if x != nil {
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *WriteEpoch) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Update changes the membership's entry.
 type Update struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -546,7 +610,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[4]
+	mi := &file_rollcall_v1_device_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +622,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[4]
+	mi := &file_rollcall_v1_device_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +635,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Update) GetIsSender() bool {
@@ -602,7 +666,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[5]
+	mi := &file_rollcall_v1_device_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +678,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[5]
+	mi := &file_rollcall_v1_device_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +691,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leave) GetRoomId() string {
@@ -661,7 +725,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[6]
+	mi := &file_rollcall_v1_device_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +737,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[6]
+	mi := &file_rollcall_v1_device_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +750,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{7}
 }
 
 // KeyBundle carries one media key, encrypted for each recipient.
@@ -707,7 +771,7 @@ type KeyBundle struct {
 
 func (x *KeyBundle) Reset() {
 	*x = KeyBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[7]
+	mi := &file_rollcall_v1_device_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +783,7 @@ func (x *KeyBundle) String() string {
 func (*KeyBundle) ProtoMessage() {}
 
 func (x *KeyBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[7]
+	mi := &file_rollcall_v1_device_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +796,7 @@ func (x *KeyBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBundle.ProtoReflect.Descriptor instead.
 func (*KeyBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyBundle) GetKeyIndex() uint64 {
@@ -783,7 +847,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[8]
+	mi := &file_rollcall_v1_device_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +859,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[8]
+	mi := &file_rollcall_v1_device_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +872,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyRequest) GetMembers() []uint32 {
@@ -836,7 +900,7 @@ type KeyAcknowledgement struct {
 
 func (x *KeyAcknowledgement) Reset() {
 	*x = KeyAcknowledgement{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[9]
+	mi := &file_rollcall_v1_device_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +912,7 @@ func (x *KeyAcknowledgement) String() string {
 func (*KeyAcknowledgement) ProtoMessage() {}
 
 func (x *KeyAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[9]
+	mi := &file_rollcall_v1_device_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +925,7 @@ func (x *KeyAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAcknowledgement.ProtoReflect.Descriptor instead.
 func (*KeyAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *KeyAcknowledgement) GetKeyCount() uint64 {
@@ -880,7 +944,7 @@ type IdentityRequest struct {
 
 func (x *IdentityRequest) Reset() {
 	*x = IdentityRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[10]
+	mi := &file_rollcall_v1_device_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +956,7 @@ func (x *IdentityRequest) String() string {
 func (*IdentityRequest) ProtoMessage() {}
 
 func (x *IdentityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[10]
+	mi := &file_rollcall_v1_device_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +969,7 @@ func (x *IdentityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityRequest.ProtoReflect.Descriptor instead.
 func (*IdentityRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdentityRequest) GetMembers() []uint32 {
@@ -937,7 +1001,7 @@ type ServerFrame struct {
 
 func (x *ServerFrame) Reset() {
 	*x = ServerFrame{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[11]
+	mi := &file_rollcall_v1_device_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1013,7 @@ func (x *ServerFrame) String() string {
 func (*ServerFrame) ProtoMessage() {}
 
 func (x *ServerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[11]
+	mi := &file_rollcall_v1_device_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1026,7 @@ func (x *ServerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFrame.ProtoReflect.Descriptor instead.
 func (*ServerFrame) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServerFrame) GetStamp() *Stamp {
@@ -1042,7 +1106,7 @@ type ServerMessage struct {
 
 func (x *ServerMessage) Reset() {
 	*x = ServerMessage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	mi := &file_rollcall_v1_device_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1118,7 @@ func (x *ServerMessage) String() string {
 func (*ServerMessage) ProtoMessage() {}
 
 func (x *ServerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	mi := &file_rollcall_v1_device_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1131,7 @@ func (x *ServerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerMessage.ProtoReflect.Descriptor instead.
 func (*ServerMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerMessage) GetBody() isServerMessage_Body {
@@ -1252,7 +1316,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1328,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1341,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Welcome) GetUserId() string {
@@ -1336,7 +1400,7 @@ type ResumeMark struct {
 
 func (x *ResumeMark) Reset() {
 	*x = ResumeMark{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1412,7 @@ func (x *ResumeMark) String() string {
 func (*ResumeMark) ProtoMessage() {}
 
 func (x *ResumeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1425,7 @@ func (x *ResumeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
 func (*ResumeMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResumeMark) GetText() string {
@@ -1392,7 +1456,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1468,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1481,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -1487,7 +1551,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1563,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1576,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -1579,7 +1643,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1655,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1668,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -1640,7 +1704,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1716,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1729,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -1696,7 +1760,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1772,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1785,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -1773,7 +1837,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1849,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1862,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -1859,7 +1923,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1935,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1948,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -1937,7 +2001,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2013,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2026,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -2001,7 +2065,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2077,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2090,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -2059,7 +2123,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2135,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2148,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -2105,7 +2169,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2181,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2194,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -2182,7 +2246,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
-	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\xff\x04\n" +
+	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\xb9\x05\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2204,7 +2268,13 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"leaseAgeMs\x12\x1c\n" +
 	"\n" +
 	"min_age_ms\x18\x11 \x01(\rR\bminAgeMs\x12)\n" +
-	"\x10departure_proofs\x18\x12 \x03(\x06R\x0fdepartureProofs\"P\n" +
+	"\x10departure_proofs\x18\x12 \x03(\x06R\x0fdepartureProofs\x128\n" +
+	"\vwrite_epoch\x18\x13 \x01(\v2\x17.rollcall.v1.WriteEpochR\n" +
+	"writeEpoch\"?\n" +
+	"\n" +
+	"WriteEpoch\x12\x1b\n" +
+	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"P\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"^\n" +
@@ -2343,82 +2413,84 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
 	(*Hello)(nil),              // 2: rollcall.v1.Hello
 	(*Join)(nil),               // 3: rollcall.v1.Join
-	(*Update)(nil),             // 4: rollcall.v1.Update
-	(*Leave)(nil),              // 5: rollcall.v1.Leave
-	(*KeepAlive)(nil),          // 6: rollcall.v1.KeepAlive
-	(*KeyBundle)(nil),          // 7: rollcall.v1.KeyBundle
-	(*KeyRequest)(nil),         // 8: rollcall.v1.KeyRequest
-	(*KeyAcknowledgement)(nil), // 9: rollcall.v1.KeyAcknowledgement
-	(*IdentityRequest)(nil),    // 10: rollcall.v1.IdentityRequest
-	(*ServerFrame)(nil),        // 11: rollcall.v1.ServerFrame
-	(*ServerMessage)(nil),      // 12: rollcall.v1.ServerMessage
-	(*Welcome)(nil),            // 13: rollcall.v1.Welcome
-	(*ResumeMark)(nil),         // 14: rollcall.v1.ResumeMark
-	(*Reply)(nil),              // 15: rollcall.v1.Reply
-	(*Member)(nil),             // 16: rollcall.v1.Member
-	(*Confirmation)(nil),       // 17: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),      // 18: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),     // 19: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 20: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 21: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 22: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 23: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 24: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 25: rollcall.v1.MemberIdentity
-	(*Stamp)(nil),              // 26: rollcall.v1.Stamp
-	(*Error)(nil),              // 27: rollcall.v1.Error
-	(*Receipt)(nil),            // 28: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 29: rollcall.v1.LeaveReason
-	(*Denial)(nil),             // 30: rollcall.v1.Denial
+	(*WriteEpoch)(nil),         // 4: rollcall.v1.WriteEpoch
+	(*Update)(nil),             // 5: rollcall.v1.Update
+	(*Leave)(nil),              // 6: rollcall.v1.Leave
+	(*KeepAlive)(nil),          // 7: rollcall.v1.KeepAlive
+	(*KeyBundle)(nil),          // 8: rollcall.v1.KeyBundle
+	(*KeyRequest)(nil),         // 9: rollcall.v1.KeyRequest
+	(*KeyAcknowledgement)(nil), // 10: rollcall.v1.KeyAcknowledgement
+	(*IdentityRequest)(nil),    // 11: rollcall.v1.IdentityRequest
+	(*ServerFrame)(nil),        // 12: rollcall.v1.ServerFrame
+	(*ServerMessage)(nil),      // 13: rollcall.v1.ServerMessage
+	(*Welcome)(nil),            // 14: rollcall.v1.Welcome
+	(*ResumeMark)(nil),         // 15: rollcall.v1.ResumeMark
+	(*Reply)(nil),              // 16: rollcall.v1.Reply
+	(*Member)(nil),             // 17: rollcall.v1.Member
+	(*Confirmation)(nil),       // 18: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),      // 19: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),     // 20: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),        // 21: rollcall.v1.RosterDelta
+	(*Removal)(nil),            // 22: rollcall.v1.Removal
+	(*MembershipEnded)(nil),    // 23: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),     // 24: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),       // 25: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),     // 26: rollcall.v1.MemberIdentity
+	(*Stamp)(nil),              // 27: rollcall.v1.Stamp
+	(*Error)(nil),              // 28: rollcall.v1.Error
+	(*Receipt)(nil),            // 29: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 30: rollcall.v1.LeaveReason
+	(*Denial)(nil),             // 31: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	26, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	27, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
-	4,  // 4: rollcall.v1.ClientMessage.update:type_name -> rollcall.v1.Update
-	5,  // 5: rollcall.v1.ClientMessage.leave:type_name -> rollcall.v1.Leave
-	6,  // 6: rollcall.v1.ClientMessage.keep_alive:type_name -> rollcall.v1.KeepAlive
-	7,  // 7: rollcall.v1.ClientMessage.key_bundle:type_name -> rollcall.v1.KeyBundle
-	8,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	9,  // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
-	10, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	18, // 11: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
-	26, // 12: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
-	12, // 13: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
-	13, // 14: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	15, // 15: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	19, // 16: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	20, // 17: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	22, // 18: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	23, // 19: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
-	8,  // 20: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	24, // 21: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	27, // 22: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	14, // 23: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	28, // 24: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	27, // 25: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	16, // 26: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	17, // 27: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	18, // 28: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	21, // 29: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	16, // 30: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	17, // 31: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	29, // 32: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	29, // 33: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	30, // 34: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	25, // 35: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	5,  // 4: rollcall.v1.ClientMessage.update:type_name -> rollcall.v1.Update
+	6,  // 5: rollcall.v1.ClientMessage.leave:type_name -> rollcall.v1.Leave
+	7,  // 6: rollcall.v1.ClientMessage.keep_alive:type_name -> rollcall.v1.KeepAlive
+	8,  // 7: rollcall.v1.ClientMessage.key_bundle:type_name -> rollcall.v1.KeyBundle
+	9,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	10, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
+	11, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
+	19, // 11: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	4,  // 12: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
+	27, // 13: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	13, // 14: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
+	14, // 15: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
+	16, // 16: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	20, // 17: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	21, // 18: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	23, // 19: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	24, // 20: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	9,  // 21: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	25, // 22: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	28, // 23: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	15, // 24: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	29, // 25: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	28, // 26: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	17, // 27: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	18, // 28: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	19, // 29: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	22, // 30: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	17, // 31: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	18, // 32: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	30, // 33: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	30, // 34: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	31, // 35: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	26, // 36: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -2439,7 +2511,7 @@ func file_rollcall_v1_device_proto_init() {
 		(*ClientMessage_KeyAcknowledgement)(nil),
 		(*ClientMessage_IdentityRequest)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[12].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[13].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
 		(*ServerMessage_Reply)(nil),
 		(*ServerMessage_Snapshot)(nil),
@@ -2451,7 +2523,7 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_ResumeMark)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[15].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[16].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -2461,7 +2533,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

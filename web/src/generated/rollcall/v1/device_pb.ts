@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsUDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIAEIGCgRib2R5IkQKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCCKfAwoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYiNQoGVXBkYXRlEhEKCWlzX3NlbmRlchgBIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAIgASgMIkAKBUxlYXZlEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBISCgptYXlfcmVqb2luGAMgASgIIgsKCUtlZXBBbGl2ZSJ0CglLZXlCdW5kbGUSEQoJa2V5X2luZGV4GAEgASgEEhIKCnJlY2lwaWVudHMYAiADKA0SEwoLY2lwaGVydGV4dHMYAyABKAwSEQoJcmVwb3J0X2lkGAQgASgNEhgKEGNhbl9kZWZlcl9yZXBvcnQYBSABKAgiNQoKS2V5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNEhYKDmlzX2NvbmRpdGlvbmFsGAIgASgIIicKEktleUFja25vd2xlZGdlbWVudBIRCglrZXlfY291bnQYASABKAQiIgoPSWRlbnRpdHlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0i3wEKC1NlcnZlckZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5TZXJ2ZXJNZXNzYWdlEgwKBGtleXMYAyABKAwSGAoQYWNrbm93bGVkZ2Vfa2V5cxgEIAEoCBIPCgdwYWNlX21zGAUgASgNEhoKEnJlZGlhbF9pbnRlcnZhbF9tcxgGIAEoDRIQCghmcmFnbWVudBgHIAEoDBIYChBpc19sYXN0X2ZyYWdtZW50GAggASgIIukDCg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIABIuCgtyZXN1bWVfbWFyaxgKIAEoCzIXLnJvbGxjYWxsLnYxLlJlc3VtZU1hcmtIAEIGCgRib2R5IpgBCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgiMAoKUmVzdW1lTWFyaxIMCgR0ZXh0GAEgASgJEhQKDGlzX3N1YmRvbWFpbhgCIAEoCCJzCgVSZXBseRISCgpyZXF1ZXN0X2lkGAEgASgNEicKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0SAASIwoFZXJyb3IYAyABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAQggKBnJlc3VsdCKNAQoGTWVtYmVyEg4KBmhhbmRsZRgBIAEoDRIOCgZvcmlnaW4YAiABKA0SDwoHdXNlcl9pZBgDIAEoCRIRCglkZXZpY2VfaWQYBCABKAkSEgoKcHVibGljX2tleRgFIAEoDBIRCglpc19zZW5kZXIYBiABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgHIAEoDCJLCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEIq8BCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAyLLAQoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsUDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIAEIGCgRib2R5IkQKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCCLNAwoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoIi4KCldyaXRlRXBvY2gSEQoJY2xpZW50X2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIjUKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDCJACgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSEgoKbWF5X3Jlam9pbhgDIAEoCCILCglLZWVwQWxpdmUidAoJS2V5QnVuZGxlEhEKCWtleV9pbmRleBgBIAEoBBISCgpyZWNpcGllbnRzGAIgAygNEhMKC2NpcGhlcnRleHRzGAMgASgMEhEKCXJlcG9ydF9pZBgEIAEoDRIYChBjYW5fZGVmZXJfcmVwb3J0GAUgASgIIjUKCktleVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIWCg5pc19jb25kaXRpb25hbBgCIAEoCCInChJLZXlBY2tub3dsZWRnZW1lbnQSEQoJa2V5X2NvdW50GAEgASgEIiIKD0lkZW50aXR5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNIt8BCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCCLpAwoNU2VydmVyTWVzc2FnZRInCgd3ZWxjb21lGAEgASgLMhQucm9sbGNhbGwudjEuV2VsY29tZUgAEiMKBXJlcGx5GAIgASgLMhIucm9sbGNhbGwudjEuUmVwbHlIABIvCghzbmFwc2hvdBgDIAEoCzIbLnJvbGxjYWxsLnYxLlJvc3RlclNuYXBzaG90SAASKQoFZGVsdGEYBCABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJEZWx0YUgAEjgKEG1lbWJlcnNoaXBfZW5kZWQYBSABKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwRW5kZWRIABI2Cg9kZWxpdmVyeV9yZXBvcnQYBiABKAsyGy5yb2xsY2FsbC52MS5EZWxpdmVyeVJlcG9ydEgAEi4KC2tleV9yZXF1ZXN0GAcgASgLMhcucm9sbGNhbGwudjEuS2V5UmVxdWVzdEgAEi8KCmlkZW50aXRpZXMYCCABKAsyGS5yb2xsY2FsbC52MS5JZGVudGl0eUxpc3RIABIjCgVlcnJvchgJIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySAASLgoLcmVzdW1lX21hcmsYCiABKAsyFy5yb2xsY2FsbC52MS5SZXN1bWVNYXJrSABCBgoEYm9keSKYAQoHV2VsY29tZRIPCgd1c2VyX2lkGAEgASgJEhMKC3NlcnZlcl9uYW1lGAIgASgJEhEKCW5vZGVfdXJscxgDIAMoCRIUCgxvd25fbm9kZV91cmwYBCABKAkSJQodaGFzX2Nyb3NzX29yaWdpbl9oZWFsdGhfY2hlY2sYBSABKAgSFwoPc2VuZHNfZnJhZ21lbnRzGAYgASgIIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQijQEKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwiSwoMQ29uZmlybWF0aW9uEg4KBm9yaWdpbhgBIAEoDRIXCg9jb25maXJtZWRfYXRfdXMYAiABKAMSEgoKbGlua19lcG9jaBgDIAEoDSI0Cg1Sb3N0ZXJWZXJzaW9uEhIKCnJlcGxpY2FfaWQYASABKAYSDwoHY291bnRlchgCIAEoBCKvAQoOUm9zdGVyU25hcHNob3QSJAoHbWVtYmVycxgBIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAIgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhgKEGtlZXBfYWxpdmVfYXRfdXMYBCABKAMiywEKC1Jvc3RlckRlbHRhEiYKCHJlbW92YWxzGAEgAygLMhQucm9sbGNhbGwudjEuUmVtb3ZhbBIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAyADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SDwoHY291bnRlchgEIAEoBBIRCglpc19yZXN1bWUYBSABKAgSGAoQa2VlcF9hbGl2ZV9hdF91cxgGIAEoAyKMAQoHUmVtb3ZhbBIOCgZoYW5kbGUYASABKA0SKAoGcmVhc29uGAIgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFwoPY29uZmlybWVkX2F0X3VzGAMgASgDEhcKD2RlcGFydHVyZV9wcm9vZhgOIAEoBhIVCg1hcnJpdmVkX2F0X3VzGA8gASgDInQKD01lbWJlcnNoaXBFbmRlZBIoCgZyZWFzb24YASABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhISCgpwdWJsaWNfa2V5GAIgASgMEiMKBmRlbmlhbBgDIAEoCzITLnJvbGxjYWxsLnYxLkRlbmlhbCJRCg5EZWxpdmVyeVJlcG9ydBIRCglyZXBvcnRfaWQYASABKA0SDwoHb3JpZ2lucxgCIAMoDRIbChN1bmNvbmZpcm1lZF9tZW1iZXJzGAMgAygNIj8KDElkZW50aXR5TGlzdBIvCgppZGVudGl0aWVzGAEgAygLMhsucm9sbGNhbGwudjEuTWVtYmVySWRlbnRpdHkiUgoOTWVtYmVySWRlbnRpdHkSDgoGaGFuZGxlGAEgASgNEhQKDGlkZW50aXR5X2tleRgCIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAxiBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -272,6 +272,14 @@ export type Join = Message<"rollcall.v1.Join"> & {
    * @generated from field: repeated fixed64 departure_proofs = 18;
    */
   departureProofs: bigint[];
+
+  /**
+   * The program's epoch when the application asked to join. The server then refuses the API writes of earlier epochs,
+   * and never refuses the Join for its epoch. It may be unset for epoch 0, and has no effect on a resume.
+   *
+   * @generated from field: rollcall.v1.WriteEpoch write_epoch = 19;
+   */
+  writeEpoch?: WriteEpoch | undefined;
 };
 
 /**
@@ -280,6 +288,32 @@ export type Join = Message<"rollcall.v1.Join"> & {
  */
 export const JoinSchema: GenMessage<Join> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 3);
+
+/**
+ * WriteEpoch has the query parameters `client` and `epoch` of a program's API writes.
+ *
+ * @generated from message rollcall.v1.WriteEpoch
+ */
+export type WriteEpoch = Message<"rollcall.v1.WriteEpoch"> & {
+  /**
+   * At most 256 bytes.
+   *
+   * @generated from field: string client_id = 1;
+   */
+  clientId: string;
+
+  /**
+   * @generated from field: uint64 epoch = 2;
+   */
+  epoch: bigint;
+};
+
+/**
+ * Describes the message rollcall.v1.WriteEpoch.
+ * Use `create(WriteEpochSchema)` to create a new message.
+ */
+export const WriteEpochSchema: GenMessage<WriteEpoch> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 4);
 
 /**
  * Update changes the membership's entry.
@@ -303,7 +337,7 @@ export type Update = Message<"rollcall.v1.Update"> & {
  * Use `create(UpdateSchema)` to create a new message.
  */
 export const UpdateSchema: GenMessage<Update> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 4);
+  messageDesc(file_rollcall_v1_device, 5);
 
 /**
  * Leave hangs up. It is idempotent, and works on a connection that has not resumed.
@@ -335,7 +369,7 @@ export type Leave = Message<"rollcall.v1.Leave"> & {
  * Use `create(LeaveSchema)` to create a new message.
  */
 export const LeaveSchema: GenMessage<Leave> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 5);
+  messageDesc(file_rollcall_v1_device, 6);
 
 /**
  * KeepAlive restarts the lease. The answer is a RosterDelta with every origin's confirmation, or an
@@ -351,7 +385,7 @@ export type KeepAlive = Message<"rollcall.v1.KeepAlive"> & {
  * Use `create(KeepAliveSchema)` to create a new message.
  */
 export const KeepAliveSchema: GenMessage<KeepAlive> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 6);
+  messageDesc(file_rollcall_v1_device, 7);
 
 /**
  * KeyBundle carries one media key, encrypted for each recipient.
@@ -398,7 +432,7 @@ export type KeyBundle = Message<"rollcall.v1.KeyBundle"> & {
  * Use `create(KeyBundleSchema)` to create a new message.
  */
 export const KeyBundleSchema: GenMessage<KeyBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 7);
+  messageDesc(file_rollcall_v1_device, 8);
 
 /**
  * KeyRequest asks senders for their current and pending keys. From the server, it lists the members
@@ -425,7 +459,7 @@ export type KeyRequest = Message<"rollcall.v1.KeyRequest"> & {
  * Use `create(KeyRequestSchema)` to create a new message.
  */
 export const KeyRequestSchema: GenMessage<KeyRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 8);
+  messageDesc(file_rollcall_v1_device, 9);
 
 /**
  * KeyAcknowledgement answers a frame that has `acknowledge_keys`, after its keys are installed.
@@ -446,7 +480,7 @@ export type KeyAcknowledgement = Message<"rollcall.v1.KeyAcknowledgement"> & {
  * Use `create(KeyAcknowledgementSchema)` to create a new message.
  */
 export const KeyAcknowledgementSchema: GenMessage<KeyAcknowledgement> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 9);
+  messageDesc(file_rollcall_v1_device, 10);
 
 /**
  * @generated from message rollcall.v1.IdentityRequest
@@ -463,7 +497,7 @@ export type IdentityRequest = Message<"rollcall.v1.IdentityRequest"> & {
  * Use `create(IdentityRequestSchema)` to create a new message.
  */
 export const IdentityRequestSchema: GenMessage<IdentityRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 10);
+  messageDesc(file_rollcall_v1_device, 11);
 
 /**
  * @generated from message rollcall.v1.ServerFrame
@@ -525,7 +559,7 @@ export type ServerFrame = Message<"rollcall.v1.ServerFrame"> & {
  * Use `create(ServerFrameSchema)` to create a new message.
  */
 export const ServerFrameSchema: GenMessage<ServerFrame> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 11);
+  messageDesc(file_rollcall_v1_device, 12);
 
 /**
  * @generated from message rollcall.v1.ServerMessage
@@ -604,7 +638,7 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
  * Use `create(ServerMessageSchema)` to create a new message.
  */
 export const ServerMessageSchema: GenMessage<ServerMessage> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 12);
+  messageDesc(file_rollcall_v1_device, 13);
 
 /**
  * Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
@@ -657,7 +691,7 @@ export type Welcome = Message<"rollcall.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 13);
+  messageDesc(file_rollcall_v1_device, 14);
 
 /**
  * ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
@@ -686,7 +720,7 @@ export type ResumeMark = Message<"rollcall.v1.ResumeMark"> & {
  * Use `create(ResumeMarkSchema)` to create a new message.
  */
 export const ResumeMarkSchema: GenMessage<ResumeMark> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 14);
+  messageDesc(file_rollcall_v1_device, 15);
 
 /**
  * @generated from message rollcall.v1.Reply
@@ -720,7 +754,7 @@ export type Reply = Message<"rollcall.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 15);
+  messageDesc(file_rollcall_v1_device, 16);
 
 /**
  * Member is a roster entry. The device computes the membership ID from it.
@@ -774,7 +808,7 @@ export type Member = Message<"rollcall.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 16);
+  messageDesc(file_rollcall_v1_device, 17);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -808,7 +842,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 17);
+  messageDesc(file_rollcall_v1_device, 18);
 
 /**
  * RosterVersion names one state of a roster on one node of a server.
@@ -834,7 +868,7 @@ export type RosterVersion = Message<"rollcall.v1.RosterVersion"> & {
  * Use `create(RosterVersionSchema)` to create a new message.
  */
 export const RosterVersionSchema: GenMessage<RosterVersion> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 18);
+  messageDesc(file_rollcall_v1_device, 19);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -870,7 +904,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 19);
+  messageDesc(file_rollcall_v1_device, 20);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -924,7 +958,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 20);
+  messageDesc(file_rollcall_v1_device, 21);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -967,7 +1001,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 21);
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -1001,7 +1035,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -1034,7 +1068,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 24);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -1051,7 +1085,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 24);
+  messageDesc(file_rollcall_v1_device, 25);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -1078,5 +1112,5 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 25);
+  messageDesc(file_rollcall_v1_device, 26);
 

@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/client"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// abandonLeave returns the query of a LeaveRoom whose connection closed without a response.
+func abandonLeave(t *testing.T) string {
+	queries := make(chan string, 1)
+	dialProxy := func(context.Context, string, string) (net.Conn, error) {
+		local, remote := net.Pipe()
+		go func() {
+			defer remote.Close()
+			queries <- requireValue(http.ReadRequest(bufio.NewReader(remote))).URL.RawQuery
+		}()
+		return local, nil
+	}
+	services := requireValue(client.NewServices(client.Options{ServerURL: "http://127.0.0.1:1", Token: client.NewStaticToken("token"), Dial: dialProxy}))
+	defer services.Close()
+	if _, err := services.Rooms.LeaveRoom(t.Context(), &pb.LeaveRoomRequest{}); err == nil {
+		t.Fatal("LeaveRoom succeeded without a response")
+	}
+	return <-queries
+}
+
+func TestAbandonedLeaveRoomEndsNoLaterCall(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		query := abandonLeave(t) // No API write may follow, because it would state the new epoch too.
+		bob := f.joinSender(0, "bob")
+		services := requireValue(client.NewServices(f.newOptions(0, "bob")))
+		defer services.Close()
+		ctx, delayed := connect.NewClientContext(t.Context())
+		delayed.RequestHeader().Set("Rollcall-Write-Epoch", query) // It overrides the query of the URL.
+		request := &pb.LeaveRoomRequest{RoomId: f.roomID}
+		if _, err := services.Rooms.LeaveRoom(ctx, request); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Fatalf("the abandoned LeaveRoom returned %v, expected unavailable", err)
+		}
+		time.Sleep(time.Second)
+		requireEqual(t, "phase after the abandoned LeaveRoom", bob.GetState().Phase, client.Joined)
+		requireValue(services.Rooms.LeaveRoom(t.Context(), request))
+		time.Sleep(time.Second)
+		requireEqual(t, "phase after a new LeaveRoom", bob.GetState().Phase, client.Ended)
+	})
+}
