@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,45 +17,53 @@ import (
 // limits.RosterFreshness is for the leave's transit to the server.
 const maxFrameAge = limits.RosterFreshness - time.Second
 
-// maxByteTransferTime is that of 16 kbit/s. A frame whose size explains its age is not late: the frames behind it would take as long.
-const maxByteTransferTime = 500 * time.Microsecond
-
 type datedFrame struct {
 	frame  *pb.ServerFrame
 	dating clock.Dating
 }
 
-// lateFrameBuffer holds a late frame that lists a member, and the frames after it, until they show which members have left.
+// lateFrameBuffer holds a late frame that lists another member, and the frames after it, until they show which members have left.
 type lateFrameBuffer struct {
-	frames    []datedFrame
-	size      int
-	startedAt clock.Time
+	frames []datedFrame
+	size   int
+	// lateSince is the arrival of the first of the present consecutive late frames, or zero. A late frame that was written
+	// after it shows a standing delay, which buffering would only double.
+	lateSince clock.Time
 }
 
-// mustBuffer reports whether frame must pass through addFrame.
+// mustBuffer reports whether frame must pass through addFrame. It must be called for every frame, since it updates lateSince.
 func (b *lateFrameBuffer) mustBuffer(frame *pb.ServerFrame, dating clock.Dating, now clock.Time) bool {
-	age := now.Sub(dating.WrittenAt)
-	return len(b.frames) > 0 || age > maxFrameAge && slices.ContainsFunc(frame.Messages, hasMember) && age > time.Duration(proto.Size(frame))*maxByteTransferTime
+	if now.Sub(dating.WrittenAt) <= maxFrameAge {
+		b.lateSince = 0
+	} else if b.lateSince == 0 {
+		b.lateSince = now
+	}
+	return len(b.frames) > 0 || dating.WrittenAt < b.lateSince && slices.ContainsFunc(frame.Messages, mayAddMember)
 }
 
-func hasMember(message *pb.ServerMessage) bool {
-	return message.GetSnapshot() != nil || len(message.GetDelta().GetMembers()) > 0
+// mayAddMember is false for a snapshot of one member, which is the device's own.
+func mayAddMember(message *pb.ServerMessage) bool {
+	return len(message.GetSnapshot().GetMembers()) > 1 || len(message.GetDelta().GetMembers()) > 0
 }
+
+func isErrorMessage(message *pb.ServerMessage) bool { return message.GetError() != nil }
 
 // addFrame buffers a copy of frame. If frame ends the wait, it returns all buffered frames, without the members that have left.
+// Otherwise it returns only the errors of frame, since the connection may close after one.
 func (b *lateFrameBuffer) addFrame(frame *pb.ServerFrame, dating clock.Dating, now clock.Time) (released []datedFrame) {
-	if len(b.frames) == 0 {
-		b.startedAt = now
+	frame = proto.CloneOf(frame)
+	b.frames, b.size = append(b.frames, datedFrame{frame, dating}), b.size+proto.Size(frame)
+	endsMembership := slices.ContainsFunc(frame.Messages, func(message *pb.ServerMessage) bool { return message.GetMembershipEnded() != nil })
+	if dating.WrittenAt < b.lateSince && !endsMembership && b.size <= limits.MaxServerFrameSize {
+		for _, message := range frame.Messages {
+			if isErrorMessage(message) {
+				released = append(released, datedFrame{&pb.ServerFrame{Messages: []*pb.ServerMessage{message}}, dating})
+			}
+		}
+		frame.Messages = slices.DeleteFunc(frame.Messages, isErrorMessage)
+		return released
 	}
-	b.frames, b.size = append(b.frames, datedFrame{proto.CloneOf(frame), dating}), b.size+proto.Size(frame)
-	mayBeLast := slices.ContainsFunc(frame.Messages, func(message *pb.ServerMessage) bool {
-		return message.GetMembershipEnded() != nil || message.GetError() != nil
-	})
-	// startedAt ends the wait on a link on which every frame is late.
-	if dating.WrittenAt < min(now.Add(-maxFrameAge), b.startedAt) && !mayBeLast && b.size <= limits.MaxServerFrameSize {
-		return nil
-	}
-	released, *b = b.frames, lateFrameBuffer{}
+	released, b.frames, b.size = b.frames, nil, 0
 	omitRemovedMembers(released)
 	return released
 }
@@ -77,6 +87,12 @@ func omitRemovedMembers(frames []datedFrame) {
 				for _, removal := range body.Delta.Removals {
 					delete(byHandle, removal.Handle)
 				}
+			case *pb.ServerMessage_MembershipEnded:
+				// No removal follows, so only the device's own entry is kept, which a snapshot needs.
+				maps.DeleteFunc(byHandle, func(_ uint32, member *pb.Member) bool {
+					return !bytes.Equal(member.PublicKey, body.MembershipEnded.PublicKey)
+				})
+				continue
 			default:
 				continue
 			}

@@ -11,11 +11,19 @@
 | Rejected | Why |
 | --- | --- |
 | Close the connection | The age is an upper bound, so each device whose `Hello` waits 4 s on an overloaded server would redial for ever. |
-| Buffer frames of every size | Two tests of slow links failed: the roster waited for the keys behind it. |
+| Apply the frame to the keys, and hide its members from the roster | A server could then give keys to a member that no roster shows, by dating its frames early. |
 
-**Cost.** One more keep-alive, and up to a round trip, after such a frame.
+**Cost.** One more keep-alive. Keys and removals behind such a frame wait with it, until the link has delivered its backlog.
 
-**Not covered.** A frame is [applied at once](../test/known-issues/large-late-frame-adds-a-leaver) if it could have taken its time at 16 kbit/s, which for 6.2 s means over 12 KB. A second delay of over 4 s, the end of the membership or an error ends the wait too.
-The SDKs of release 0.2 do not wait.
+## Three faults of that fix
 
-**Tests.** `TestLateFrameAddsNoMemberThatHasLeft` and `web/test/unit/late-frames.test.ts`.
+| Found by | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| A model tester | Two devices with a constant downlink delay of 4.3 s could not decrypt each other for 4.1 s after a join and a removal (P5) | Each addition began a wait, which doubled the delay | A frame does not wait if it was written after an earlier late frame arrived, with no recent one between them |
+| A model tester | A device added a member 7.1 s after its leave, if its server restarted during the stall | The stopping server's `Error` ended the wait | An error passes the buffer alone. `MembershipEnded` omits the buffered additions |
+| A model developer | A frame of over 12 KB was applied at once | A slow link would explain its age | The size no longer counts. A snapshot with only the device's own entry does not wait |
+
+**Not covered.** [A second delay in a row](../test/known-issues/repeated-stall-adds-a-leaver) looks like a standing one when its first frame arrives. Under a standing delay of over 5 s, a device can only add members
+that may have left, or add none. An addition just as a standing delay begins still waits once. The SDKs of release 0.2 do not wait.
+
+**Tests.** `TestLateFrameAddsNoMemberThatHasLeft`, `TestOnlyAStandingDelayLetsALateFrameAddAMember` and `web/test/unit/late-frames.test.ts`.

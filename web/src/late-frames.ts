@@ -1,14 +1,13 @@
 // Keeps a delayed frame from adding a member that has left since. See "Dating" in docs/protocol.md.
 
-import { toBinary } from "@bufbuild/protobuf";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { areBytesEqual } from "./bytes.js";
 import { second } from "./clock.js";
 import type { FrameDates } from "./dating.js";
 import { type Member, type ServerFrame, ServerFrameSchema } from "./generated/rollcall/v1/device_pb.js";
 
 /** The age beyond which a frame is late. The rest of P3's 5 s is for a leave's transit to the server. */
 const maxFrameAge = 4 * second;
-/** That of 16 kbit/s. A frame whose size explains its age is not late: the frames behind it would take as long. */
-const maxByteTransferTime = second / 2_000;
 
 const computeSize = (frame: ServerFrame): number => toBinary(ServerFrameSchema, frame).length;
 
@@ -17,11 +16,15 @@ export interface DatedFrame {
   readonly dates: FrameDates;
 }
 
-/** Holds a late frame that lists a member, and the frames after it, until they show which members have left. */
+/** Holds a late frame that lists another member, and the frames after it, until they show which members have left. */
 export class LateFrameBuffer {
   readonly #frames: DatedFrame[] = [];
   #size = 0;
-  #startedAt = 0;
+  /**
+   * The arrival of the first of the present consecutive late frames, or 0. A late frame that was written after it shows
+   * a standing delay, which buffering would only double.
+   */
+  #lateSince = 0;
 
   constructor(private readonly maxSize: number) {}
 
@@ -29,29 +32,34 @@ export class LateFrameBuffer {
     return this.#frames.length;
   }
 
-  /** Returns the frames to apply now, in order. */
+  /** Returns the frames to apply now, in order. An error does not wait, since the connection may close after it. */
   addFrame(added: DatedFrame, now: number): DatedFrame[] {
     const { frame, dates } = added;
+    this.#lateSince = now - dates.writtenAt > maxFrameAge ? this.#lateSince || now : 0;
+    const mustWait = dates.writtenAt < this.#lateSince;
     if (this.#frames.length === 0) {
-      const age = now - dates.writtenAt;
-      if (age <= maxFrameAge || !hasMember(frame) || age <= computeSize(frame) * maxByteTransferTime) return [added];
-      this.#startedAt = now;
+      if (!mustWait || !mayAddMember(frame)) return [added];
       this.#size = 0;
     }
     this.#frames.push(added);
     this.#size += computeSize(frame);
-    const mayBeLast = frame.messages.some(({ body }) => body.case === "membershipEnded" || body.case === "error");
-    // `#startedAt` ends the wait on a link on which every frame is late.
-    const isLate = dates.writtenAt < Math.min(now - maxFrameAge, this.#startedAt);
-    if (isLate && !mayBeLast && this.#size <= this.maxSize) return [];
+    const endsMembership = frame.messages.some(({ body }) => body.case === "membershipEnded");
+    if (mustWait && !endsMembership && this.#size <= this.maxSize) {
+      const messages = frame.messages.filter(({ body }) => body.case === "error");
+      frame.messages = frame.messages.filter(({ body }) => body.case !== "error");
+      return messages.length > 0 ? [{ frame: create(ServerFrameSchema, { messages }), dates }] : [];
+    }
     omitRemovedMembers(this.#frames);
     return this.#frames.splice(0);
   }
 }
 
-function hasMember({ messages }: ServerFrame): boolean {
+/** A snapshot of one member has only the device's own. */
+function mayAddMember({ messages }: ServerFrame): boolean {
   return messages.some(
-    ({ body }) => body.case === "snapshot" || (body.case === "delta" && body.value.members.length > 0),
+    ({ body }) =>
+      (body.case === "snapshot" && body.value.members.length > 1) ||
+      (body.case === "delta" && body.value.members.length > 0),
   );
 }
 
@@ -61,6 +69,12 @@ function omitRemovedMembers(frames: readonly DatedFrame[]): void {
   const rosters: { members: Member[] }[] = [];
   const byHandle = new Map<number, Member>();
   for (const { body } of frames.flatMap(({ frame }) => frame.messages)) {
+    if (body.case === "membershipEnded") {
+      // No removal follows, so only the device's own entry is kept, which a snapshot needs.
+      for (const [handle, { publicKey }] of byHandle) {
+        if (!areBytesEqual(publicKey, body.value.publicKey)) byHandle.delete(handle);
+      }
+    }
     if (body.case === "snapshot") byHandle.clear();
     else if (body.case === "delta") for (const { handle } of body.value.removals) byHandle.delete(handle);
     else continue;

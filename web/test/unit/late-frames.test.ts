@@ -1,7 +1,7 @@
 // Frames that a retransmission has delayed, against a scripted server in virtual time.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { second } from "../../src/clock.js";
 import { joinCall } from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
@@ -24,4 +24,57 @@ test("a late frame adds no member that has left", async () => {
   await waitUntil("a roster change", 5_000, () => userIds.length > 0);
   assert.deepEqual(userIds, ["@peer3:b"]);
   call.close();
+});
+
+const createMember = (handle: number) => ({
+  handle,
+  userId: `@peer${handle}:b`,
+  deviceId: "device",
+  publicKey: new Uint8Array(32).fill(handle),
+  applicationData: new Uint8Array(256),
+});
+const createAddition = (...handles: number[]) => ({
+  body: { case: "delta" as const, value: { members: handles.map(createMember) } },
+});
+
+/** Returns a call that has received nothing for 6.2 s, and the `stamp` of a frame from before that. */
+async function joinStalledCall(context: TestContext) {
+  const joined = await joinCall();
+  context.after(() => joined.call.close());
+  const userIds: string[] = [];
+  joined.call.on("roster", (changes) => userIds.push(...changes.map(({ member }) => member.userId)));
+  const stamp = { notBeforeUs: BigInt(joined.clock.now) };
+  await joined.clock.advance(6.2 * second);
+  return { ...joined, userIds, stamp };
+}
+
+for (const [name, messages] of Object.entries({
+  "of over 12 KB": [createAddition(...Array.from({ length: 100 }, (_, index) => index + 2))],
+  "with an error": [createAddition(2, 3), { body: { case: "error" as const, value: {} } }],
+})) {
+  test(`a late frame ${name} adds no member that has left`, async (context) => {
+    const { clock, socket, userIds, stamp } = await joinStalledCall(context);
+    socket.deliverFrame({ stamp, messages });
+    socket.deliverFrame({ stamp, messages: [{ body: { case: "delta", value: { removals: [{ handle: 2 }] } } }] });
+    socket.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now) } });
+    await waitUntil("a roster change", 5_000, () => userIds.includes("@peer3:b"));
+    assert.ok(!userIds.includes("@peer2:b"), "the roster has added the departed member");
+  });
+}
+
+test("a late frame adds no member before the end of the membership", async (context) => {
+  const { call, socket, publicKey, userIds, stamp } = await joinStalledCall(context);
+  socket.deliverFrame({ stamp, messages: [createAddition(2)] });
+  socket.deliverFrame({ stamp, messages: [{ body: { case: "membershipEnded", value: { publicKey } } }] });
+  await waitUntil("the end of the call", 5_000, () => call.getState().phase === "ended");
+  assert.ok(!userIds.includes("@peer2:b"), "the roster has added the member");
+});
+
+test("a standing delay buffers no frame", async (context) => {
+  const { clock, socket, userIds, stamp } = await joinStalledCall(context);
+  socket.deliverFrame({ stamp });
+  const notBeforeUs = BigInt(clock.now);
+  await clock.advance(4.3 * second);
+  socket.deliverFrame({ stamp: { notBeforeUs }, messages: [createAddition(2)] });
+  await waitUntil("the addition", 5_000, () => userIds.includes("@peer2:b"));
 });
