@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -121,6 +122,9 @@ func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest,
 	err = current.store.Backup(output, store.Attachment{Name: directory.FallbackFileName, Content: s.Directory.Get().EncodeFile()})
 	if isDiskFull(err) {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "the server's data_directory has no space for the backup: %v", err)
+	}
+	if errors.Is(err, store.ErrBackupStalled) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v; take another", err)
 	}
 	if err != nil {
 		return err

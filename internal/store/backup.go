@@ -3,7 +3,6 @@ package store
 import (
 	"archive/tar"
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,13 +11,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
-	// checkpointDirectory, inside the store's directory, holds the checkpoints of running backups.
+	// checkpointDirectory, inside the store's directory, holds the checkpoints of running backups, and staged imports.
 	checkpointDirectory = "checkpoints"
 	// checksumEntry ends an archive with the SHA-256 of the names, sizes and contents before it. Tar
 	// alone does not notice a cut between two entries, nor Pebble a damaged end of its log.
@@ -29,6 +29,9 @@ const (
 	maxCheckpointAttemptCount = 5
 )
 
+// ErrBackupStalled is the result of a backup that a purge has aborted.
+var ErrBackupStalled = fmt.Errorf("the backup was aborted, because its output blocked for %v while deleted data had to be purged", backupStallTimeout)
+
 // Attachment is a file of a backup that is not part of the database. Restore puts it in the store's directory.
 type Attachment struct {
 	Name    string
@@ -37,11 +40,37 @@ type Attachment struct {
 
 // Backup writes a consistent copy of the store to output as a tar archive, while writes continue.
 // The copy has every batch that was applied before the call, and valid checksums throughout.
-// A slow output does not delay Close.
+// A slow output does not delay Close. It delays a purge, which aborts the backup if output blocks for backupStallTimeout.
 func (s *Store) Backup(output io.Writer, attachments ...Attachment) error {
+	checkpoint := s.reserveDirectory()
+	// The pipe lets the goroutine close and remove its files while a write to output blocks.
+	reader, writer := io.Pipe()
+	var archiver sync.WaitGroup
+	defer archiver.Wait()
+	defer reader.Close()
+	archiver.Go(func() {
+		defer s.releaseDirectory(checkpoint)
+		writer.CloseWithError(s.writeArchive(writer, checkpoint.path, attachments))
+	})
+	_, err := io.Copy(abortableWriter{output, checkpoint, writer}, reader)
+	return err
+}
+
+// abortableWriter sets checkpoint.abortWrite during each write to output.
+type abortableWriter struct {
+	output     io.Writer
+	checkpoint *temporaryDirectory
+	source     *io.PipeWriter
+}
+
+func (w abortableWriter) Write(data []byte) (int, error) {
+	w.checkpoint.abortWrite.Store(new(func() { w.source.CloseWithError(ErrBackupStalled) }))
+	defer w.checkpoint.abortWrite.Store(nil)
+	return w.output.Write(data)
+}
+
+func (s *Store) writeArchive(output io.Writer, checkpoint string, attachments []Attachment) error {
 	fileSystem := s.options.FS
-	checkpoint := fileSystem.PathJoin(s.options.Directory, checkpointDirectory, rand.Text())
-	defer func() { _ = fileSystem.RemoveAll(checkpoint) }() // otherwise the next Open removes it
 	if err := s.createVerifiedCheckpoint(checkpoint); err != nil {
 		return err
 	}
@@ -102,11 +131,6 @@ func (s *Store) createCheckpoint(directory string) (sequenceNumber uint64, _ err
 	sequenceNumber = getSequenceNumber(s.db)
 	err := s.db.Checkpoint(directory, pebble.WithFlushedWAL())
 	return sequenceNumber, errors.Join(s.GetError(), err)
-}
-
-// removeCheckpoints deletes what a crash during a backup left behind.
-func (s *Store) removeCheckpoints() error {
-	return s.options.FS.RemoveAll(s.options.FS.PathJoin(s.options.Directory, checkpointDirectory))
 }
 
 func archiveFile(archive *tar.Writer, checksum hash.Hash, fileSystem vfs.FS, path string) error {

@@ -72,7 +72,7 @@ type pendingWrites struct {
 // The view must be closed before s, and before the next view is used.
 func (s *Store) NewOverlay(log Log) (view *Store, overlay *Overlay) {
 	overlay = &Overlay{log: log, rows: btreemap.New[[]byte, pendingRow](overlayDegree, bytes.Compare)}
-	view = &Store{db: s.db, options: s.options, failure: s.failure, recycling: s.recycling, purges: s.purges, overlay: overlay}
+	view = &Store{db: s.db, options: s.options, failure: s.failure, recycling: s.recycling, purges: s.purges, temporary: s.temporary, overlay: overlay}
 	view.pages.store, view.pages.writerProgress.L = view, &view.pages.mutex
 	return view, overlay
 }

@@ -130,6 +130,9 @@ func (s *Store) purge(ctx context.Context, timer clock.Clock, request []byte) er
 	if err := s.waitForTableRemoval(ctx, timer); err != nil {
 		return err
 	}
+	if err := s.purgeTemporaryDirectories(ctx, timer); err != nil {
+		return err
+	}
 	batch := s.NewBatch()
 	batch.putRow([]byte(purgeDoneKey), request)
 	return s.Apply(batch)

@@ -66,6 +66,7 @@ type Store struct {
 	pages     pageFile
 	recycling *logRecycling
 	purges    *purgeProgress
+	temporary *temporaryDirectories
 	// overlay is nil unless the store is the result of NewOverlay.
 	overlay *Overlay
 	watch   atomic.Pointer[RoomWatch]
@@ -105,7 +106,7 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.checkFormat(), s.removeCheckpoints(), s.pages.remove()); err != nil {
+	if err := errors.Join(s.checkFormat(), s.removeUnusedDirectories(), s.pages.remove()); err != nil {
 		_ = s.Close() // err is the cause
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
@@ -114,6 +115,7 @@ func openStore(options Options) (*Store, error) {
 
 func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}, purges: &purgeProgress{}}
+	s.temporary = &temporaryDirectories{byName: map[string]*temporaryDirectory{}}
 	s.pages.store, s.pages.writerProgress.L = s, &s.pages.mutex
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -80,7 +79,7 @@ func readField(input *bufio.Reader, buffer *bytes.Buffer) ([]byte, error) {
 // Import is a complete transfer on disk, which has no effect until Install.
 type Import struct {
 	store     *Store
-	directory string
+	directory *temporaryDirectory
 	paths     []string
 	// recordCounts has the length of each segment of the own log, by incarnation.
 	recordCounts map[string]uint64
@@ -89,8 +88,8 @@ type Import struct {
 // StageImport reads the output of Export.WriteRows. The caller must Discard the result, after Install too.
 func (s *Store) StageImport(input *bufio.Reader) (*Import, error) {
 	fileSystem := s.options.FS
-	staged := &Import{store: s, directory: fileSystem.PathJoin(s.options.Directory, checkpointDirectory, rand.Text()), recordCounts: map[string]uint64{}}
-	err := fileSystem.MkdirAll(staged.directory, 0o700)
+	staged := &Import{store: s, directory: s.reserveDirectory(), recordCounts: map[string]uint64{}}
+	err := fileSystem.MkdirAll(staged.directory.path, 0o700)
 	if err == nil {
 		err = staged.readRows(input)
 	}
@@ -138,7 +137,7 @@ func (i *Import) readRows(input *bufio.Reader) (err error) {
 
 func (i *Import) createTable() (*sstable.Writer, error) {
 	fileSystem := i.store.options.FS
-	path := fileSystem.PathJoin(i.directory, fmt.Sprintf("%d.sst", len(i.paths)))
+	path := fileSystem.PathJoin(i.directory.path, fmt.Sprintf("%d.sst", len(i.paths)))
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
@@ -159,4 +158,4 @@ func (i *Import) Install() error {
 }
 
 // Discard removes the files of the transfer.
-func (i *Import) Discard() { _ = i.store.options.FS.RemoveAll(i.directory) } // Otherwise the next Open does.
+func (i *Import) Discard() { i.store.releaseDirectory(i.directory) }
