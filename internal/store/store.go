@@ -61,6 +61,7 @@ func (o Options) withDefaults() Options {
 // Close begins.
 type Store struct {
 	db        *pebble.DB
+	lock      *pebble.Lock
 	options   Options
 	failure   *failure
 	pages     pageFile
@@ -106,21 +107,35 @@ func openStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(s.checkFormat(), s.removeUnusedDirectories(), s.pages.remove()); err != nil {
+	if err := s.checkFormat(); err != nil {
 		_ = s.Close() // err is the cause
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
 	return s, nil
 }
 
-func openDatabase(options Options, mustBeNew bool) (*Store, error) {
+func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}, purges: &purgeProgress{}}
 	s.temporary = &temporaryDirectories{byName: map[string]*temporaryDirectory{}}
 	s.pages.store, s.pages.writerProgress.L = s, &s.pages.mutex
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)
 	}
+	if s.lock, err = pebble.LockDirectory(options.Directory, options.FS); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+	}
+	defer func() {
+		if err != nil {
+			_ = s.lock.Close() // err is the cause
+		}
+	}()
+	// pebble.Open needs free space, which the temporary files of a crashed process may occupy.
+	previousNames, err := options.FS.List(options.Directory)
+	if err := errors.Join(err, s.removeUnusedDirectories(), s.pages.remove()); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
+	}
 	pebbleOptions := &pebble.Options{
+		Lock:                        s.lock,
 		FS:                          failStopFS{FS: options.FS, failure: s.failure, recycling: s.recycling, checkpointRoot: options.FS.PathJoin(options.Directory, checkpointDirectory)},
 		Logger:                      pebbleLogger{options.Logger},
 		ErrorIfExists:               mustBeNew,
@@ -153,6 +168,7 @@ func openDatabase(options Options, mustBeNew bool) (*Store, error) {
 		err = cause
 	}
 	if err != nil {
+		removeFilesOfFailedOpen(options, previousNames)
 		return nil, fmt.Errorf("open the store in %s: %w", options.Directory, err)
 	}
 	s.db = db
@@ -261,7 +277,7 @@ func (s *Store) Close() error {
 	if s.overlay != nil {
 		return s.GetError()
 	}
-	err := s.db.Close()
+	err := errors.Join(s.db.Close(), s.lock.Close())
 	return errors.Join(s.GetError(), err)
 }
 
