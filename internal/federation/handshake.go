@@ -236,26 +236,13 @@ func (n *Network) requestService(socket net.Conn, hello *pb.LinkHello) (*connect
 	return c, err
 }
 
-// inboundHandshake is an entry of Network.handshakes.
-type inboundHandshake struct{ cancel context.CancelFunc }
-
-// admitHandshake returns the context of an inbound handshake. Cancelling the oldest one at the limit
-// means that connections that stay silent cannot keep peers out.
+// admitHandshake returns the context of an inbound handshake.
 func (n *Network) admitHandshake(ctx context.Context) (_ context.Context, finish func()) {
 	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
-	entry := &inboundHandshake{cancel}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if len(n.handshakes) == maxHandshakeCount {
-		n.handshakes[0].cancel()
-		n.handshakes = slices.Delete(n.handshakes, 0, 1)
-	}
-	n.handshakes = append(n.handshakes, entry)
+	ctx, release := n.handshakes.AdmitHandshake(ctx, maxHandshakeCount)
 	return ctx, func() {
+		release()
 		cancel()
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		n.handshakes = slices.DeleteFunc(n.handshakes, func(other *inboundHandshake) bool { return other == entry })
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/platform/admission"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -72,7 +73,7 @@ type Network struct {
 	peers map[string]*peer
 	// knownDirectory is the directory whose servers all have an entry in peers.
 	knownDirectory *directory.Directory
-	handshakes     []*inboundHandshake // oldest first
+	handshakes     admission.HandshakeLimiter
 	relays         map[*relay]struct{}
 	lastLinkNumber uint64
 	// relayTargets are the peers that the latest queries named, sorted.

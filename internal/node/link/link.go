@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/kdf"
+	"github.com/rollcall/rollcall/internal/platform/admission"
 )
 
 // Purpose says what a connection carries. An incompatible change of its content gets a new name.
@@ -52,9 +53,11 @@ var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer,
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.
 	handshakeTimeout = 2 * time.Second
-	// maxHandshakeCount bounds the accepted connections that no listener has taken yet.
+	// maxHandshakeCount bounds inbound handshakes. One more cancels the oldest.
 	maxHandshakeCount = 1024
-	acceptRetryDelay  = 100 * time.Millisecond
+	// maxPendingCount bounds the accepted connections that no listener has taken yet, authenticated or not.
+	maxPendingCount  = 2 * maxHandshakeCount
+	acceptRetryDelay = 100 * time.Millisecond
 )
 
 // ErrOtherServer marks an address at which a node with another key file or server name listens.
@@ -77,7 +80,8 @@ type Endpoint struct {
 	config    *tls.Config
 	accepted  map[Purpose]chan net.Conn
 	// spares maps an address to the chan net.Conn on which KeepSpare offers its connection.
-	spares sync.Map
+	spares     sync.Map
+	handshakes admission.HandshakeLimiter
 }
 
 // New derives the credential from options, and returns an Endpoint that uses it.
@@ -158,7 +162,7 @@ func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (n
 
 // Serve authenticates the connections of listener and passes each to a listener of its purpose, until ctx ends. It closes listener.
 func (e *Endpoint) Serve(ctx context.Context, listener net.Listener) {
-	AcceptConnections(ctx, listener, maxHandshakeCount, func(socket net.Conn) {
+	AcceptConnections(ctx, listener, maxPendingCount, func(socket net.Conn) {
 		isDelivered := e.deliverSocket(ctx, socket)
 		if !isDelivered {
 			socket.Close()
@@ -197,7 +201,10 @@ func (e *Endpoint) deliverSocket(ctx context.Context, socket net.Conn) bool {
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	accepted := tls.Server(socket, e.config)
-	if err := accepted.HandshakeContext(handshakeContext); err != nil {
+	handshakeContext, finish := e.handshakes.AdmitHandshake(handshakeContext, maxHandshakeCount)
+	err := accepted.HandshakeContext(handshakeContext)
+	finish()
+	if err != nil {
 		return false // The dialer reports the cause.
 	}
 	purpose := Purpose(accepted.ConnectionState().NegotiatedProtocol)
