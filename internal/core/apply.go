@@ -204,6 +204,9 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *event.Event, source eventSource, isHistory bool) {
 	switch content := applied.Body.Content.(type) {
 	case *pb.Event_CallEntry:
+		if writer == r.Own && (source == fromPeer || source == fromCheckpoint) {
+			e.calls.RestoreEntryParents(applied)
+		}
 		// The tombstone makes a leave final in every order of arrival.
 		isLive := writer.Entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil
 		isApplied := isLive && e.applyEntry(r, writer, applied, isHistory)

@@ -172,6 +172,9 @@ func (r *room) mayLackBacklog() bool {
 			return true
 		}
 	}
+	if r.hasDeferredDecision() && r.IsFetchingEventsOf(r.engine.options.ServerName) {
+		return true // A lost entry orders its rejoin against the backlog.
+	}
 	return r.IsFetchingControlEvents() || r.fetchedAdmissions != nil && r.isAwaitingSummary() || r.control.HasWork() || r.control.HasWaitingModeration()
 }
 

@@ -133,23 +133,54 @@ func (g *Graph) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
 	return false
 }
 
-// HasReplacedExitAfter reports whether userID has a leave, or an authorized kick or ban, that does not precede an entry with
+// HasReplacedExitAfter reports whether userID has a leave, or an unrevoked kick or ban, that does not precede an entry with
 // parentIDs. Unlike HasRoomExitAfter, it includes one that has lost to a concurrent join.
 func (g *Graph) HasReplacedExitAfter(userID string, parentIDs [][]byte) bool {
+	ancestor := noNode // It precedes the entry, so the event that it replaces needs no search.
 	for index := g.keys.At(g.findKey(userID)).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
 		g.countStep()
-		exit := *g.nodes.At(index)
-		if exit.getMembership() < membershipLeave || g.isRepetition(index) {
-			continue
-		}
-		if g.precedesEntry(index, parentIDs) {
-			break // The rest were attached before it.
-		}
-		if exit.sender == exit.key || g.HasTakenEffect(exit.id) {
+		switch exit := *g.nodes.At(index); {
+		case index == ancestor || exit.getMembership() >= membershipLeave && g.precedesEntry(index, parentIDs):
+			ancestor = exit.auth[authTarget]
+		case exit.getMembership() < membershipLeave || g.isRepetition(index) && g.precedesEntry(g.getOriginal(index), parentIDs):
+		case exit.sender == exit.key || g.isKeptExclusion(index):
 			return true
 		}
 	}
 	return false
+}
+
+// isKeptExclusion reports whether the kick or ban at index is in the resolved state, or was replaced and not revoked.
+func (g *Graph) isKeptExclusion(index nodeIndex) bool {
+	switch exit := *g.nodes.At(index); {
+	case g.hasTakenEffect(index):
+		return true
+	case !g.canRevoke(index) || g.isBypassedWithdrawal(index):
+		return false
+	case !g.isVersion3(g.current):
+		// Version 2 records no dropped events. An event that has lost to its own ancestor was dropped.
+		return !g.precedesEntry(g.keys.At(exit.key).current, [][]byte{exit.id[:]}) && g.isAuthorizedExclusion(index)
+	}
+	state, dropped := g.resolveWithDropped(g.listResolvedHeads())
+	g.sets.release(state)
+	defer g.sets.release(dropped)
+	return !g.sets.contains(dropped, index)
+}
+
+// isBypassedWithdrawal reports whether the event at index withdraws an invite, and no requested join of its target descends
+// from it. A target who is joined then needed no new join, so the withdrawal ended no stay in the room.
+func (g *Graph) isBypassedWithdrawal(index nodeIndex) bool {
+	exit := *g.nodes.At(index)
+	if exit.getMembership() != membershipLeave || g.nodes.At(exit.auth[authTarget]).getMembership() != membershipInvite {
+		return false
+	}
+	for later := g.keys.At(exit.key).latest; later > index; later = g.nodes.At(later).previousOfKey {
+		g.countStep()
+		if join := *g.nodes.At(later); join.getMembership() == membershipJoin && !g.isRepetition(later) && g.precedesEntry(index, [][]byte{join.id[:]}) {
+			return false
+		}
+	}
+	return true
 }
 
 // FindOwnMemberEvent returns the ID of the last join or leave that userID sent before beforeMs, by the clock of that user's server, or nil.

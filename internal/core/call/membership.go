@@ -198,7 +198,7 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	reason = cmp.Or(reason, member.getLateRemoval())
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
 		reason = omitRoomRemoval(member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room)))
-		if m.isStateComplete(member.room) && member.hasLateRoomExit() {
+		if m.isStateComplete(member.room) && member.hasLateRoomExit() && !m.awaitsLostEntry(member) {
 			reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 		}
 	}
