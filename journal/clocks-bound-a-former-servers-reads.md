@@ -17,11 +17,14 @@ each of its events from some server in that state. The server that kicks or bans
 | Positions in the exit event | They exceed its 8 KiB and its reserved quota, and show attendance to the leaver. With concurrent exits, no event is known to be the last. |
 | Positions in the leaver's mirrored log | They are lost if its mirrors are down, and a peer cannot verify one whose event is erased. |
 
-**Cost.** One row for each room and peer, which earlier releases ignore. A server that was unreachable before its own user left gets no stays from that time, and one that only a since revoked server had sent it can stay lost.
+**Cost.** One row for each room and peer, which earlier releases ignore. A server that was unreachable before its own user left gets no stays from that time.
 A cut link counts as up for 3 s, and events that were sent on it stay readable.
 
 **Not covered.** A peer [without a limit](../test/known-issues/exit-without-a-read-limit) still compares dates. Serving nothing would lose every earlier exit's stays under correct clocks too.
 In that comparison, an unban let a banned server's future-dated leave count up to the unban's date. The ban now caps it.
+
+**Revoked servers.** A model developer found that the limits lost a stay, under correct clocks, if only a since revoked server had sent it to the former server. In a room that a revoked server
+was ever in, a peer now also serves what the dates allow beyond the limit. There, a ban whose clock was ahead reveals a cut-off server's later stays again.
 
 **Refusal.** That omission was silent. Such a peer now names the streams that it ends only for a date. While a restored server lacks their next events, its exports and that room's history fail with the peer and the room.
 A stay that truly followed the exit, on a cut-off server, causes that too, and so can a hostile peer until it is revoked. It ends when another peer supplies the events, or a user joins the room again.

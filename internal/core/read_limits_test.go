@@ -108,3 +108,24 @@ func TestServerThatWasDownAtItsKickFetchesTheEarlierStays(t *testing.T) {
 		f.expectCallEventCounts(roomID, "@u:b", map[string]int{"c": 2})
 	})
 }
+
+// D3: c gets the second stay of a through b alone, so its read limit on a excludes that stay. R10: the third follows its exit.
+func TestRestoredFormerServerFetchesAStayThatARevokedServerRelayed(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, c, roomID := f.servers["a"], f.servers["c"], f.shareRoom(abc...)
+		a.visitCall("owner", roomID)
+		f.cut("a", "c")
+		time.Sleep(10 * time.Second)
+		a.visitCall("owner", roomID)
+		time.Sleep(10 * time.Second)
+		c.leaveRoom("u", roomID)
+		time.Sleep(10 * time.Second)
+		a.visitCall("owner", roomID)
+		f.expectCallEventCounts(roomID, "@owner:a", map[string]int{"a": 6, "c": 4})
+		f.revokeServer("b")
+		a.restart()
+		c.restartWithEmptyDisk()
+		time.Sleep(time.Minute)
+		f.expectCallEventCounts(roomID, "@owner:a", map[string]int{"a": 6, "c": 4})
+	})
+}

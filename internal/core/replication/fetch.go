@@ -291,6 +291,9 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 			page.Events = m.readEvents(reader, served, MaxPageSize)
 		case reader.getReadLimit().State == stream.ReadLimitClosed:
 			page.Events = m.readLimitedEvents(reader, served)
+			if len(page.Events) == 0 && r.hasRevokedSource() {
+				page.Events, page.Withheld = m.readFormerEvents(reader, served)
+			}
 		default:
 			page.Events, page.Withheld = m.readFormerEvents(reader, served)
 		}

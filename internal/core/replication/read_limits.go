@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -81,6 +82,12 @@ func (m *Machine) discardReadLimits(r *Room) {
 			m.setReadLimit(reader, stream.ReadLimit{})
 		}
 	}
+}
+
+// hasRevokedSource reports whether a server that was once in r is revoked. It serves no events, so the read limits of the
+// remaining peers may not cover what a former server had.
+func (r *Room) hasRevokedSource() bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(o *Origin) bool { return o.isRevoked() && o.wasAdmitted() })
 }
 
 // findTargetedParticipant returns the other participant of whose user decided sets the membership, or nil. A repetition decides nothing.
