@@ -15,7 +15,7 @@ since a moderator's server that has the leave names no membership. The rejoin al
 **Rejected.** The last predecessor alone fails after two rejoins in one cut. Waiting for the peers fails when the cut outlasts the device's outage.
 
 **Cost.** A join writes one more row and about 55 bytes to the mirrors, and a start reads one row for each membership. Until the event arrives, the
-rejoined device is in the call on its own side of the cut. A removal that [precedes the first join](earlier-removal-ends-a-rejoin.md) is exempt.
+rejoined device is in the call on its own side of the cut. A removal across a cut ends the rejoin even if it [precedes the first join](earlier-removal-ends-a-rejoin.md).
 A rejoin that an earlier release admitted has no record.
 
 **Tests.** `TestRemovalThatArrivesAfterARejoinEndsIt` and `TestCallEndThatArrivesAfterARejoinEndsItWithoutNamingIt`, in the simulation.

@@ -29,9 +29,6 @@ const (
 // signEvent completes body as this server's next event in r, which is nil for a create event.
 func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
-	if removal := body.GetCallRemoval(); removal != nil && len(body.RepeatedEvent) == 0 {
-		removal.CallPositions = r.EncodeCallPositions()
-	}
 	e.erasures.ExemptEvent(body)
 	e.coverErasedLeave(r, body)
 	if reference := e.timeReference.Load(); reference != nil && event.GetClass(body) == event.ClassCall {

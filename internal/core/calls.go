@@ -235,12 +235,7 @@ func (r roomState) HasMarkerReuseAfter(userID string, marker uint64, expiry *pb.
 // newRemovalFilter returns a predicate for the removals that precede the membership of expiry, although its control parents lack them.
 func (r roomState) newRemovalFilter(expiry *pb.Expiry) func(event.ID) bool {
 	return func(id event.ID) bool {
-		if slices.ContainsFunc(expiry.UndoneRemovalIds, func(undoneID []byte) bool { return bytes.Equal(undoneID, id[:]) }) {
-			return true
-		}
-		removal, err := r.engine.getStore().FindControlEvent(r.hash, id)
-		r.engine.checkStore(err)
-		return removal != nil && replication.PrecedesJoin(removal.Body, expiry.FirstJoin)
+		return slices.ContainsFunc(expiry.UndoneRemovalIds, func(undoneID []byte) bool { return bytes.Equal(undoneID, id[:]) })
 	}
 }
 

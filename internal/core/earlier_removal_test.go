@@ -53,11 +53,11 @@ func (f *testFederation) runRemovalSchedule(schedule removalSchedule, targetID s
 	}
 }
 
-func TestRemovalDuringACutEndsOnlyTheRejoinsOfAnEarlierJoin(t *testing.T) {
+func TestRemovalDuringACutEndsTheRejoinsOfAnEarlierJoin(t *testing.T) {
 	schedules := map[string]removalSchedule{
-		"later join":                       {joinStep: "after the removal"},
-		"earlier join":                     {joinStep: "before the removal", isEnded: true},
-		"known join under a lagging clock": {joinStep: "before the cut", moderatorOffset: -time.Hour, isEnded: true},
+		"unknown join under a lagging clock": {joinStep: "before the removal", moderatorOffset: -time.Hour, isEnded: true},
+		"earlier join":                       {joinStep: "before the removal", isEnded: true},
+		"known join under a lagging clock":   {joinStep: "before the cut", moderatorOffset: -time.Hour, isEnded: true},
 	}
 	for targetID, reason := range map[string]pb.LeaveReason{"": pb.LeaveReason_LEAVE_REASON_CALL_ENDED, "@u:b": pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL} {
 		for name, schedule := range schedules {

@@ -109,7 +109,7 @@ func (Notice) isEffect()           {}
 func (m *Machine) HandleCommit(commit *Commit, eventID event.ID, err error) error {
 	switch {
 	case commit.join != nil:
-		m.finishJoin(commit.join, commit.Body, err)
+		m.finishJoin(commit.join, err)
 	case commit.session != nil && err != nil:
 		commit.session.refuseRequest(commit.requestID, err)
 	case commit.session != nil:

@@ -243,12 +243,12 @@ func (m *Machine) HandleRoomJoin(j *Join, err error) {
 	m.addEffect(&Commit{Room: r, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: j.newEntry()}}, join: j})
 }
 
-func (m *Machine) finishJoin(j *Join, committed *pb.Event, err error) {
+func (m *Machine) finishJoin(j *Join, err error) {
 	if err != nil {
 		m.failJoin(j, err)
 		return
 	}
-	m.recordJoin(j, committed)
+	m.recordJoin(j)
 	created := m.memberships[j.id]
 	created.isNew, created.joinDelay = true, j.getDelay(m.now)
 	m.bindSession(created, j)

@@ -21,7 +21,7 @@ const maxPredecessorCount = 1024
 
 // recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has
 // used or replaced.
-func (m *Machine) recordJoin(j *Join, committed *pb.Event) {
+func (m *Machine) recordJoin(j *Join) {
 	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:])}
 	if j.decidedAt.wallTimeUs != 0 {
 		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
@@ -44,7 +44,7 @@ func (m *Machine) recordJoin(j *Join, committed *pb.Event) {
 		record.Predecessor.ControlParents, record.Predecessor.FirstJoin = j.room.state.ListEntryParents(j.id), j.replacedFirstJoin
 	}
 	if record.Predecessor == nil && !j.message.IsRejoin && !j.message.IsResume {
-		record.FirstJoin = &pb.FirstJoin{Incarnation: committed.Incarnation, Sequence: committed.Sequence, DecidedAtMs: m.convertToWallTime(j.decidedAt.earliest) / 1000}
+		record.FirstJoin = &pb.FirstJoin{DecidedAtMs: m.convertToWallTime(j.decidedAt.earliest) / 1000}
 	}
 	m.addEffect(Record{decisions})
 }

@@ -1023,10 +1023,8 @@ type CallRemoval struct {
 	// an empty device ID and, as the public key, the number of earlier such removals in 4 bytes, big-endian. It forbids
 	// the rejoin of that user's devices whose leases had fired. Later removals for the user repeat it.
 	MembershipPrefixes []uint64 `protobuf:"fixed64,2,rep,packed,name=membership_prefixes,json=membershipPrefixes,proto3" json:"membership_prefixes,omitempty"`
-	// The call events that the origin had. Without it, the removal may follow any join. Version 0.2 leaves it unset.
-	CallPositions *CallPositions `protobuf:"bytes,3,opt,name=call_positions,json=callPositions,proto3" json:"call_positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CallRemoval) Reset() {
@@ -1073,112 +1071,6 @@ func (x *CallRemoval) GetMembershipPrefixes() []uint64 {
 	return nil
 }
 
-func (x *CallRemoval) GetCallPositions() *CallPositions {
-	if x != nil {
-		return x.CallPositions
-	}
-	return nil
-}
-
-// CallPositions has a position for each call stream of a room that a server has.
-type CallPositions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Streams       []*CallPosition        `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CallPositions) Reset() {
-	*x = CallPositions{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CallPositions) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CallPositions) ProtoMessage() {}
-
-func (x *CallPositions) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CallPositions.ProtoReflect.Descriptor instead.
-func (*CallPositions) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *CallPositions) GetStreams() []*CallPosition {
-	if x != nil {
-		return x.Streams
-	}
-	return nil
-}
-
-// CallPosition is the highest sequence number that a server has applied in a call stream.
-type CallPosition struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first 4 bytes, big-endian, of the stream's incarnation.
-	IncarnationPrefix uint32 `protobuf:"fixed32,1,opt,name=incarnation_prefix,json=incarnationPrefix,proto3" json:"incarnation_prefix,omitempty"`
-	Sequence          uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *CallPosition) Reset() {
-	*x = CallPosition{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CallPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CallPosition) ProtoMessage() {}
-
-func (x *CallPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CallPosition.ProtoReflect.Descriptor instead.
-func (*CallPosition) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *CallPosition) GetIncarnationPrefix() uint32 {
-	if x != nil {
-		return x.IncarnationPrefix
-	}
-	return 0
-}
-
-func (x *CallPosition) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
 // CallEntry is an m.rtc.member join (revision 0) or update. The sender is the device's user.
 type CallEntry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1202,7 +1094,7 @@ type CallEntry struct {
 
 func (x *CallEntry) Reset() {
 	*x = CallEntry{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[11]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1106,7 @@ func (x *CallEntry) String() string {
 func (*CallEntry) ProtoMessage() {}
 
 func (x *CallEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[11]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1119,7 @@ func (x *CallEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEntry.ProtoReflect.Descriptor instead.
 func (*CallEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CallEntry) GetDeviceId() string {
@@ -1306,7 +1198,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[12]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1210,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[12]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1223,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -1431,16 +1323,10 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"membership\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x1e\n" +
 	"\bRoomName\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x9a\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\vCallRemoval\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12/\n" +
-	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixes\x12A\n" +
-	"\x0ecall_positions\x18\x03 \x01(\v2\x1a.rollcall.v1.CallPositionsR\rcallPositions\"D\n" +
-	"\rCallPositions\x123\n" +
-	"\astreams\x18\x01 \x03(\v2\x19.rollcall.v1.CallPositionR\astreams\"Y\n" +
-	"\fCallPosition\x12-\n" +
-	"\x12incarnation_prefix\x18\x01 \x01(\aR\x11incarnationPrefix\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xba\x02\n" +
+	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xba\x02\n" +
 	"\tCallEntry\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -1499,27 +1385,25 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rollcall_v1_event_proto_goTypes = []any{
-	(Intent)(0),           // 0: rollcall.v1.Intent
-	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
-	(RoomMembership)(0),   // 2: rollcall.v1.RoomMembership
-	(LeaveReason)(0),      // 3: rollcall.v1.LeaveReason
-	(*SignedEvent)(nil),   // 4: rollcall.v1.SignedEvent
-	(*Event)(nil),         // 5: rollcall.v1.Event
-	(*RoomCreate)(nil),    // 6: rollcall.v1.RoomCreate
-	(*RoomUpgrade)(nil),   // 7: rollcall.v1.RoomUpgrade
-	(*PowerLevels)(nil),   // 8: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),     // 9: rollcall.v1.JoinRules
-	(*RoomMember)(nil),    // 10: rollcall.v1.RoomMember
-	(*RoomName)(nil),      // 11: rollcall.v1.RoomName
-	(*CallRemoval)(nil),   // 12: rollcall.v1.CallRemoval
-	(*CallPositions)(nil), // 13: rollcall.v1.CallPositions
-	(*CallPosition)(nil),  // 14: rollcall.v1.CallPosition
-	(*CallEntry)(nil),     // 15: rollcall.v1.CallEntry
-	(*CallLeave)(nil),     // 16: rollcall.v1.CallLeave
-	nil,                   // 17: rollcall.v1.PowerLevels.UsersEntry
-	nil,                   // 18: rollcall.v1.PowerLevels.EventsEntry
+	(Intent)(0),         // 0: rollcall.v1.Intent
+	(JoinRule)(0),       // 1: rollcall.v1.JoinRule
+	(RoomMembership)(0), // 2: rollcall.v1.RoomMembership
+	(LeaveReason)(0),    // 3: rollcall.v1.LeaveReason
+	(*SignedEvent)(nil), // 4: rollcall.v1.SignedEvent
+	(*Event)(nil),       // 5: rollcall.v1.Event
+	(*RoomCreate)(nil),  // 6: rollcall.v1.RoomCreate
+	(*RoomUpgrade)(nil), // 7: rollcall.v1.RoomUpgrade
+	(*PowerLevels)(nil), // 8: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),   // 9: rollcall.v1.JoinRules
+	(*RoomMember)(nil),  // 10: rollcall.v1.RoomMember
+	(*RoomName)(nil),    // 11: rollcall.v1.RoomName
+	(*CallRemoval)(nil), // 12: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),   // 13: rollcall.v1.CallEntry
+	(*CallLeave)(nil),   // 14: rollcall.v1.CallLeave
+	nil,                 // 15: rollcall.v1.PowerLevels.UsersEntry
+	nil,                 // 16: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
@@ -1529,21 +1413,19 @@ var file_rollcall_v1_event_proto_depIdxs = []int32{
 	10, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
 	11, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
 	12, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	15, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	16, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	13, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	14, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
 	7,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
-	17, // 10: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	18, // 11: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	15, // 10: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	16, // 11: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
 	1,  // 12: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
 	2,  // 13: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	13, // 14: rollcall.v1.CallRemoval.call_positions:type_name -> rollcall.v1.CallPositions
-	14, // 15: rollcall.v1.CallPositions.streams:type_name -> rollcall.v1.CallPosition
-	3,  // 16: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 14: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1569,7 +1451,7 @@ func file_rollcall_v1_event_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2130,7 +2130,7 @@ type Expiry struct {
 	ControlParents [][]byte `protobuf:"bytes,7,rep,name=control_parents,json=controlParents,proto3" json:"control_parents,omitempty"`
 	// The IDs of the user's removals from the call that a fork had undone, so that `user_removal_count` omits them.
 	UndoneRemovalIds [][]byte `protobuf:"bytes,8,rep,name=undone_removal_ids,json=undoneRemovalIds,proto3" json:"undone_removal_ids,omitempty"`
-	// The join that began the series of rejoins, if it is known. A removal that precedes it forbids none of them.
+	// The join that began the series of rejoins, if it is known.
 	FirstJoin     *FirstJoin `protobuf:"bytes,9,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2232,9 +2232,6 @@ func (x *Expiry) GetFirstJoin() *FirstJoin {
 // FirstJoin orders a join that was no automatic rejoin.
 type FirstJoin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// These two are from its event.
-	Incarnation []byte `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Sequence    uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// A lower bound of when the user asked to join, on the server's wall clock.
 	DecidedAtMs   int64 `protobuf:"varint,3,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2269,20 +2266,6 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *FirstJoin) GetIncarnation() []byte {
-	if x != nil {
-		return x.Incarnation
-	}
-	return nil
-}
-
-func (x *FirstJoin) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
 }
 
 func (x *FirstJoin) GetDecidedAtMs() int64 {
@@ -2783,11 +2766,9 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fcontrol_parents\x18\a \x03(\fR\x0econtrolParents\x12,\n" +
 	"\x12undone_removal_ids\x18\b \x03(\fR\x10undoneRemovalIds\x125\n" +
 	"\n" +
-	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\"m\n" +
-	"\tFirstJoin\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\"\n" +
-	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\"\xa0\x02\n" +
+	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\";\n" +
+	"\tFirstJoin\x12\"\n" +
+	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
