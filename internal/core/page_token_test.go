@@ -50,3 +50,28 @@ func TestPageTokenThatDoesNotDecryptIsRefusedForAModerator(t *testing.T) {
 		expectRefusalCode(t, "the second page", err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
 	})
 }
+
+func TestMalformedPageTokenIsRefused(t *testing.T) {
+	runModeratedRoom(t, func(r moderatedRoom) {
+		r.enterRoom("@member:a")
+		ctx, request := context.Background(), &pb.ListEventsRequest{RoomId: r.roomID, PageSize: 1}
+		valid := must(r.engine.ListRoomEvents(ctx, request)).NextPageToken
+		request.PageToken = must(r.engine.ListEvents(ctx, "@member:a", request)).NextPageToken
+		_, err := r.engine.ListRoomEvents(ctx, request)
+		expectRefusalCode(t, "ListRoomEvents with a member's token", err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
+		for name, token := range map[string][]byte{
+			"a truncated token": valid[:len(valid)-1],
+			"an extended token": append(bytes.Clone(valid), 0),
+			"an unknown class":  append([]byte{2}, valid[1:]...),
+			"text":              []byte("next"),
+		} {
+			request.PageToken = token
+			_, err = r.engine.ListRoomEvents(ctx, request)
+			expectRefusalCode(t, "ListRoomEvents with "+name, err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
+			_, err = r.engine.ListEvents(ctx, "@owner:a", request)
+			expectRefusalCode(t, "ListEvents with "+name, err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT)
+		}
+		request.PageToken = valid
+		must(r.engine.ListRoomEvents(ctx, request))
+	})
+}

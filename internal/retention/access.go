@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -20,8 +21,18 @@ const (
 	initialEventCount = 5
 )
 
+func validatePageToken(token []byte) error {
+	if len(token) != 0 && len(token) != len(store.RoomHash{}) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token has %d bytes, expected %d: list again from the first page", len(token), len(store.RoomHash{}))
+	}
+	return nil
+}
+
 // ListRooms returns a page of the stored rooms. It loads none of them.
 func ListRooms(ctx context.Context, source *store.Store, pageToken []byte) (*pb.ListRoomsResponse, error) {
+	if err := validatePageToken(pageToken); err != nil {
+		return nil, err
+	}
 	response := &pb.ListRoomsResponse{}
 	err := scanRooms(source, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
 		described, err := describeRoom(ctx, source, room, positions)
@@ -78,6 +89,9 @@ type UserEventPage struct {
 
 // ListUserEvents returns a page of the call events of userIDs, which are a result of event.ListLoginIDs.
 func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, pageToken []byte) (page UserEventPage, err error) {
+	if err := validatePageToken(pageToken); err != nil {
+		return page, err
+	}
 	scannedCount, foldedID := 0, event.FoldUserID(userIDs[0])
 	err = scanRooms(source, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
 		err := scanStreams(ctx, source, room, groupCallStreams(positions)[event.GetServerName(userIDs[0])], func(scanned *event.Event) bool {

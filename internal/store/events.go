@@ -114,6 +114,16 @@ func (s *Store) ListEvents(room RoomHash, pageToken []byte, countLimit, sizeLimi
 	return s.listEvents(encodeRoomKey(prefixEvent, room), pageToken, countLimit, sizeLimit)
 }
 
+// IsEventPageToken reports whether token has the layout of a token of ListEvents: an encoded EventKey without its room.
+func IsEventPageToken(token []byte) bool {
+	if len(token) == 0 || event.Class(token[0]) > event.ClassCall {
+		return false
+	}
+	var key EventKey
+	origin, suffix, _ := bytes.Cut(token[1:], []byte{0})
+	return len(origin) > 0 && len(suffix) == len(key.Stream.Incarnation)+binary.Size(key.Sequence)+len(key.ID)/2
+}
+
 // ListControlEvents is ListEvents for the control events. Its tokens are not those of ListEvents.
 func (s *Store) ListControlEvents(room RoomHash, pageToken []byte, sizeLimit int) (events []*event.Event, nextToken []byte, err error) {
 	return s.listEvents(encodeControlPrefix(room), pageToken, math.MaxInt, sizeLimit)

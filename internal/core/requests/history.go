@@ -35,14 +35,18 @@ func (s *Service) ListEvents(ctx context.Context, userID string, request *pb.Lis
 	if err != nil {
 		return nil, err
 	}
-	if len(token) > 0 && !wasSealed && (response.IsRestricted || hasSealedPrefix(token)) {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is not valid for this reader: list again from the first page")
+	if len(token) > 0 && !wasSealed && response.IsRestricted {
+		return nil, newPageTokenError()
 	}
 	if response.IsRestricted {
 		response.NextPageToken = s.sealPageToken(request.RoomId, response.NextPageToken)
 		response.Events = slices.DeleteFunc(response.Events, func(listed *pb.HistoryEvent) bool { return !isReadableByMember(listed.Event, userID) })
 	}
 	return response, nil
+}
+
+func newPageTokenError() error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is not valid for this reader: list again from the first page")
 }
 
 // isModerator reports whether userID may end the call, and so read its attendance.
@@ -98,6 +102,9 @@ func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequ
 // readHistory calls read in a turn with the result of findRoom, which is nil for an unknown room. The first page of
 // request waits up to maxHistoryWait for events that the store is known to lack, and then fails.
 func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest, findRoom func() (*Room, error), read func(*Room)) error {
+	if len(request.PageToken) > 0 && !store.IsEventPageToken(request.PageToken) {
+		return newPageTokenError()
+	}
 	for deadline := s.options.Clock.Now().Add(maxHistoryWait); ; {
 		var incomplete error
 		err := s.host.Read(ctx, func() error {

@@ -37,8 +37,6 @@ func (s *Service) sealPageToken(roomID string, token []byte) []byte {
 	return s.newTokenCipher().Seal([]byte(sealedTokenPrefix), nil, padded, []byte(roomID))
 }
 
-func hasSealedPrefix(token []byte) bool { return bytes.HasPrefix(token, []byte(sealedTokenPrefix)) }
-
 // openPageToken returns token unchanged unless it is a result of sealPageToken for roomID under the current signing key.
 func (s *Service) openPageToken(roomID string, token []byte) (_ []byte, wasSealed bool) {
 	if sealed, hasPrefix := bytes.CutPrefix(token, []byte(sealedTokenPrefix)); hasPrefix {
