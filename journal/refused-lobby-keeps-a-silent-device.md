@@ -1,0 +1,11 @@
+# Connections above an account's limit keep a silent device after a restart
+
+**Found by** a model tester, on real processes. It is a regression of c7d8e9e: d57b2b7 passes.
+
+**How it showed.** A server restarted 19 s after a device went silent, and another account opened 260 lobbies, 4 above its limit. The device stayed for 33.2 s instead of 29.2 s (P2).
+
+**Cause.** `checkMayResume` calls `ReportResumeProbe` for each `Hello` that it refuses as `UNAVAILABLE`, which prolongs the whole server's grace period from 9 s to 13 s.
+
+**Open.** No fix was tried, for lack of time. The call lets a membership that recovery returns last until its device's redial (P6), so a fix must prolong only that device's lease.
+
+**Test.** `TestRefusedHelloKeepsNoSilentDevice`, [expected to fail](../test/known-issues/refused-lobby-keeps-a-silent-device).
