@@ -99,6 +99,7 @@ Another model, which had written none of them, read each changed or deleted test
 | `restart-during-a-late-replay` and `lost-suspension-undoes-a-reinstatement` | Their successors have the same assertions through the new interface. The second keeps a narrower expected failure |
 | The nine other removed known issues | Their tests are regular ones, unchanged or with more assertions |
 | A `TMPDIR` for each expected failure, the fixes of data races, shared helpers and new signatures | The same timing and assertions |
+| `abandoned-leave-ends-a-later-call` (1d0dd31) and `connection-limit-after-a-start` (c7d8e9e) | Their tests are regular ones with more assertions, and each leaves a narrower expected failure. The first now has a `Join` that states its epoch |
 | The moderation model: a joined user's join overrides no concurrent request | The model was wrong, since that join writes no event. The exception needs a user who was joined before the round, and no other value among the join's ancestors |
 | `old-node-elects-another-branch` emulates release 0.2 on two nodes | The same Go test and expected line. The trigger is narrower because the case of one node is fixed |
 
