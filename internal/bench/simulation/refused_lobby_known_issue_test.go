@@ -14,7 +14,7 @@ func TestRefusedHelloKeepsNoSilentDevice(t *testing.T) {
 	for _, refusalCount := range []int{0, 16} {
 		t.Run(fmt.Sprint(refusalCount, " refusals"), func(t *testing.T) {
 			simulateRoom(t, 2, func(f *fixture) {
-				observer := f.join(serverA, "observer")
+				observer := f.join(serverB, "observer")
 				time.Sleep(10 * time.Second)
 				if refusal := f.connectRawDevice(serverA, "silent").request(f.newJoin(1)); refusal != nil {
 					f.Fatalf("the join got %v", refusal)
