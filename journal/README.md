@@ -76,6 +76,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test.
 
+- [An abandoned write was admitted first and executed last](abandoned-write-races-at-the-heal.md)
 - [A banned member was decrypted for 10 s after a snapshot](absent-member-keys.md)
 - [A restart after `accept-loss` waited for the same mirror again](accepted-loss-forgotten.md)
 - [An account's dead connections blocked the keys of its healthy device](account-frame-memory-blocks-keepalives.md)
@@ -107,8 +108,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
 - [Chromium redialled too rarely when refusals followed a power loss](chromium-redials-rarely-after-refusals.md)
 - [Every command failed while the first node of `--server` was cut off](cli-stays-on-isolated-node.md)
+- [Wall clocks decided which stays a former server could read](clocks-bound-a-former-servers-reads.md)
 - [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
+- [`roster --compare` failed for good after a revocation](comparison-awaits-a-revoked-server.md)
 - [Conflicting settings in two letter cases passed `config check`](config-letter-case.md)
 - [Copies of all nodes served without their mirrors](copied-nodes-serve-without-mirrors.md)
 - [Copied nodes confirmed a leader that they had deposed](copies-confirm-a-paused-leader.md)
@@ -135,18 +138,26 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Firefox with a long round trip left a hung node too late](distant-firefox-fails-over-late.md)
 - [`doctor` failed for a healthy peer with one node down](doctor-dials-one-node.md)
 - [A kicked moderator's acts outlived its revoked return](dropped-join-keeps-moderation.md)
+- [An earlier leave of the room refused the rejoin of a lost membership](earlier-leave-refuses-a-rejoin.md)
+- [An end of the call from before a user's first join ended his rejoin](earlier-removal-ends-a-rejoin.md)
+- [A server that had left a room never answered one whose first join it found revoked](emptied-room-tells-no-revoked-joiner.md)
 - [A copied node counted an empty node as an original](empty-node-confirms-a-deposed-leader.md)
 - [A server with new mirrors served an empty database](empty-restore.md)
 - [An erasure deleted the user's later stays](erasure-clock.md)
+- [Further erasures kept a server from confirming any](erasure-confirmation-starves.md)
 - [An erasure was confirmed while a follower's files had the stays](erasure-confirmed-before-follower-purge.md)
+- [An erasure was confirmed while a mirror's files had the old log](erasure-confirmed-before-mirror-purge.md)
+- [An erasure was confirmed while a rolled-back node was rejoining](erasure-confirmed-while-node-rejoins.md)
 - [An erasure never reached a server that was added later](erasure-new-server.md)
 - [A stay that shares its sequence numbers could not be erased alone](erasure-of-a-forked-stay.md)
 - [A node kept erased data in its Raft log](erasure-raft-log.md)
 - [After a mirror was revoked, every erasure failed until a restart](erasure-revoked-mirror.md)
 - [A restore under an old release undid an erasure](erasure-rollback.md)
 - [After a restore, a device was told that its user had been removed from the room](expiry-before-a-restored-join.md)
+- [An export omitted the stays that a peer of release 0.2 refused](export-omits-what-an-old-peer-refuses.md)
 - [A server outside a room exports a stay without its end](export-outside-a-room.md)
 - [An exported key outlived a leave by over 15 s](exported-key-validity.md)
+- [Each failed attempt to open the store left a file](failed-open-leaks-files.md)
 - [A failed unban ran at the heal, and undid a later ban](failed-write-runs-at-the-heal.md)
 - [A new leader dropped members that only partial renewals covered](failover-drops-partially-renewed-member.md)
 - [A failover restarted a join's wait for a mirror](failover-restarts-the-mirror-wait.md)
@@ -167,6 +178,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Overlapping requests kept the Go SDK on a cut-off node](gosdk-services-stay-on-busy-connection.md)
 - [Behind a load balancer, a Go watch needed 18 s to leave a hung node](gosdk-watch-waits-for-a-handshake.md)
 - [gRPC and gRPC-Web ignored a write's epoch](grpc-ignores-write-epoch.md)
+- [The write epoch's metadata failed the CORS preflight](grpc-web-epoch-fails-cors.md)
 - [A heal of a room of version 2 dropped earlier joins and bans](heal-of-a-version-2-room.md)
 - [A history stayed unavailable after an interrupted first entry, and then was cut short](history-after-an-interrupted-entry.md)
 - [`WatchRosters` reported live members as removed](history-false-leave-in-watch.md)
@@ -177,8 +189,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A restart after a hung disk lost the bans of idle rooms](hung-disk-idle-room-never-synced.md)
 - [Members never returned after their server's disk had hung](hung-disk-members-never-return.md)
 - [Concurrent identity fetches muted a sender](identity-requests.md)
+- [A response that a failover interrupted was not `UNAVAILABLE`](interrupted-response-is-not-unavailable.md)
 - [`rollcall join` did not hang up when its output was closed](join-dies-on-a-closed-pipe.md)
 - [A device's earlier join replaced its later one](join-order-after-restart.md)
+- [`rollcall join` printed an ID for a sender who had left](join-prints-an-id-for-a-departed-sender.md)
 - [A joiner of a paused server took its two pending dials for an overload](joiner-backs-off-after-a-pause.md)
 - [A member within the key rate limit muted another sender](key-flood.md)
 - [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
@@ -187,19 +201,26 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two expected-failure tests could bind the same socket](known-issue-tests-share-a-socket.md)
 - [A compaction deleted the only current copy of the log](last-copy-released.md)
 - [Times that a node loss can still miss](late-after-a-node-loss.md)
+- [A late, empty history page left a returning server without a peer's call events](late-empty-page-cancels-offers.md)
 - [Two attempts at late keys and late joiners](late-keys-and-joiners.md)
+- [A rejoin survived a kick that a peer returned late](late-kick-spares-a-rejoin.md)
 - [A late node in a nearby term dropped its writes without a replay](late-node-in-a-nearby-term.md)
 - [A node that returned late discarded an acknowledged write](late-node-records.md)
 - [A late node that crashed again lost its writes](late-node-that-crashes-again.md)
 - [A late node with a higher term stopped the server for good](late-node-with-a-higher-term.md)
 - [A late repetition refused the rejoin of a later membership](late-repeated-end-refuses-a-rejoin.md)
-- [A late replay enforces bans and unbans that the same log reverses](late-replay-enforces-superseded-bans.md)
+- [A late replay enforced bans and unbans that the same log reversed](late-replay-enforces-superseded-bans.md)
 - [A late replay enforced access rules that the same log superseded](late-replay-enforces-superseded-rules.md)
 - [A late replay gave an erased user a new stay](late-replay-of-an-erased-join.md)
 - [A late replay undid a suspension if the lost rule's clock was ahead](late-replay-undoes-a-suspension.md)
 - [A server that learned of its rollback late ended the lease of an offline device](late-rollback-ended-a-lease.md)
+- [A server that entered a room after a ban did not pass it on](later-entrant-tells-no-banned-server.md)
 - [An account's `Leave` messages had no rate limit](leave-flood.md)
+- [A leave behind a join got a final refusal](leave-refused-behind-a-join.md)
+- [A leftover checkpoint kept a server with a full disk down](leftover-checkpoints-need-space.md)
 - [A lobby could join a call after its token had expired](lobby-joins-after-token-expiry.md)
+- [Servers fell behind in a busy room with a long history](long-history-delays-agreement.md)
+- [A long history delayed a failover and muted the call](long-history-mutes-failover.md)
 - [A ban was lost if one cut spanned its sender's promotion and demotion](lost-ban-of-a-temporary-moderator.md)
 - [A late replay lost the request for a compaction](lost-compaction-request.md)
 - [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
@@ -209,6 +230,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A watch missed the leave of an absent member](missed-leave-of-an-absent-member.md)
 - [A move of a server ended its memberships](move-ends-memberships.md)
 - [Two servers that were moved together waited for each other](moved-mirrors-wait-for-each-other.md)
+- [Silent connections kept a server's nodes from connecting (K20)](node-handshake-slots.md)
 - [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)
 - [A deposed leader gave final refusals from old state](nodes-deposed-leader-refusals.md)
 - [A dead node had a false lag](nodes-false-lag-of-a-dead-node.md)
@@ -226,22 +248,26 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [The old copy of a moved server removed live members](old-copy-events.md)
 - [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
 - [A node of release 0.2 joined a server with rooms of version 3](old-node-joins-upgraded-server.md)
+- [One stall on a slow link adds a member that has left](one-stall-on-a-slow-link-adds-a-leaver.md)
 - [After `replace-authority`, a server that the thief had added broke rooms and links](operator-replace-authority.md)
 - [After `restore`, exports omitted peers' stays](operator-restore-idle-room.md)
 - [Recovery from a lost disk loaded every room, and their summaries closed the link](operator-restore-loads-all-rooms.md)
 - [A late node's records could keep erased stays on disk](orphaned-records-keep-erased-stays.md)
+- [The removal of another device ends a rejoin after a disk loss](other-device-removal-ends-a-restored-rejoin.md)
 - [An outage after a crash loop hid live members](outage-after-a-crash-loop.md)
 - [A returning server never accepted a newcomer's events](outsider-quota-splits-room.md)
 - [A record of over 15 MiB stopped mirroring](oversized-log-record.md)
 - [Cancel did not cancel a confirmed ban](page-cancel-after-confirmation.md)
 - [Texts of the call page were untrue](page-false-texts.md)
 - [The federation view showed missing knowledge as fact](page-federation-view-false-state.md)
+- [The call page hung up when its tab opened a download](page-hangs-up-without-unloading.md)
 - [Pasted text was cut, and a second Send was ignored](page-input-dropped.md)
 - [An invitation that could admit nobody was accepted](page-invite-admits-nobody.md)
 - [A message before a hang-up was dropped](page-last-message-dropped.md)
 - [A reload undid a removal, and a second reload left the call](page-reload-undoes-removal.md)
 - [The call page's requests stayed on a dead node](page-requests-stay-on-dead-node.md)
 - [The roster could not be reached in a short window](page-roster-unreachable.md)
+- [A page token restarted a listing silently](page-token-restarts-a-listing.md)
 - [A member read hidden events from page tokens](page-token-reveals-hidden-events.md)
 - [Withdraw ejected a participant](page-withdraw-ejects-participant.md)
 - [GetRoster omitted live members after a restart](partial-roster-reads.md)
@@ -249,9 +275,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
 - [A follower preloaded a room that its store no longer listed](preload-after-import.md)
 - [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
+- [The race detector crashed in tests on virtual time](race-detector-crashes.md)
 - [After a reset, a Go device waited 11 s for two hung nodes](redial-waits-for-two-hung-nodes.md)
 - [Expired stays returned after a disk loss until the next sweep](refetched-stays-outlast-retention.md)
 - [A restore and its keys queued behind a refill](refill-delays-restore.md)
+- [Connections above an account's limit keep a silent device after a restart](refused-lobby-keeps-a-silent-device.md)
+- [A rejoin undid the end of a call after its Expiry was lost](rejoin-after-a-lost-expiry.md)
 - [An automatic rejoin undid the end of a call, or a removal](rejoin-undoes-removal.md)
 - [The release of a full copy overtook its refused pushes](release-overtakes-push.md)
 - [A reload during a reload's join lost a removal](reload-chain-loses-removal.md)
@@ -280,26 +309,35 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A clock that was ahead made retention delete stays early](retention-clock.md)
 - [Stays of a server whose clock was behind were deleted early](retention-origin-clock.md)
 - [A stolen key signs room events after its rotation](retired-key-signs-events.md)
+- [A server that returned to a room during its user's ban was never told](returning-server-not-told-of-a-ban.md)
 - [A lock that was already reversed ended a joiner's membership during a heal](reversed-lock-ejects-during-heal.md)
+- [A part of a fetched backlog admitted a banned user](reversed-unban-admits-during-a-fetch.md)
 - [A user whose ban awaited its repetition was served as a member](reverted-ban-target-moderates.md)
 - [A lock had no effect during a join storm, or while its server was down](reverted-lock-admits-users.md)
 - [An unban that a merge had undone was not repeated](reverted-unban-is-not-repeated.md)
+- [A lock dropped an invited user's join, and two promotions a valid ban](revocation-ignores-concurrent-grants.md)
 - [A revoked end of a call ended later rejoins](revoked-call-end-ends-rejoins.md)
 - [A server whose first join arrived already revoked was never told](revoked-first-join-not-told.md)
 - [Rosters differed for 30 s after a revocation and a restart](revoked-members-after-restart.md)
 - [`EndCall` counted the expired members of a revoked server](revoked-members-counted.md)
 - [A rolled-back server served while its mirrors were sending](rollback-during-a-slow-fetch.md)
+- [A rollback to release 0.2 kept a stale read limit](rollback-keeps-a-stale-read-limit.md)
 - [A server went on serving after a peer had shown its rollback](rollback-shown-by-a-late-peer.md)
 - [A room was upgraded while one of its servers was stopped for a rollback](rollback-splits-upgraded-room.md)
 - [Servers without a link missed a peer's rollback to release 0.2](rollback-unseen-by-idle-peer.md)
+- [A node that was rolled back to release 0.2 exits when it is elected](rolled-back-node-exits-when-elected.md)
 - [A room whose last members were on a revoked server could not be entered](room-of-a-revoked-server.md)
 - [A membership returned after its user had left the room and joined it again](room-rejoin-revives-a-membership.md)
 - [Room version 3](room-version-3.md)
+- [Scenarios and seeds on the fixed code](runs-of-the-fixes.md)
 - [Smaller leads in the SDKs](sdk-leads.md)
+- [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
 - [A second removal undid that of another device](second-removal-readmits-device.md)
 - [A series of pauses or restarts kept a silent device, and expired live ones](silent-device-in-a-fault-loop.md)
 - [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
+- [A slow disk left a sender waiting for a confirmation that nobody pushed](slow-disk-withholds-a-confirmation.md)
 - [A rolled-back server served before its slow mirrors had answered](slow-mirrors-after-rollback.md)
+- [A reloaded page did not say that a moderator had removed its user](slow-reload-hides-a-removal.md)
 - [A server that took resumes slowly evicted the devices that waited](slow-resumes.md)
 - [An error document from the OIDC provider erased the cached keys](specs-jwks-error-drops-keys.md)
 - [A failed read of the Raft log crashed the node](specs-raft-read-error-panic.md)
@@ -308,6 +346,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Devices were sent the addition of a member that had left](stale-additions.md)
 - [A server that had fetched an empty room without joining started a second call in it](stale-empty-copy-splits-room.md)
 - [A restore ended with a mirror that was behind](stale-mirror-restore.md)
+- [A stalled backup kept erased names on the disk](stalled-backup-keeps-erased-names.md)
+- [A stay without an end after retention](stay-without-an-end.md)
 - [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)
 - [A suspended user still wrote events](suspended-user-wrote-leaves.md)
 - [Review of the tests that changed since version 0.2](test-review.md)
@@ -315,6 +355,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Two token refusals 20 s apart ended a call](token-refusals-across-an-outage.md)
 - [In Node, a garbage collection disabled the timeout of `watchRosters`](ts-watch-hangs-after-gc.md)
 - [Two nodes on different branches of the log gave a false reason for their wait](two-branches-without-a-majority.md)
+- [After the removal of one of three nodes, neither other node could start](two-nodes-cannot-restart.md)
 - [A join that a crash left unanswered soon after a restore became a new membership](unanswered-join-after-a-restore.md)
 - [A rollback that no mirror could show revived a membership](undetected-rollback.md)
 - [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
@@ -322,6 +363,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [The server believed what a Join claimed](unverified-join-claims.md)
 - [An upgrade ejected a device for a kick that preceded its join](upgrade-enforces-an-old-kick.md)
 - [In a room of version 2, a lock was lost if its sender then left](version-2-lock-lost-after-leave.md)
+- [A restarted server created rooms of version 2](version-2-room-after-a-restart.md)
 - [A partly upgraded server entered a room of version 3, and its old nodes exited](version-3-room-stops-old-nodes.md)
 - [`WatchRosters` sent keep-alives while its disk hung](watch-hides-a-hung-disk.md)
 - [The first `WatchRosters` response omitted remote members of a loading room](watch-omits-members-of-loading-room.md)
@@ -337,3 +379,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Behind a load balancer, API clients stayed on a cut-off node](web-services-stay-on-unready-node.md)
 - [One slow snapshot disabled the TypeScript SDK's failover](web-slow-snapshot-delays-failover.md)
 - [The WebRTC worker kept its keys after a hang-up and close](worker-keys-after-close.md)
+- [An abandoned write undid a change under another token](write-epoch-misses-later-changes.md)

@@ -6,6 +6,6 @@
 
 **Cause.** `checkMayResume` calls `ReportResumeProbe` for each `Hello` that it refuses as `UNAVAILABLE`, which prolongs the whole server's grace period from 9 s to 13 s.
 
-**Open.** No fix was tried, for lack of time. The call lets a membership that recovery returns last until its device's redial (P6), so a fix must prolong only that device's lease.
+**Fix.** A refusal prolongs the grace period only while the server is not ready. That is when a restore can return a membership, which must then last until its device's redial (P6).
 
-**Test.** `TestRefusedHelloKeepsNoSilentDevice`, [expected to fail](../test/known-issues/refused-lobby-keeps-a-silent-device).
+**Test.** `TestRefusedHelloKeepsNoSilentDevice`. `TestDeviceAboveTheConnectionLimitResumesAfterADiskLoss` passes unchanged.

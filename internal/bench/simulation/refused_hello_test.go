@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package simulation
 
 import (

@@ -1,0 +1,13 @@
+# Scenarios and seeds on the fixed code
+
+All ran on one machine with 32 cores, beside other work, at load averages of up to 83. Each seed ran once.
+
+| Run | Seeds and commits | Result |
+| --- | --- | --- |
+| `busy-hour-small` and `busy-hour-small-crash` at 10,000 packets a second, `node-faults`, `partition`, `join-storm`, `leave-storm` | 9501 at d57b2b7, 9502 at 6fcee7d, 9503 at 9184fe2 | All 18 passed |
+| An independent checker of clients' histories, with faults of a minority of nodes | 9511 to 9513 at 6fcee7d | Passed |
+| `TestNodeSchedules` | 1,000 from 8200001 at 9184fe2 | 8200065 failed with [a blocked device](../test/known-issues/blocked-device-loses-its-node) |
+| `TestModerationSchedules` | The same | 8200519 failed |
+| `TestModerationSchedules` | 1,000 from 8300001 at cd75a53 | Passed |
+
+Seed 8200519 was an error of the model. A joined user repeated `JoinRoom` during a kick and an invite, and the model expected that join to win, although it writes no event. The model was corrected, and the seed passes.
