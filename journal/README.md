@@ -59,6 +59,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |
 | | [earlier-measurements](earlier-measurements.md) | Figures of version 0.1 and before |
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | The correctness fixes against release 0.2 |
+| | [runs-of-the-fixes](runs-of-the-fixes.md) | Scenarios and seeds on the fixed code |
 | | [server-speed](server-speed.md) | Queues, timers and wake-ups in the server |
 | | [thread-wake-ups](thread-wake-ups.md) | Threads that follow the load, and cheaper messages |
 | | [idle-connections](idle-connections.md) | A few workers read all idle connections |
@@ -329,7 +330,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A room whose last members were on a revoked server could not be entered](room-of-a-revoked-server.md)
 - [A membership returned after its user had left the room and joined it again](room-rejoin-revives-a-membership.md)
 - [Room version 3](room-version-3.md)
-- [Scenarios and seeds on the fixed code](runs-of-the-fixes.md)
 - [Smaller leads in the SDKs](sdk-leads.md)
 - [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
 - [A second removal undid that of another device](second-removal-readmits-device.md)

@@ -103,6 +103,9 @@ Another model, which had written none of them, read each changed or deleted test
 | The moderation model: a joined user's join overrides no concurrent request | The model was wrong, since that join writes no event. The exception needs a user who was joined before the round, and no other value among the join's ancestors |
 | `old-node-elects-another-branch` emulates release 0.2 on two nodes | The same Go test and expected line. The trigger is narrower because the case of one node is fixed |
 
+1885cc0 rewrote an expected failure. A model tester ran the old test unchanged, and it passes. The new one passes at d57b2b7, so it records a regression.
+1f7f10b undid a fix. Its case of a later join became the expected failure with the same assertion, and the added case is stricter.
+
 ## Still weaker
 
 - Overlapping faults of nodes have [two excuses](checker-excuses.md#overlapping-faults-of-nodes).
