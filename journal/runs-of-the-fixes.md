@@ -11,3 +11,5 @@ All ran on one machine with 32 cores, beside other work, at load averages of up 
 | `TestModerationSchedules` | 1,000 from 8300001 at cd75a53 | Passed |
 
 Seed 8200519 was an error of the model. A joined user repeated `JoinRoom` during a kick and an invite, and the model expected that join to win, although it writes no event. The model was corrected, and the seed passes.
+
+The expected failure `node-loss-under-a-packet-limit` passed once at 1885cc0, which failed CI. It then failed 96 of 96 runs, so the bug remains. The simulation's expected failures now run three times.
