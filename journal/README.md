@@ -227,6 +227,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
 - [A server that had lost a peer's leave listed the member again](lost-leave-of-a-peer.md)
 - [The counter of marked connections included those without a mark](marked-connections-metric.md)
+- [A member's dialog showed the values from its first appearance](member-dialog-shows-old-values.md)
 - [Two lost memberships, and one return, that stay](memberships-that-cannot-be-kept.md)
 - [A watch missed the leave of an absent member](missed-leave-of-an-absent-member.md)
 - [A move of a server ended its memberships](move-ends-memberships.md)

@@ -90,7 +90,7 @@ class ServerGroup {
     const elements = entries.slice(0, this.#rowLimit).map((entry) => {
       const row = this.#rows.get(entry.member.id) ?? new MemberRow(entry.member, this.onSelect);
       rows.set(entry.member.id, row);
-      return row.render(entry.name, describeMember(entry.member));
+      return row.render(entry, describeMember(entry.member));
     });
     this.#rows = rows;
     setChildren(this.#list, elements);
@@ -109,7 +109,10 @@ class MemberRow {
   readonly #keyIndex = createElement("span", "key-index");
   readonly #element: HTMLElement;
 
-  constructor(member: Member, onSelect: (member: Member) => void) {
+  constructor(
+    member: Member,
+    private readonly onSelect: (member: Member) => void,
+  ) {
     const hue = new TextEncoder().encode(member.userId).reduce((hash, byte) => (hash * 31 + byte) % 359, 0);
     this.#avatar.style.setProperty("--hue", String(hue));
     this.#avatar.ariaHidden = "true";
@@ -118,10 +121,10 @@ class MemberRow {
     const title = createElement("span", "member-title", this.#name, this.#pin);
     const label = createElement("span", "member-name", title, createElement("small", "detail", member.userId));
     this.#element = createElement("button", "member", this.#avatar, label, this.#badge, this.#keyIndex);
-    this.#element.onclick = () => onSelect(member);
   }
 
-  render(name: string, status: MemberStatus): HTMLElement {
+  render({ member, name }: Entry, status: MemberStatus): HTMLElement {
+    this.#element.onclick = () => this.onSelect(member);
     setText(this.#avatar, /[\p{L}\p{N}]/u.exec(name)?.[0].toUpperCase() ?? "");
     setText(this.#name, name);
     this.#pin.hidden = !status.isPinned;

@@ -188,3 +188,20 @@ test("a pin shows in the roster, survives a reload, and explains a changed ident
   await row.getByText("Pinned").waitFor({ state: "hidden" });
   await row.getByText("Decrypts").waitFor();
 });
+
+test("a member's dialog explains an identity mismatch that follows its row", async (context) => {
+  const room = await createRoom(context);
+  const [alice] = [await room.addMember(0, "alice"), await room.addMember(1, "bob")];
+  const row = findMember(alice, "@bob:");
+  await row.press("Enter");
+  await pressButton(alice, "Pin identity");
+  await row.getByText("Pinned").waitFor();
+  await alice.evaluate(() => {
+    const otherKey = `[${Array(32).fill(1).join()}]`;
+    localStorage.setItem("pins", (localStorage.getItem("pins") ?? "").replace(/\[[\d,]+\]/, otherKey));
+    dispatchEvent(new StorageEvent("storage", { key: "pins" }));
+  });
+  await row.getByText("Identity mismatch").waitFor();
+  await row.press("Enter");
+  await alice.getByText("This is not the identity that you pinned").waitFor();
+});
