@@ -14,7 +14,7 @@ import (
 // copyOperator follows step 1 of docs/nodes.md. The copy has its own ports, because it shares the machine.
 func copyOperator(o *operator) *operator {
 	copied := *o
-	copied.shell = shell{t: o.t, directory: o.t.TempDir()}
+	copied.shell = shell{t: o.t, directory: o.t.TempDir(), executable: o.executable}
 	for _, name := range []string{"rollcall.toml", "rollcall.key", "directory.toml", "certificate.pem", "certificate.key"} {
 		requireSuccess(o.t, os.WriteFile(copied.resolvePath(name), []byte(readFile(o.t, o.resolvePath(name))), 0o600))
 	}
@@ -24,7 +24,7 @@ func copyOperator(o *operator) *operator {
 		c.Devices.ListenAddress, c.Federation.ListenAddress = deviceAddress, "127.0.0.1:"+reservePort(o.t)
 	})
 	copied.process = &cluster.Process{
-		Name: copied.url, Command: []string{executable, "serve", "--config", copied.resolvePath("rollcall.toml")},
+		Name: copied.url, Command: []string{o.process.Command[0], "serve", "--config", copied.resolvePath("rollcall.toml")},
 		LogPath: copied.resolvePath("server.log"), ReadyURL: copied.url + "/readyz", HTTPClient: o.process.HTTPClient,
 	}
 	superviseProcess(o.t, copied.process)
@@ -46,6 +46,26 @@ func TestServerGrowsToThreeNodesAndBackDuringACall(t *testing.T) {
 func TestStoreOfPreviousReleaseBecomesFirstOfThreeNodes(t *testing.T) {
 	t.Parallel()
 	runNodeRecipes(t, buildPreviousRelease(t))
+}
+
+func TestThreeNodesAreUpgradedInTurnDuringACall(t *testing.T) {
+	t.Parallel()
+	first, south := startTwoOperators(t, buildRelease(t, compactingRelease))
+	nodes, _ := growToThreeNodes(t, first)
+	first.waitForOutput("3 nodes vote", "status")
+	roomID := first.runCommand("room", "create", "--public", "--as", "alice")
+	first.runCommand("room", "ban", roomID, "@mallory:north.test", "--as", "alice")
+	call := startMonitoredCall(t, roomID)
+	first.addMember(call, "alice")
+	south.addMember(call, "bob")
+
+	for index, node := range nodes {
+		node.executable, node.process.Command[0] = executable, executable
+		node.restartServer()
+		node.waitForOutput("3 nodes vote", "status")
+		node.addMember(call, fmt.Sprint("guest", index))
+		node.expectFailure("banned", "room", "join", roomID, "--as", "mallory")
+	}
 }
 
 func growToThreeNodes(t *testing.T, first *operator) ([]*operator, []string) {
