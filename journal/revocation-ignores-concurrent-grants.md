@@ -18,4 +18,5 @@ An event now ignores a grant for which it waits in a cycle. Ignoring all its gra
 **Cost.** It changes the resolution of version 3, which no release has.
 
 **Test.** Nine cases of `TestConcurrentEventsOfVersion3`, of which six failed before their fix. `expectRevocations` required the old result, so it now skips an event that a concurrent grant permits.
-With 12,000 seeds instead of 1,000 the upgrade's property test passed. The other stopped at seed 4750, also without the fix: its model forbids setting a level to its present value, which the rules permit.
+With 12,000 seeds instead of 1,000 the upgrade's property test passed. The other stopped at seed 4750, also without the fix: its model forbade setting a level to its present value, which the rules permit.
+The model now permits that, so the generator draws it too. Seed 14994 then showed a second error of the model: it required a level to revoke a ban, although that level had lost to a lower one that the ban's sender had seen.

@@ -74,7 +74,8 @@ func (e *historyEvent) isPermitted(values roomValues) bool {
 	case opBan:
 		return isModerator && senderLevel > targetLevel
 	case opLevel:
-		return isModerator && e.target != 0 && e.level <= senderLevel && (e.sender == e.target || targetLevel < senderLevel)
+		mayChange := e.level <= senderLevel && (e.sender == e.target || targetLevel < senderLevel)
+		return isModerator && e.target != 0 && (mayChange || e.level == targetLevel)
 	case opUpgrade:
 		return sender == membershipJoin
 	}
@@ -279,6 +280,7 @@ func (h *history) hasConcurrentValue(index int, value int64) bool {
 // It returns the number of such events.
 func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
 	h.t.Helper()
+	resolved := readValues(h.Graph)
 	for winnerIndex, winner := range h.steps {
 		if !h.sets.contains(h.current, nodeIndex(winnerIndex)) || !slices.Contains([]operation{opBan, opKick, opLock, opLevel}, winner.operation) {
 			continue
@@ -291,7 +293,9 @@ func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
 			if ownKey == key || ownKey < 0 || step.operation == opLeave || h.isAncestor(index, winnerIndex) || h.isAncestor(winnerIndex, index) || step.isPermitted(values) {
 				continue
 			}
-			if h.hasConcurrentGrant(index, key, values) {
+			// The state also lists a level that has lost to the lower, concurrent one at the event's parents.
+			isUndercut := winner.operation == opLevel && step.values[key] < value && step.values[key] == resolved[key]
+			if isUndercut || h.hasConcurrentGrant(index, key, values) {
 				continue
 			}
 			if forbiddenCount++; h.sets.contains(h.current, nodeIndex(index)) {
