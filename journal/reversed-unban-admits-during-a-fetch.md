@@ -14,6 +14,9 @@ or a server with a moderator has named events that are missing. That holds acros
 **Later finds.** A second tester found two more on real servers. A restarted peer sends its first answer ahead of its summary, so nothing was known to be missing; the join now waits for that summary too.
 And the refusal outlasted a new unlock or invite on the joiner's own server, for as long as the peer stayed down; those now end it. At first any member's invite did, with which a third tester admitted the banned user. It now takes one who may ban that user.
 
-**Limit.** A peer without a moderator is believed only for the 8 s, since it could otherwise block joins. A restart forgets the fetch. A server that reaches no moderator's server then acts on the events that it has, like any that is cut off.
+**Restarts.** The refusal was kept in memory and the unban on disk, so a restart, a failover or a restore from the mirrors admitted the user. The affected users and each peer's unmet offers are now rows of the store and part of the mirrored log, written with the fetched events.
+That costs two small records for each such user. Release 0.2 ignores both.
 
-**Tests.** `internal/core/reversed_admission_test.go`.
+**Limit.** A peer without a moderator is believed only for the 8 s, since it could otherwise block joins. A server that loses its peer before any summary has named the rest acts on the events that it has, like any that is cut off.
+
+**Tests.** `internal/core/reversed_admission_test.go` and `fetch_markers_test.go`.

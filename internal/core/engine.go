@@ -118,6 +118,8 @@ type Engine struct {
 	// now is read once for each turn.
 	now      clock.Time
 	recovery *recovery.Machine
+	// unloadedFetchMarkers has the stored fetch markers of the rooms that are not loaded. It is nil until the first load.
+	unloadedFetchMarkers map[string][]*pb.FetchMarker
 	// readinessChanged is closed and replaced when requireReady or requireRosters may have stopped failing.
 	readinessChanged chan struct{}
 

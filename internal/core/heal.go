@@ -43,16 +43,14 @@ func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*e
 		}
 		if userID, isAdmission := e.classifyAdmission(received.Body); isAdmission && r.Own.IsParticipant && (r.IsFetchingControlEvents() || !sender.HasSummary()) {
 			e.extendHeal(r, sender.Peer)
-			if r.fetchedAdmissions == nil {
-				r.fetchedAdmissions = make(map[string]bool)
-			}
-			r.fetchedAdmissions[userID] = true
+			e.setFetchedAdmission(r, userID, true)
 		} else if received.Stream.Origin != sender.Peer.Name || e.now.Sub(sender.Entries.GetConfirmedAt()) > maxCurrentConfirmationAge {
 			e.extendHeal(r, sender.Peer)
 		} else if isAdmission && !sender.HasUnfetchedControlEvents() {
 			e.observeLiveEvent(r, received.Body)
 		}
 	}
+	e.writeUnmetOffers(r)
 }
 
 // classifyAdmission returns the key of room.fetchedAdmissions for body, if it has one.
@@ -128,7 +126,7 @@ func (e *Engine) observeLiveEvent(r *room, body *pb.Event) {
 		return
 	}
 	if userID == "" || r.getState().Authorize(event.NewMemberBody(body.Sender, userID, pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")) == nil {
-		delete(r.fetchedAdmissions, userID)
+		e.setFetchedAdmission(r, userID, false)
 	}
 }
 
@@ -143,9 +141,13 @@ func (r *room) checkFetchedAdmission(userID string) error {
 
 // advanceFetchedAdmissions reports whether the backlog of r.fetchedAdmissions is still incomplete.
 func (r *room) advanceFetchedAdmissions() bool {
-	if r.fetchedAdmissions != nil && r.heal == nil && !r.lacksControlEvents() && !r.control.HasWork() {
+	if r.fetchedAdmissions != nil && r.heal == nil && r.engine.recovery.HasReplayed() && !r.hasPendingReplay() && !r.lacksControlEvents() && !r.control.HasWork() {
+		for userID := range r.fetchedAdmissions {
+			r.engine.setFetchedAdmission(r, userID, false)
+		}
 		r.fetchedAdmissions = nil
 	}
+	r.engine.writeUnmetOffers(r)
 	return r.fetchedAdmissions != nil
 }
 

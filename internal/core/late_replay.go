@@ -87,7 +87,7 @@ func (e *Engine) stageDecisions(records iter.Seq2[[][]byte, error]) error {
 }
 
 func (r replayedRecord) selectDecisions() *pb.LogRecord {
-	selected := &pb.LogRecord{AccessRules: r.AccessRules}
+	selected := &pb.LogRecord{AccessRules: r.AccessRules, FetchMarkers: r.FetchMarkers}
 	for _, replayed := range r.events {
 		if replayed.Stream.Class == event.ClassControl {
 			selected.Events = append(selected.Events, replayed.Signed)
@@ -122,6 +122,9 @@ func (e *Engine) applyStagedDecisions() error {
 				e.extendRoomReplay(r, record.events[0])
 				opened[r] = struct{}{}
 				e.applyReplayedEvent(r, record.events[0])
+			}
+			if err := e.replayFetchMarkers(record.FetchMarkers); err != nil {
+				return err
 			}
 			e.applyWrites()
 			return e.err

@@ -156,6 +156,9 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 		e.dropProvisionalRanges(r, e.ensureOrigin(r, p.Name), summary.WatermarksByOrigin[p.Name])
 	}
 	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
+	if r != nil {
+		e.writeUnmetOffers(r)
+	}
 	if r != nil && r.isAwaitingControlEvents() {
 		e.advanceRoomCatchUp(r)
 	}

@@ -58,6 +58,8 @@ func (e *Engine) Recommit(ctx context.Context, payloads [][]byte) error {
 				return err
 			}
 			e.omitDeletedEvents(records[0])
+			// replayFetchMarkers has logged those that apply.
+			records[0].FetchMarkers = nil
 			e.getWrites() // The pipeline applies a record only with a batch.
 			proto.Merge(e.getLogRecord(proto.Size(records[0].LogRecord)), records[0].LogRecord)
 			e.applyWrites()
@@ -107,6 +109,9 @@ func (e *Engine) replayGroup(group []replayedRecord) error {
 }
 
 func (e *Engine) applyRecord(record replayedRecord) error {
+	if err := e.replayFetchMarkers(record.FetchMarkers); err != nil {
+		return err
+	}
 	for _, replayed := range record.events {
 		r, err := e.ensureRoom(replayed.RoomID)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -33,6 +34,8 @@ type room struct {
 	heal *roomHeal
 	// fetchedAdmissions has the local users whom a part of an incomplete backlog invites or unbans, and "" if one unlocks the room.
 	fetchedAdmissions map[string]bool
+	// writtenOffers has the offers of the stored fetch markers, by server name.
+	writtenOffers map[string][]stream.Watermark
 	// rosterCatchUpStartedAt is zero unless the room has just been loaded or entered, and its roster may be incomplete.
 	rosterCatchUpStartedAt clock.Time
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
@@ -59,6 +62,7 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph)
 	for _, entry := range stored.LiveEntries {
 		e.applyEntry(r, e.ensureOrigin(r, entry.Stream.Origin), entry, false)
 	}
+	e.loadFetchMarkers(r)
 	e.applyGraphUpdate(r)
 	return r
 }
@@ -116,7 +120,7 @@ func (e *Engine) unloadReplayedRooms() {
 		return
 	}
 	for _, r := range e.rooms {
-		if r.Own.Entries.CountEntries() == 0 && r.catchUp == nil && !r.IsExchanging() && r.control.CanClose() {
+		if r.Own.Entries.CountEntries() == 0 && r.catchUp == nil && len(r.fetchedAdmissions)+len(r.writtenOffers) == 0 && !r.IsExchanging() && r.control.CanClose() {
 			e.unloadRoom(r)
 		}
 	}

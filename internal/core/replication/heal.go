@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
 )
 
 // IsFetchingControlEvents reports whether a server that was admitted to the room has named control events that this one lacks.
@@ -33,4 +34,31 @@ func (o *Origin) isOfferingControlEvents() bool {
 func (r *Room) isUnmetControlOffer(offer historyOffer) bool {
 	_, isUnmet := r.getCursor(offer)
 	return isUnmet && offer.stream.Class == event.ClassControl
+}
+
+// ListUnmetControlOffers returns the positions that make HasUnfetchedControlEvents true.
+func (o *Origin) ListUnmetControlOffers() (targets []stream.Watermark) {
+	for _, offer := range slices.Concat(o.offers, o.interruptedOffers) {
+		if !o.isOutsider() && o.Room.isUnmetControlOffer(offer) {
+			targets = append(targets, stream.Watermark{Stream: offer.stream, Complete: offer.target, Applied: offer.target})
+		}
+	}
+	return targets
+}
+
+// RestoreControlOffers replaces the control offers of the last link by results of ListUnmetControlOffers, unless a summary
+// on the present link has superseded them.
+func (o *Origin) RestoreControlOffers(targets []stream.Watermark) {
+	if o.hasSummary {
+		return
+	}
+	offers := slices.DeleteFunc(o.interruptedOffers, func(offer historyOffer) bool { return offer.stream.Class == event.ClassControl })
+	for _, target := range targets {
+		index := slices.IndexFunc(offers, func(offer historyOffer) bool { return offer.stream == target.Stream })
+		if index < 0 {
+			index, offers = len(offers), append(offers, historyOffer{stream: target.Stream, isBacklog: true})
+		}
+		offers[index].target = max(offers[index].target, target.Complete)
+	}
+	o.interruptedOffers = offers
 }

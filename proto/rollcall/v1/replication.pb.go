@@ -1974,6 +1974,7 @@ type LogRecord struct {
 	// Additions to the deletions in the server's own streams.
 	Deletions     []*StreamDeletion `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	Erasures      []*Erasure        `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	FetchMarkers  []*FetchMarker    `protobuf:"bytes,12,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2057,6 +2058,94 @@ func (x *LogRecord) GetErasures() []*Erasure {
 	return nil
 }
 
+func (x *LogRecord) GetFetchMarkers() []*FetchMarker {
+	if x != nil {
+		return x.FetchMarkers
+	}
+	return nil
+}
+
+// FetchMarker records that a server has only a part of a room's backlog of control events. It replaces the previous
+// marker with the same `room_id` and `subject`.
+type FetchMarker struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	// With `is_server`, a peer that has more of the backlog. Otherwise a local user whom the fetched part invites or
+	// unbans, or empty if that part unlocks the room.
+	Subject  string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	IsServer bool   `protobuf:"varint,3,opt,name=is_server,json=isServer,proto3" json:"is_server,omitempty"`
+	// The peer's positions that the server has yet to reach.
+	Offers        []*StreamMark `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
+	IsDeleted     bool          `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchMarker) Reset() {
+	*x = FetchMarker{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchMarker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchMarker) ProtoMessage() {}
+
+func (x *FetchMarker) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchMarker.ProtoReflect.Descriptor instead.
+func (*FetchMarker) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FetchMarker) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *FetchMarker) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *FetchMarker) GetIsServer() bool {
+	if x != nil {
+		return x.IsServer
+	}
+	return false
+}
+
+func (x *FetchMarker) GetOffers() []*StreamMark {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+func (x *FetchMarker) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
+}
+
 // LocalTombstone ends a local membership without an event: it never joined, or its lease had fired.
 type LocalTombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2068,7 +2157,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2169,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2182,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2138,7 +2227,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2239,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2252,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2240,7 +2329,7 @@ type FirstJoin struct {
 
 func (x *FirstJoin) Reset() {
 	*x = FirstJoin{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2252,7 +2341,7 @@ func (x *FirstJoin) String() string {
 func (*FirstJoin) ProtoMessage() {}
 
 func (x *FirstJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2265,7 +2354,7 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FirstJoin) GetDecidedAtMs() int64 {
@@ -2295,7 +2384,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2396,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2409,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2378,7 +2467,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2479,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2492,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2446,7 +2535,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2547,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2560,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2549,7 +2638,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2561,7 +2650,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2574,7 +2663,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -2740,7 +2829,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x8b\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xca\x03\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
@@ -2751,7 +2840,15 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x05joins\x18\x05 \x03(\v2\x17.rollcall.v1.JoinRecordR\x05joins\x129\n" +
 	"\tdeletions\x18\n" +
 	" \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\x120\n" +
-	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasuresJ\x06\b\xe8\a\x10\xe9\a\"g\n" +
+	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasures\x12=\n" +
+	"\rfetch_markers\x18\f \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkersJ\x06\b\xe8\a\x10\xe9\a\"\xad\x01\n" +
+	"\vFetchMarker\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1b\n" +
+	"\tis_server\x18\x03 \x01(\bR\bisServer\x12/\n" +
+	"\x06offers\x18\x04 \x03(\v2\x17.rollcall.v1.StreamMarkR\x06offers\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x90\x03\n" +
@@ -2812,7 +2909,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -2837,23 +2934,24 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ProofLink)(nil),          // 20: rollcall.v1.ProofLink
 	(*RosterReport)(nil),       // 21: rollcall.v1.RosterReport
 	(*LogRecord)(nil),          // 22: rollcall.v1.LogRecord
-	(*LocalTombstone)(nil),     // 23: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 24: rollcall.v1.Expiry
-	(*FirstJoin)(nil),          // 25: rollcall.v1.FirstJoin
-	(*JoinRecord)(nil),         // 26: rollcall.v1.JoinRecord
-	(*LastRemoval)(nil),        // 27: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 28: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 29: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 30: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 31: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 32: rollcall.v1.LeaveReason
+	(*FetchMarker)(nil),        // 23: rollcall.v1.FetchMarker
+	(*LocalTombstone)(nil),     // 24: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 25: rollcall.v1.Expiry
+	(*FirstJoin)(nil),          // 26: rollcall.v1.FirstJoin
+	(*JoinRecord)(nil),         // 27: rollcall.v1.JoinRecord
+	(*LastRemoval)(nil),        // 28: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 29: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 30: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 31: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 32: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 33: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	30, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	31, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -2869,7 +2967,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	31, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	32, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 23: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
@@ -2883,25 +2981,27 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	15, // 31: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	5,  // 32: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	20, // 33: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	31, // 34: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	31, // 35: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	28, // 36: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	23, // 37: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	24, // 38: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	26, // 39: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	32, // 34: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	32, // 35: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	29, // 36: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	24, // 37: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	25, // 38: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	27, // 39: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
 	3,  // 40: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
 	4,  // 41: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	32, // 42: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	25, // 43: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	24, // 44: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	25, // 45: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	32, // 46: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	29, // 47: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	23, // 42: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	5,  // 43: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	33, // 44: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	26, // 45: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	25, // 46: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	26, // 47: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	33, // 48: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	30, // 49: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -2935,14 +3035,14 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[28].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

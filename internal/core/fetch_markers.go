@@ -1,0 +1,123 @@
+package core
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The store and the mirrors keep the fetched part of a backlog, so they must also keep that it is only a part. Fetch markers
+// are the durable copy of room.fetchedAdmissions, and of the peers' unmet control offers while that is not empty.
+
+func (e *Engine) setFetchedAdmission(r *room, userID string, isFetched bool) {
+	if r.fetchedAdmissions[userID] != isFetched {
+		marker := &pb.FetchMarker{RoomId: r.ID, Subject: userID, IsDeleted: !isFetched}
+		e.restoreFetchMarker(r, marker)
+		e.writeFetchMarker(marker)
+	}
+}
+
+// writeUnmetOffers must run in each turn that adds a fetched admission or a summary.
+func (e *Engine) writeUnmetOffers(r *room) {
+	if len(r.fetchedAdmissions) == 0 && len(r.writtenOffers) == 0 || !e.recovery.HasReplayed() {
+		return
+	}
+	for _, remote := range r.ListRemoteOrigins() {
+		var targets []stream.Watermark
+		if len(r.fetchedAdmissions) > 0 {
+			targets = remote.ListUnmetControlOffers()
+		}
+		if slices.Equal(targets, r.writtenOffers[remote.Peer.Name]) {
+			continue
+		}
+		r.setWrittenOffers(remote.Peer.Name, targets)
+		marker := &pb.FetchMarker{RoomId: r.ID, Subject: remote.Peer.Name, IsServer: true, IsDeleted: len(targets) == 0}
+		for _, target := range targets {
+			marker.Offers = append(marker.Offers, target.Encode())
+		}
+		e.writeFetchMarker(marker)
+	}
+}
+
+func (r *room) setWrittenOffers(serverName string, targets []stream.Watermark) {
+	switch {
+	case len(targets) == 0:
+		delete(r.writtenOffers, serverName)
+	case r.writtenOffers == nil:
+		r.writtenOffers = map[string][]stream.Watermark{serverName: targets}
+	default:
+		r.writtenOffers[serverName] = targets
+	}
+}
+
+func (e *Engine) writeFetchMarker(marker *pb.FetchMarker) {
+	e.getWrites().ApplyFetchMarker(marker)
+	if e.recovery.HasReplayed() {
+		record := e.getLogRecord(proto.Size(marker))
+		record.FetchMarkers = append(record.FetchMarkers, marker)
+	}
+}
+
+// loadFetchMarkers reads the store once for all rooms, since few have markers.
+func (e *Engine) loadFetchMarkers(r *room) {
+	if e.unloadedFetchMarkers == nil {
+		var err error
+		e.unloadedFetchMarkers, err = e.options.Store.ListFetchMarkers()
+		e.checkStore(err)
+	}
+	for _, marker := range e.unloadedFetchMarkers[r.ID] {
+		e.restoreFetchMarker(r, marker)
+	}
+	delete(e.unloadedFetchMarkers, r.ID)
+}
+
+// replayFetchMarkers is idempotent. After the start it only adds, because the present markers are newer.
+func (e *Engine) replayFetchMarkers(markers []*pb.FetchMarker) error {
+	for _, marker := range markers {
+		r, err := e.ensureRoom(marker.RoomId)
+		switch {
+		case err != nil:
+			return err
+		case !e.recovery.HasReplayed():
+			e.restoreFetchMarker(r, marker)
+			e.writeFetchMarker(marker)
+		case marker.IsDeleted:
+		case marker.IsServer:
+			remote := e.ensureOrigin(r, marker.Subject)
+			remote.RestoreControlOffers(append(remote.ListUnmetControlOffers(), e.decodeOffers(marker)...))
+			e.writeUnmetOffers(r)
+		default:
+			e.setFetchedAdmission(r, marker.Subject, true)
+		}
+	}
+	return nil
+}
+
+// restoreFetchMarker applies marker to memory only.
+func (e *Engine) restoreFetchMarker(r *room, marker *pb.FetchMarker) {
+	e.markTimed(r)
+	switch {
+	case marker.IsServer:
+		targets := e.decodeOffers(marker)
+		r.setWrittenOffers(marker.Subject, targets)
+		e.ensureOrigin(r, marker.Subject).RestoreControlOffers(targets)
+	case marker.IsDeleted:
+		delete(r.fetchedAdmissions, marker.Subject)
+	case r.fetchedAdmissions == nil:
+		r.fetchedAdmissions = map[string]bool{marker.Subject: true}
+	default:
+		r.fetchedAdmissions[marker.Subject] = true
+	}
+}
+
+func (e *Engine) decodeOffers(marker *pb.FetchMarker) (targets []stream.Watermark) {
+	targetsByOrigin, err := stream.DecodeWatermarks(marker.Offers)
+	e.checkStore(err)
+	for _, originTargets := range targetsByOrigin {
+		targets = append(targets, originTargets...)
+	}
+	return targets
+}

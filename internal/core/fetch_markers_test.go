@@ -1,0 +1,77 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// runAfterInterruptedFetch calls check after each kind of recovery of b, which has fetched its guest's unban but not the
+// later ban. The other servers are down.
+func runAfterInterruptedFetch(t *testing.T, check func(f *testFederation, b *testServer, roomID string)) {
+	for _, kind := range []string{"restart", "replay at the start", "late replay"} {
+		t.Run(kind, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				b := f.servers["b"]
+				var records [][]byte
+				b.crash()
+				emptyDisk := b.copyDisk()
+				b.observeLogRecord = func(payload []byte) { records = append(records, slices.Clone(payload)) }
+				b.start()
+				time.Sleep(5 * time.Second)
+				roomID := f.stallFetchAfterUnban("a")
+				for _, name := range abc {
+					f.servers[name].crash()
+				}
+				b.observeLogRecord = nil
+				if kind != "restart" {
+					b.disk = emptyDisk
+				}
+				b.start()
+				switch kind {
+				case "replay at the start":
+					must(0, b.engine.Replay(records...))
+				case "late replay":
+					time.Sleep(time.Minute)
+					b.replayLate(records...)
+				}
+				time.Sleep(3 * idleTimeout)
+				check(f, b, roomID)
+			})
+		})
+	}
+}
+
+func TestInterruptedFetchAdmitsNobodyAfterARestart(t *testing.T) {
+	runAfterInterruptedFetch(t, func(f *testFederation, b *testServer, roomID string) {
+		must(0, b.joinRoom("other", roomID))
+		for range 2 {
+			expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
+			b.restart()
+			time.Sleep(time.Minute)
+		}
+		f.servers["c"].start()
+		time.Sleep(20 * time.Second)
+		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+		if markers := must(b.engine.options.Store.ListFetchMarkers()); len(markers) > 0 {
+			f.t.Errorf("the store has the markers %v after the fetch, expected none", markers)
+		}
+	})
+}
+
+func TestModeratorsInviteOutlastsARestartDuringAnInterruptedFetch(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
+		f.servers["a"].crash()
+		f.servers["c"].crash()
+		b.applyMemberAction("u", roomID, "@guest:b", requests.ActionInvite)
+		b.restart()
+		time.Sleep(time.Minute)
+		if err := b.joinRoom("guest", roomID); err != nil {
+			t.Errorf("the invited guest's join failed with %v, expected nil", err)
+		}
+	})
+}
