@@ -23,11 +23,16 @@ start takes 8.4 s after a rollback, and 7.4 s without one.
 starts the dials after 250 ms. In the simulation that covers a round trip of 300 ms to the relay, and 350 ms only sometimes. On six real processes, with 100 ms to the relay, a
 suspended user was served in 1 of 4 runs before the fix, and in 0 of 4 after it.
 
+**A fourth fix.** One silent mirror behind a distant relay was still missed, because for 2 s that looks like a plain restart beside a dead mirror. No timeout separates the two, but the relays
+can. A start now dials every server at once, and asks each to offer or to refuse a path. A server refuses once its own dials have had no answer for 2 s. The start waits while a server
+that has responded has not refused, for at most 5.25 s. Resuming the calls after 2 s and holding only new requests was rejected: a banned device would resume and get keys.
+
+**Failed attempt.** Offers in answer to the early query counted at first. A mirror that had died a moment before the restart still seemed linked to its peers, and the start took 7 s.
+
 **Cost.** A start takes up to 5 s longer if a mirror is distant, or answers a dial and then fails, and 3.25 s longer if both mirrors are down in a larger federation.
-A start with a mirror that needs over 250 ms to respond dials every server once.
+Beside one dead mirror it takes up to 0.5 s longer, or 3.25 s if another server is distant or runs release 0.2, which sends no refusal. Each start dials every server once.
 
-**What remains.** A rollback is undetectable while every server with a newer event is silent. That includes [one mirror](../test/known-issues/rollback-behind-a-distant-relay) that only a distant
-relay reaches, while the other answers without the record and cannot reach it either. For 2 s that is a plain restart beside a dead mirror. A wait of 5.25 s would close it, and
-would mute the calls in most such restarts, which are common. Resuming the calls after 2 s and holding only new requests was not built: it would delay the joins of a bare majority of nodes beyond 10 s.
+**What remains.** A rollback is [undetectable](../test/known-issues/rollback-without-a-witness) while no path reaches a server with a newer record. The disk and every message are then those of a plain restart
+beside a dead mirror, in which the server must serve (P5, P6). So no fix is possible without state outside the disk. A relay can also refuse falsely.
 
-**Tests.** The `TestRolledBackServerWaitsFor…` in the simulation, and `TestRecoveryWaitsForTheInventoryOfASlowMirror`.
+**Tests.** The `TestRolledBackServerWaitsFor…` and `TestRestartBesideADeadMirrorAndADistantServerKeepsMemberships` in the simulation, `TestRefusalsEndTheWaitForADeadMirror`, and `TestRecoveryWaitsForTheInventoryOfASlowMirror`.

@@ -38,6 +38,8 @@ const (
 	handshakeTimeout = 15 * time.Second
 	// overlappingDialTimeout bounds the first 2 round trips of a dial that starts while another runs.
 	overlappingDialTimeout = 2500 * time.Millisecond
+	// dialAnswerTimeout is the time that those 2 round trips take at most between connected servers.
+	dialAnswerTimeout = 2 * time.Second
 
 	// relayQueryInterval is how often a query is repeated, and how long each stage of a search lasts.
 	relayQueryInterval = time.Second

@@ -53,6 +53,10 @@ type peer struct {
 	hasOtherNodes bool
 	// hasResponded is set once a connection with the peer has completed TLS, or a relay has offered a path to it.
 	hasResponded bool
+	// hasRespondedDirectly is hasResponded for connections without a relay.
+	hasRespondedDirectly bool
+	// unansweredSince is the start of the present series of direct dials that have not completed TLS, or zero.
+	unansweredSince clock.Time
 	// socketCount selects the address of the next dial.
 	socketCount int
 
@@ -62,6 +66,8 @@ type peer struct {
 	// latest query, received at queriedAt, that have not been offered yet.
 	lastQueryAt, queriedAt clock.Time
 	queriedTargets         []*peer
+	// refusableTargets are those of queriedTargets for which the peer awaits a refusal.
+	refusableTargets []*peer
 	// relayCount counts the connections that this server forwards for the peer.
 	relayCount int
 
@@ -122,9 +128,28 @@ func (p *peer) getOpenSession() *session {
 
 func (p *peer) isNeeded(now clock.Time) bool { return p.requireCount > 0 || now < p.interestUntil }
 
+// recordResponse notes that a connection through relayName, which may be empty, has completed TLS.
+func (p *peer) recordResponse(relayName string) {
+	p.hasResponded = true
+	if relayName == "" {
+		p.hasRespondedDirectly, p.unansweredSince = true, 0
+	}
+}
+
+// isUnreachable reports whether the direct path to p has been silent for longer than that to a connected server can be.
+func (p *peer) isUnreachable(now clock.Time) bool {
+	if s := p.getOpenSession(); s != nil {
+		if state := s.getState(now); state.newest.relayName == "" {
+			return state.silence >= suspectSilence
+		}
+	}
+	return p.directoryErr != nil || p.unansweredSince != 0 && now.Sub(p.unansweredSince) >= dialAnswerTimeout
+}
+
 // recordConnection notes that c now carries the link.
 func (p *peer) recordConnection(c *connection) {
-	p.hasOtherNodes, p.hasResponded = c.peerHello.HasOtherNodes, true
+	p.recordResponse(c.relayName)
+	p.hasOtherNodes = c.peerHello.HasOtherNodes
 	p.roomSupport = readRoomSupport(c.peerHello)
 	p.checkedDirectory, p.lastQueryAt, p.version = nil, 0, c.peerHello.Version
 	p.relayed.cancelDials()
@@ -183,6 +208,9 @@ func (n *Network) startDials(p *peer, now clock.Time) {
 	}
 	hasRetiredKey := s != nil && p.retiredKeySince != 0
 	if now.Sub(p.direct.lastStartedAt) >= dialInterval && (hasRetiredKey || p.isNeeded(now) && (s == nil || relayName != "")) {
+		if p.unansweredSince == 0 || now.Sub(p.direct.lastStartedAt) > dialInterval+stallThreshold {
+			p.unansweredSince = now
+		}
 		n.startDial(p, &p.direct, "", now)
 	}
 	if now.Sub(p.relayed.lastStartedAt) < dialInterval {
@@ -255,7 +283,7 @@ func (n *Network) dialLink(ctx context.Context, name, relayName string, endPendi
 	}
 	endPending()
 	n.mutex.Lock()
-	n.ensurePeer(name).hasResponded = true
+	n.ensurePeer(name).recordResponse(relayName)
 	n.mutex.Unlock()
 	if err := ctx.Err(); err != nil {
 		return err

@@ -22,6 +22,10 @@ type relaySearch struct {
 	// startsAt is when queries start, or zero while the peer needs no relay.
 	startsAt clock.Time
 	offers   map[string]relayOffer
+	// needsRefusalsUntil is set by SearchRelay. Until then queries precede startsAt, and ask for refusals.
+	needsRefusalsUntil clock.Time
+	// refusals has the servers that have stated that they do not reach the peer.
+	refusals map[string]bool
 }
 
 type relayOffer struct {
@@ -59,7 +63,7 @@ func (p *peer) updateSearch(now clock.Time) (isSearching, isExhausted bool) {
 	s := p.getOpenSession()
 	switch {
 	case p.requireCount == 0 || p.directoryErr != nil || s != nil && s.getState(now).silence < suspectSilence:
-		p.search.startsAt = 0
+		p.search.startsAt, p.search.refusals = 0, nil
 		return false, false
 	case p.search.startsAt != 0:
 	case s != nil:
@@ -68,17 +72,33 @@ func (p *peer) updateSearch(now clock.Time) (isSearching, isExhausted bool) {
 		p.search.startsAt = now.Add(relayQueryInterval) // The direct dial goes first.
 	}
 	duration := now.Sub(p.search.startsAt)
-	return duration >= 0, duration >= relayQueryInterval && p.search.findRelay(now) == "" || duration >= 3*relayQueryInterval
+	return duration >= 0 || now < p.search.needsRefusalsUntil, duration >= relayQueryInterval && p.search.findRelay(now) == "" || duration >= 3*relayQueryInterval
+}
+
+// SearchRelay asks the linked servers at once whether they reach the server name, which must be required. It reports
+// whether a server that has responded directly has yet to refuse, and so may still offer a path. It takes n.mutex.
+func (n *Network) SearchRelay(name string) (isPending bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	target := n.ensurePeer(name)
+	target.search.needsRefusalsUntil = n.options.Clock.Now().Add(relayQueryLifetime)
+	for _, p := range n.peers {
+		if p != target && p.hasRespondedDirectly && p.directoryErr == nil && !target.search.refusals[p.name] {
+			return true
+		}
+	}
+	return false
 }
 
 // searchRelays sends the queries that are due.
 func (n *Network) searchRelays(now clock.Time) {
 	var targets []string
-	needsAllServers := false
+	needsAllServers, needsRefusals := false, false
 	for _, p := range n.peers {
 		if isSearching, isExhausted := p.updateSearch(now); isSearching {
 			targets = append(targets, p.name)
 			needsAllServers = needsAllServers || isExhausted
+			needsRefusals = needsRefusals || now < p.search.needsRefusalsUntil
 		}
 	}
 	slices.Sort(targets)
@@ -87,7 +107,7 @@ func (n *Network) searchRelays(now clock.Time) {
 	if len(targets) == 0 {
 		return
 	}
-	query := &pb.LinkControl{RelayQueries: targets}
+	query := &pb.LinkControl{RelayQueries: targets, NeedsRelayRefusals: needsRefusals}
 	for _, p := range n.peers {
 		if needsAllServers {
 			p.interestUntil = now.Add(relayQueryLifetime)
@@ -99,16 +119,16 @@ func (n *Network) searchRelays(now clock.Time) {
 	}
 }
 
-// handleRelayControl records the queries and offers that sender sent. It takes n.mutex.
+// handleRelayControl records the queries, offers and refusals that sender sent. It takes n.mutex.
 func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) error {
-	if count := len(control.RelayQueries) + len(control.RelayOffers); count > directory.MaxServerCount {
-		return fmt.Errorf("%w: %d relay queries and offers, limit is %d", errProtocol, count, directory.MaxServerCount)
+	if count := len(control.RelayQueries) + len(control.RelayOffers) + len(control.RelayRefusals); count > directory.MaxServerCount {
+		return fmt.Errorf("%w: %d relay queries, offers and refusals, limit is %d", errProtocol, count, directory.MaxServerCount)
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := n.options.Clock.Now()
 	if len(control.RelayQueries) > 0 {
-		sender.queriedAt, sender.queriedTargets = now, sender.queriedTargets[:0]
+		sender.queriedAt, sender.queriedTargets, sender.refusableTargets = now, sender.queriedTargets[:0], nil
 	}
 	for _, name := range control.RelayQueries {
 		if target := n.peers[name]; target != nil && target != sender {
@@ -117,10 +137,21 @@ func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) erro
 			n.startDials(target, now)
 		}
 	}
+	if control.NeedsRelayRefusals {
+		sender.refusableTargets = slices.Clone(sender.queriedTargets)
+	}
+	for _, name := range control.RelayRefusals {
+		if target := n.peers[name]; target != nil && now < target.search.needsRefusalsUntil {
+			if target.search.refusals == nil {
+				target.search.refusals = map[string]bool{}
+			}
+			target.search.refusals[sender.name] = true
+		}
+	}
 	for _, received := range control.RelayOffers {
 		target := n.peers[received.ServerName]
-		if target == nil || target == sender || target.search.startsAt == 0 {
-			continue
+		if target == nil || target == sender || target.search.startsAt == 0 || now < target.search.startsAt {
+			continue // The direct dial goes first, and the next query repeats the offer.
 		}
 		if target.search.offers == nil {
 			target.search.offers = map[string]relayOffer{}
@@ -133,7 +164,8 @@ func (n *Network) handleRelayControl(sender *peer, control *pb.LinkControl) erro
 	return nil
 }
 
-// answerRelayQueries offers source each target of its query once the link with that target works.
+// answerRelayQueries offers source each target of its query once the link with that target works, and refuses
+// those that are unreachable.
 func (n *Network) answerRelayQueries(source *peer, now clock.Time) {
 	s := source.getOpenSession()
 	if s == nil || now.Sub(source.queriedAt) > relayQueryLifetime || n.checkRelayCapacity(source) != nil {
@@ -152,7 +184,15 @@ func (n *Network) answerRelayQueries(source *peer, now clock.Time) {
 		offers = append(offers, &pb.LinkRelayOffer{ServerName: target.name, RoundTripUs: uint32(state.roundTrip.Microseconds())})
 		return true
 	})
-	if len(offers) > 0 {
-		s.sendControl(&pb.LinkControl{RelayOffers: offers})
+	var refusals []string
+	source.refusableTargets = slices.DeleteFunc(source.refusableTargets, func(target *peer) bool {
+		isUnreachable := target.isUnreachable(now)
+		if isUnreachable {
+			refusals = append(refusals, target.name)
+		}
+		return isUnreachable
+	})
+	if len(offers)+len(refusals) > 0 {
+		s.sendControl(&pb.LinkControl{RelayOffers: offers, RelayRefusals: refusals})
 	}
 }

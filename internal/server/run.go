@@ -238,6 +238,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Store:            r.store,
 		IsLogComplete:    r.isFailover(),
 		HasOtherNodes:    func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
+		SearchRelay:      r.network.SearchRelay,
 		HasResponded:     r.network.HasResponded,
 		WaitForPurge:     func(ctx context.Context) error { return s.waitForPurge(ctx, r) },
 		Directory:        s.Directory,

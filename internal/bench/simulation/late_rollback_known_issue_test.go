@@ -2,11 +2,11 @@
 
 package simulation
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
-func TestRolledBackServerWaitsForOneMirrorBehindADistantRelay(t *testing.T) {
-	simulateRoom(t, 6, func(f *fixture) { f.rollBackBehindAnIdleRelay(900 * time.Millisecond) })
+func TestRolledBackServerWaitsForAnUnreachableMirror(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.Network.Cut(f.Servers[serverB].Name, f.Servers[serverC].Name)
+		f.rollBackBesideAStaleMirror(defaultRoundTrip)
+	})
 }

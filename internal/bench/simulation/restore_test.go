@@ -277,6 +277,63 @@ func TestRolledBackServerWaitsForOneMirrorBehindAnIdleRelay(t *testing.T) {
 	}
 }
 
+func TestRolledBackServerWaitsForOneMirrorBehindADistantRelay(t *testing.T) {
+	const relay = 3
+	for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 350 * time.Millisecond, 490 * time.Millisecond, 750 * time.Millisecond, 900 * time.Millisecond, 940 * time.Millisecond} {
+		for _, secondRoundTrip := range []time.Duration{defaultRoundTrip, 980*time.Millisecond - firstRoundTrip} {
+			t.Run(fmt.Sprint(firstRoundTrip, " and ", secondRoundTrip), func(t *testing.T) {
+				simulateRoom(t, 6, func(f *fixture) {
+					f.Network.SetConditions(f.Servers[relay].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: secondRoundTrip / 2})
+					f.rollBackBehindAnIdleRelay(firstRoundTrip)
+				})
+			})
+		}
+	}
+}
+
+// Among eight servers, the sixth shares no log with serverA or serverC, so both halves of the path need a new link.
+func TestRolledBackServerWaitsForARelayWithoutLinks(t *testing.T) {
+	const relay = 5
+	for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 490 * time.Millisecond, 940 * time.Millisecond} {
+		t.Run(firstRoundTrip.String(), func(t *testing.T) {
+			simulateRoom(t, 8, func(f *fixture) {
+				time.Sleep(3 * time.Minute) // The links that no server needs have closed.
+				f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[relay].Name, memnet.Conditions{Latency: firstRoundTrip / 2})
+				f.Network.SetConditions(f.Servers[relay].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: (980*time.Millisecond - firstRoundTrip) / 2})
+				for _, other := range []int{serverB, 3, 4, 6, 7} {
+					f.Network.Cut(f.Servers[other].Name, f.Servers[serverC].Name)
+				}
+				f.rollBackBesideAStaleMirror(defaultRoundTrip)
+			})
+		})
+	}
+}
+
+func TestRefusalsEndTheWaitForADeadMirror(t *testing.T) {
+	simulateRoom(t, 8, func(f *fixture) {
+		time.Sleep(3 * time.Minute)
+		f.cutServer(serverC)
+		f.restartServer(serverA, nil)
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(2750 * time.Millisecond))
+	})
+}
+
+// P6: the distant server's refusal arrives last.
+func TestRestartBesideADeadMirrorAndADistantServerKeepsMemberships(t *testing.T) {
+	simulateRoom(t, 8, func(f *fixture) {
+		a, b := f.join(serverA, "a"), f.join(serverB, "b")
+		f.join(serverC, "c").hangUp()
+		time.Sleep(3 * time.Minute)
+		f.degradeLinks(5, memnet.Conditions{Latency: 470 * time.Millisecond})
+		f.cutServer(serverC)
+		f.restartServer(serverA, nil)
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(8 * time.Second))
+		f.waitUntil(2*time.Second, f.verifyCall(a, b))
+		f.requireThroughout(30*time.Second, f.verifyCall(a, b))
+		f.requireSameMembership(a, b)
+	})
+}
+
 func TestRolledBackServerWaitsForOneMirrorBehindTheOther(t *testing.T) {
 	for _, roundTrip := range []time.Duration{defaultRoundTrip, 300 * time.Millisecond, 490 * time.Millisecond, 750 * time.Millisecond, 940 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {

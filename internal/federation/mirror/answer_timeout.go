@@ -16,8 +16,9 @@ const (
 	// dial or from a relay's offer, and at least inventoryTimeout from the start.
 	linkSetupTimeout = 5 * time.Second
 	inventoryTimeout = limits.RecoveryTimeout + linkSetupTimeout
-	// relayOfferTimeout applies while all mirrors are silent, if the directory has other servers. Those are dialled after
-	// one tick, and a link to one, the query and its link to a mirror take linkSetupTimeout together.
+	// relayOfferTimeout applies while all mirrors are silent, if the directory has other servers, and while one is
+	// silent that a responding server may reach. A link to such a server, the query and its link to a mirror take
+	// linkSetupTimeout together.
 	relayOfferTimeout = tickInterval + linkSetupTimeout
 	// restoreOfferTimeout replaces it in a restore, which waits for every mirror in any case, and only names them then.
 	restoreOfferTimeout = 2 * limits.RecoveryTimeout
@@ -59,6 +60,8 @@ func (m *Mirror) updateAnswerTimeout(elapsed time.Duration, times answerTimes) t
 	} else if mayNeedRelay {
 		timeout = relayOfferTimeout
 	}
+	// A restore waits for every mirror in any case.
+	maySearch := m.options.SearchRelay != nil && !m.needsRestore && !m.isRecovered()
 	m.mutex.Unlock()
 	hasSilentMirror := false
 	for _, name := range chosen {
@@ -71,10 +74,13 @@ func (m *Mirror) updateAnswerTimeout(elapsed time.Duration, times answerTimes) t
 			timeout = max(timeout, inventoryTimeout, times.respondedAfter[name]+linkSetupTimeout)
 		case slices.Contains(pending, name):
 			hasSilentMirror = true
+			if maySearch && m.options.SearchRelay(name) {
+				timeout = max(timeout, relayOfferTimeout)
+			}
 		}
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.needsRelays = hasSilentMirror && elapsed > 0 && !m.isRecovered()
+	m.needsRelays = hasSilentMirror && (maySearch || elapsed > 0) && !m.isRecovered()
 	return timeout
 }

@@ -83,6 +83,8 @@ type Options struct {
 	HasOtherNodes func(peer string) bool
 	// HasResponded, if set, reports whether peer has answered a dial of this run, even if no link is up yet.
 	HasResponded func(peer string) bool
+	// SearchRelay, if set, asks the other servers for a path to peer, and reports whether one may still offer it.
+	SearchRelay func(peer string) (isPending bool)
 	// WaitForPurge, if set, returns once no file on any node of this server has a row that was deleted before the call.
 	// An error ends Run.
 	WaitForPurge func(ctx context.Context) error
@@ -205,6 +207,7 @@ func New(options Options) (*Mirror, error) {
 		m.failoverEndsAt = options.Clock.Now().Add(failoverTimeout)
 		close(m.recovered)
 	}
+	m.needsRelays = options.SearchRelay != nil && !m.needsRestore && !m.isRecovered()
 	m.followDirectory()
 	m.metrics = newMetrics(options.Registerer, m)
 	return m, nil

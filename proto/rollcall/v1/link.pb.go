@@ -476,7 +476,11 @@ type LinkControl struct {
 	RelayQueries []string          `protobuf:"bytes,2,rep,name=relay_queries,json=relayQueries,proto3" json:"relay_queries,omitempty"`
 	RelayOffers  []*LinkRelayOffer `protobuf:"bytes,3,rep,name=relay_offers,json=relayOffers,proto3" json:"relay_offers,omitempty"`
 	// Why the writer closes the link.
-	CloseReason   string `protobuf:"bytes,4,opt,name=close_reason,json=closeReason,proto3" json:"close_reason,omitempty"`
+	CloseReason string `protobuf:"bytes,4,opt,name=close_reason,json=closeReason,proto3" json:"close_reason,omitempty"`
+	// Asks for `relay_refusals` in answer to `relay_queries`. Release 0.2 sends none.
+	NeedsRelayRefusals bool `protobuf:"varint,5,opt,name=needs_relay_refusals,json=needsRelayRefusals,proto3" json:"needs_relay_refusals,omitempty"`
+	// The queried servers to which the writer has no direct path with a round trip under 1 s. An offer may still follow.
+	RelayRefusals []string `protobuf:"bytes,6,rep,name=relay_refusals,json=relayRefusals,proto3" json:"relay_refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +541,20 @@ func (x *LinkControl) GetCloseReason() string {
 		return x.CloseReason
 	}
 	return ""
+}
+
+func (x *LinkControl) GetNeedsRelayRefusals() bool {
+	if x != nil {
+		return x.NeedsRelayRefusals
+	}
+	return false
+}
+
+func (x *LinkControl) GetRelayRefusals() []string {
+	if x != nil {
+		return x.RelayRefusals
+	}
+	return nil
 }
 
 // LinkRelayOffer states that the writer has a working direct link with a server.
@@ -637,12 +655,14 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\fis_migration\x18\x04 \x01(\bR\visMigration\"C\n" +
 	"\rLinkDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\xcf\x01\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xa8\x02\n" +
 	"\vLinkControl\x128\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1a.rollcall.v1.LinkDirectoryR\tdirectory\x12#\n" +
 	"\rrelay_queries\x18\x02 \x03(\tR\frelayQueries\x12>\n" +
 	"\frelay_offers\x18\x03 \x03(\v2\x1b.rollcall.v1.LinkRelayOfferR\vrelayOffers\x12!\n" +
-	"\fclose_reason\x18\x04 \x01(\tR\vcloseReason\"U\n" +
+	"\fclose_reason\x18\x04 \x01(\tR\vcloseReason\x120\n" +
+	"\x14needs_relay_refusals\x18\x05 \x01(\bR\x12needsRelayRefusals\x12%\n" +
+	"\x0erelay_refusals\x18\x06 \x03(\tR\rrelayRefusals\"U\n" +
 	"\x0eLinkRelayOffer\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\"\n" +
