@@ -19,7 +19,10 @@ Each room that the transaction has reached answers no request until it ends, and
 **Cost.** A lost ban, suspension or leave takes effect only when the last record has arrived. If the mirror fails for good before that, none does. A restart, a failover or 10 minutes without a chunk starts the fetch again.
 The records take their disk space twice until then. Nodes have one more kind of connection, so a late node's records wait for a leader that knows it.
 
-**Limit.** A room whose replayed events take over 5 s to attach [enforces its state](../test/known-issues/slow-replay-enforces-a-lifted-ban) from then on, because P4 outranks a kept membership. It still admits nobody.
-Sparing a user whose last replayed event is a join was rejected, by reasoning: the resolution may drop that join, and a new ban may be among the waiting events.
+**Slow attachment.** A room whose replayed events take over 5 s to attach enforces its state from then on, because P4 outranks a kept membership. That removed a user whose ban the same records lifted.
+The server now reads the staged events first, and spares a user whose last member event is its own join, if that join descends from every earlier replayed event. It had authorised that join after those bans.
+Any other ban, kick or removal of that user applies as before, also one from another lost branch. Sparing every user whose last event is a join would let another server forge one.
 
-**Tests.** `TestLateMirrorEnforcesOnlyTheOutcomeOfItsRecords` on real processes, `TestNodeThatReturnsLateEnforcesNoSupersededBan`, `TestLateReplayAppliesNothingBeforeItsLastRecord`, and those in `internal/core/replayed_decisions_test.go`.
+**Limit.** After 5 s, another server's user is still hidden on this one until the events are attached. So is a local user whose join was concurrent with another replayed event.
+
+**Tests.** `TestLateMirrorEnforcesOnlyTheOutcomeOfItsRecords` on real processes, `TestNodeThatReturnsLateEnforcesNoSupersededBan`, `TestLateReplayAppliesNothingBeforeItsLastRecord`, and those in `internal/core/replayed_decisions_test.go` and `replayed_joins_test.go`.

@@ -31,6 +31,8 @@ type roomReplay struct {
 	// memberEventIDs has the replayed member events, and userIDs the users whom they name.
 	memberEventIDs map[event.ID]bool
 	userIDs        map[string]bool
+	// joins has one element for each transaction.
+	joins map[*replayedJoins]bool
 }
 
 // ReplayDecisions applies the control events and access rules of records atomically, also across a restart. It applies
@@ -98,6 +100,11 @@ func (r replayedRecord) selectDecisions() *pb.LogRecord {
 
 // applyStagedDecisions does nothing unless the store has committed ones. An error stops the engine.
 func (e *Engine) applyStagedDecisions() error {
+	joins, err := e.readReplayedJoins()
+	if err != nil {
+		e.Fail(err)
+		return err
+	}
 	var rules []*pb.AccessRule
 	opened := map[*room]struct{}{}
 	for index := uint64(0); ; index++ {
@@ -119,7 +126,7 @@ func (e *Engine) applyStagedDecisions() error {
 				if err != nil {
 					return err
 				}
-				e.extendRoomReplay(r, record.events[0])
+				e.extendRoomReplay(r, record.events[0], joins[r.ID])
 				opened[r] = struct{}{}
 				e.applyReplayedEvent(r, record.events[0])
 			}
@@ -135,14 +142,14 @@ func (e *Engine) applyStagedDecisions() error {
 	}
 }
 
-func (e *Engine) extendRoomReplay(r *room, replayed *event.Event) {
+func (e *Engine) extendRoomReplay(r *room, replayed *event.Event, joins *replayedJoins) {
 	if r.replay == nil {
-		r.replay = &roomReplay{startedAt: e.now, memberEventIDs: map[event.ID]bool{}, userIDs: map[string]bool{}}
+		r.replay = &roomReplay{startedAt: e.now, memberEventIDs: map[event.ID]bool{}, userIDs: map[string]bool{}, joins: map[*replayedJoins]bool{}}
 	}
 	if member := replayed.Body.GetMember(); member != nil {
 		r.replay.memberEventIDs[replayed.ID], r.replay.userIDs[member.UserId] = true, true
 	}
-	r.replay.isOpen = true
+	r.replay.isOpen, r.replay.joins[joins] = true, true
 	e.startRoomCatchUp(r)
 }
 
@@ -178,6 +185,9 @@ func (r *room) mayDeferExclusions() bool {
 // isExclusionDeferred reports whether entry stays in the roster whatever its user's membership of the room, because the
 // rest of a replay may restore that. The replay delays no ban or kick of a user whom it does not name (P4).
 func (r *room) isExclusionDeferred(entry *roster.Entry) bool {
+	if r.hasReplayedJoin(entry.UserID) {
+		return true
+	}
 	if !r.mayDeferExclusions() || !entry.IsShown() && entry.Origin != r.Own.Entries {
 		return false
 	}
