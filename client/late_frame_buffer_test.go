@@ -11,20 +11,24 @@ import (
 func TestOnlyAStandingDelayLetsALateFrameAddAMember(t *testing.T) {
 	const delay = 6 * time.Second
 	for name, test := range map[string]struct {
-		// writeOffset is the time between the writes of the first late frame and of the addition.
-		writeOffset                             time.Duration
+		// writeOffset is the time between the writes of the first late frame and of the addition. answerOffset is that
+		// for the answer to a keep-alive between them.
+		writeOffset, answerOffset               time.Duration
 		dataSize                                int
 		nextMessage                             *pb.ServerMessage
 		expectedMemberCount, expectedErrorCount int
 	}{
-		"standing delay":   {writeOffset: delay, expectedMemberCount: 1},
+		"standing delay":   {writeOffset: delay, answerOffset: 4 * time.Second, expectedMemberCount: 1},
+		"second stall":     {writeOffset: delay},
 		"large frame":      {dataSize: 20_000},
 		"error":            {nextMessage: &pb.ServerMessage{Body: &pb.ServerMessage_Error{Error: &pb.Error{}}}, expectedErrorCount: 1},
 		"membership ended": {nextMessage: &pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: &pb.MembershipEnded{}}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var buffer lateFrameBuffer
-			buffer.mustBuffer(&pb.ServerFrame{}, clock.Dating{WrittenAt: clock.Epoch}, clock.Epoch.Add(delay))
+			for _, writtenAt := range []clock.Time{clock.Epoch, clock.Epoch.Add(test.answerOffset)} {
+				buffer.mustBuffer(&pb.ServerFrame{}, clock.Dating{WrittenAt: writtenAt}, writtenAt.Add(delay))
+			}
 			delta := &pb.RosterDelta{Members: []*pb.Member{{Handle: 2, PublicKey: []byte{2}, ApplicationData: make([]byte, test.dataSize)}}}
 			frame := &pb.ServerFrame{Messages: []*pb.ServerMessage{{Body: &pb.ServerMessage_Delta{Delta: delta}}}}
 			if test.nextMessage != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,9 +14,36 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxFrameAge is the age beyond which a frame is late. P3: a member that it lists may have left since, and the rest of
-// limits.RosterFreshness is for the leave's transit to the server.
-const maxFrameAge = limits.RosterFreshness - time.Second
+const (
+	// maxFrameAge is the age beyond which a frame is late. P3: a member that it lists may have left since, and the rest of
+	// limits.RosterFreshness is for the leave's transit to the server. A frame beyond limits.RosterFreshness is stale too.
+	maxFrameAge = limits.RosterFreshness - time.Second
+	// maxFrameGap is the longest time between two frames on a link without a stall, since the server answers each keep-alive.
+	maxFrameGap = limits.KeepAliveInterval + maxPace
+)
+
+// stallDetector tells a stall, after which a recent frame follows, from a standing delay, which buffering would only double.
+type stallDetector struct {
+	// lateSince is the time since which all frames have been late, or zero. staleSince is that for stale frames without a gap.
+	lateSince, staleSince clock.Time
+	lastArrivedAt         clock.Time
+	// isStalled is whether the last frame was written before lateSince or staleSince.
+	isStalled bool
+}
+
+func (d *stallDetector) observeFrame(writtenAt, now clock.Time) {
+	extendSeries := func(since clock.Time, maxAge time.Duration) clock.Time {
+		if now.Sub(writtenAt) <= maxAge {
+			return 0
+		}
+		return cmp.Or(since, now)
+	}
+	if now.Sub(d.lastArrivedAt) > maxFrameGap {
+		d.staleSince = 0
+	}
+	d.lateSince, d.staleSince = extendSeries(d.lateSince, maxFrameAge), extendSeries(d.staleSince, limits.RosterFreshness)
+	d.lastArrivedAt, d.isStalled = now, writtenAt < max(d.lateSince, d.staleSince)
+}
 
 type datedFrame struct {
 	frame  *pb.ServerFrame
@@ -26,19 +54,13 @@ type datedFrame struct {
 type lateFrameBuffer struct {
 	frames []datedFrame
 	size   int
-	// lateSince is the arrival of the first of the present consecutive late frames, or zero. A late frame that was written
-	// after it shows a standing delay, which buffering would only double.
-	lateSince clock.Time
+	stalls stallDetector
 }
 
-// mustBuffer reports whether frame must pass through addFrame. It must be called for every frame, since it updates lateSince.
+// mustBuffer reports whether frame must pass through addFrame. It must be called for every frame, since it updates b.stalls.
 func (b *lateFrameBuffer) mustBuffer(frame *pb.ServerFrame, dating clock.Dating, now clock.Time) bool {
-	if now.Sub(dating.WrittenAt) <= maxFrameAge {
-		b.lateSince = 0
-	} else if b.lateSince == 0 {
-		b.lateSince = now
-	}
-	return len(b.frames) > 0 || dating.WrittenAt < b.lateSince && slices.ContainsFunc(frame.Messages, mayAddMember)
+	b.stalls.observeFrame(dating.WrittenAt, now)
+	return len(b.frames) > 0 || b.stalls.isStalled && slices.ContainsFunc(frame.Messages, mayAddMember)
 }
 
 // mayAddMember is false for a snapshot of one member, which is the device's own.
@@ -54,7 +76,7 @@ func (b *lateFrameBuffer) addFrame(frame *pb.ServerFrame, dating clock.Dating, n
 	frame = proto.CloneOf(frame)
 	b.frames, b.size = append(b.frames, datedFrame{frame, dating}), b.size+proto.Size(frame)
 	endsMembership := slices.ContainsFunc(frame.Messages, func(message *pb.ServerMessage) bool { return message.GetMembershipEnded() != nil })
-	if dating.WrittenAt < b.lateSince && !endsMembership && b.size <= limits.MaxServerFrameSize {
+	if b.stalls.isStalled && !endsMembership && b.size <= limits.MaxServerFrameSize {
 		for _, message := range frame.Messages {
 			if isErrorMessage(message) {
 				released = append(released, datedFrame{&pb.ServerFrame{Messages: []*pb.ServerMessage{message}}, dating})

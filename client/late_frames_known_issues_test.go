@@ -3,26 +3,20 @@
 package client
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// P3: a member in a frame of the age 6.2 s may have left over 5 s ago.
-func TestOneStallOnASlowLinkAddsNoMember(t *testing.T) {
-	delta := &pb.RosterDelta{Members: []*pb.Member{{Handle: 2, UserId: "@peer:b"}}}
-	addition := &pb.ServerFrame{Messages: []*pb.ServerMessage{{Body: &pb.ServerMessage_Delta{Delta: delta}}}}
-	for _, linkDelay := range []time.Duration{3800 * time.Millisecond, 4200 * time.Millisecond} {
-		var buffer lateFrameBuffer
-		writtenAt := clock.Time(0).Add(time.Minute)
-		for range 10 {
-			buffer.mustBuffer(&pb.ServerFrame{}, clock.Dating{WrittenAt: writtenAt}, writtenAt.Add(linkDelay))
-			writtenAt = writtenAt.Add(time.Second)
-		}
-		if !buffer.mustBuffer(addition, clock.Dating{WrittenAt: writtenAt}, writtenAt.Add(6200*time.Millisecond)) {
-			t.Fatalf("with linkDelay=%v, an addition of the age 6.2 s is applied at once", linkDelay)
+// P3: a member in a frame of the age 6 s may have left over 5 s ago.
+func TestStandingDelayAddsNoMemberThatHasLeft(t *testing.T) {
+	frames := simulateDownlink(rand.New(rand.NewPCG(0, 0)), func(writtenAt clock.Time, _ frameTimes) clock.Time { return writtenAt.Add(6 * time.Second) })
+	for index, frame := range frames[:len(frames)-1] {
+		if delay := frame.releasedAt.Sub(frames[index+1].writtenAt); frame.hasAddition && delay > limits.RosterFreshness {
+			t.Fatalf("frame %d adds a member %v after its leave", index, delay)
 		}
 	}
 }

@@ -23,7 +23,7 @@
 | A model tester | A device added a member 7.1 s after its leave, if its server restarted during the stall | The stopping server's `Error` ended the wait | An error passes the buffer alone. `MembershipEnded` omits the buffered additions |
 | A model developer | A frame of over 12 KB was applied at once | A slow link would explain its age | The size no longer counts. A snapshot with only the device's own entry does not wait |
 
-**Not covered.** [A second delay in a row](../test/known-issues/repeated-stall-adds-a-leaver) looks like a standing one when its first frame arrives. Under a standing delay of over 5 s, a device can only add members
+**Not covered.** A second stall, or one on a slow link, needed [another fix](one-stall-on-a-slow-link-adds-a-leaver.md). Under a standing delay of over 5 s, a device can only add members
 that may have left, or add none. An addition just as a standing delay begins still waits once. The SDKs of release 0.2 do not wait.
 
 **Tests.** `TestLateFrameAddsNoMemberThatHasLeft`, `TestOnlyAStandingDelayLetsALateFrameAddAMember` and `web/test/unit/late-frames.test.ts`.

@@ -8,6 +8,28 @@ import { type Member, type ServerFrame, ServerFrameSchema } from "./generated/ro
 
 /** The age beyond which a frame is late. The rest of P3's 5 s is for a leave's transit to the server. */
 const maxFrameAge = 4 * second;
+/** P3's limit, beyond which a frame is stale too. */
+const rosterFreshness = 5 * second;
+/** The longest time between two frames on a link without a stall: the keep-alive interval and the server's longest pace. */
+const maxFrameGap = 5 * second;
+
+/** Tells a stall, after which a recent frame follows, from a standing delay, which buffering would only double. */
+class StallDetector {
+  /** The time since which all frames have been late, or 0. */
+  #lateSince = 0;
+  /** The time since which all frames have been stale, and have arrived without a gap, or 0. */
+  #staleSince = 0;
+  #lastArrivedAt = 0;
+
+  /** Returns whether a stall has delayed the frame. */
+  observeFrame(writtenAt: number, now: number): boolean {
+    if (now - this.#lastArrivedAt > maxFrameGap) this.#staleSince = 0;
+    this.#lateSince = now - writtenAt > maxFrameAge ? this.#lateSince || now : 0;
+    this.#staleSince = now - writtenAt > rosterFreshness ? this.#staleSince || now : 0;
+    this.#lastArrivedAt = now;
+    return writtenAt < Math.max(this.#lateSince, this.#staleSince);
+  }
+}
 
 const computeSize = (frame: ServerFrame): number => toBinary(ServerFrameSchema, frame).length;
 
@@ -20,11 +42,7 @@ export interface DatedFrame {
 export class LateFrameBuffer {
   readonly #frames: DatedFrame[] = [];
   #size = 0;
-  /**
-   * The arrival of the first of the present consecutive late frames, or 0. A late frame that was written after it shows
-   * a standing delay, which buffering would only double.
-   */
-  #lateSince = 0;
+  readonly #stalls = new StallDetector();
 
   constructor(private readonly maxSize: number) {}
 
@@ -35,8 +53,7 @@ export class LateFrameBuffer {
   /** Returns the frames to apply now, in order. An error does not wait, since the connection may close after it. */
   addFrame(added: DatedFrame, now: number): DatedFrame[] {
     const { frame, dates } = added;
-    this.#lateSince = now - dates.writtenAt > maxFrameAge ? this.#lateSince || now : 0;
-    const mustWait = dates.writtenAt < this.#lateSince;
+    const mustWait = this.#stalls.observeFrame(dates.writtenAt, now);
     if (this.#frames.length === 0) {
       if (!mustWait || !mayAddMember(frame)) return [added];
       this.#size = 0;

@@ -78,3 +78,15 @@ test("a standing delay buffers no frame", async (context) => {
   socket.deliverFrame({ stamp: { notBeforeUs }, messages: [createAddition(2)] });
   await waitUntil("the addition", 5_000, () => userIds.includes("@peer2:b"));
 });
+
+test("a second stall in a row adds no member that has left", async (context) => {
+  const { clock, socket, userIds, stamp: firstStamp } = await joinStalledCall(context);
+  socket.deliverFrame({ stamp: firstStamp });
+  const stamp = { notBeforeUs: BigInt(clock.now) };
+  await clock.advance(6.2 * second);
+  socket.deliverFrame({ stamp, messages: [createAddition(2, 3)] });
+  socket.deliverFrame({ stamp, messages: [{ body: { case: "delta", value: { removals: [{ handle: 2 }] } } }] });
+  socket.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now) } });
+  await waitUntil("a roster change", 5_000, () => userIds.length > 0);
+  assert.deepEqual(userIds, ["@peer3:b"]);
+});
