@@ -51,6 +51,8 @@ type connection struct {
 	// raw and socket are set before the connection becomes the owner's active one.
 	raw    net.Conn
 	socket transport.WebSocket
+	// detachSocket keeps the end of ctx from closing raw, and reports whether it was in time.
+	detachSocket func() bool
 
 	// The owner's mutex guards these four. isReached is set once the TCP connection exists, and with it
 	// ipAddress if the host has several. hasAlternative is true if the server has another URL or IP address.
@@ -132,7 +134,7 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 	}
 	c.raw = result.Socket
 	c.owner.recordTCPConnection(c, result.Address, result.HasAlternative)
-	context.AfterFunc(c.ctx, func() { _ = c.raw.Close() })
+	c.detachSocket = context.AfterFunc(c.ctx, func() { _ = c.raw.Close() })
 	return progressConn{c.raw, c}, nil
 }
 

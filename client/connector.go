@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -50,8 +51,6 @@ const (
 	secondLossSpacing = 1500 * time.Millisecond
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
-	// maxFirstDialBackoff bounds the pause between the dials of a call that has no lease.
-	maxFirstDialBackoff = time.Minute
 )
 
 var (
@@ -109,6 +108,8 @@ type connector struct {
 	queuedDuration time.Duration
 	// firstQueuedDialEndedAt is when queuedDuration last rose from zero.
 	firstQueuedDialEndedAt clock.Time
+	// cancelSignalWait ends awaitRedialSignal.
+	cancelSignalWait func()
 	// redialInterval is what the lost connection last stated, or zero. hasRedialPhase is set by the first refusal since.
 	redialInterval time.Duration
 	hasRedialPhase bool
@@ -124,7 +125,7 @@ type connector struct {
 func (c *connector) initialize(client *Client, handler connectionHandler) {
 	*c = connector{
 		options: &client.options, clock: client.options.Clock, addresses: client.addresses, handler: handler,
-		timerAt: never, sleepingUntil: never, stopSleep: func() {},
+		timerAt: never, sleepingUntil: never, stopSleep: func() {}, cancelSignalWait: func() {},
 	}
 	c.observer.Store(&noObserver)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -213,6 +214,7 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	if c.active != nil {
 		c.avoidNode(c.active)
 	}
+	c.cancelSignalWait()
 	urls := c.addresses.ListURLs(c.history...)
 	dialled := &connection{owner: c, serverURL: urls[0], history: c.history, hasAlternative: len(urls) > 1, startedAt: now, replaceableAt: never, echo: clock.NewEcho(now)}
 	c.avoidNode(dialled)
@@ -380,7 +382,34 @@ func (c *connector) runDial(dialled *connection) {
 	if err != nil && dialled.ctx.Err() == nil {
 		c.handler.handleDialError(err)
 	}
+	_, isOverloaded := errors.AsType[*ServerError](err)
+	keepsSocket := isOverloaded && dialled.raw != nil && dialled.detachSocket()
 	c.endConnection(dialled, err)
+	if keepsSocket {
+		c.awaitRedialSignal(dialled.raw)
+	}
+}
+
+// awaitRedialSignal ends the backoff if the server writes to socket, whose dial it has refused for an overload. It closes socket.
+func (c *connector) awaitRedialSignal(socket net.Conn) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	c.mutex.Lock()
+	c.cancelSignalWait()
+	c.cancelSignalWait = cancel
+	c.mutex.Unlock()
+	// A proxy's status 429 can have a body, which is no signal.
+	input := make([]byte, len(limits.RedialSignal))
+	if size, _ := socket.Read(input); string(input[:size]) != limits.RedialSignal {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if ctx.Err() == nil {
+		c.dialAt = c.clock.Now()
+		c.wakeBy(c.dialAt)
+	}
 }
 
 func (c *connector) endConnection(dialled *connection, err error) {
@@ -508,7 +537,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 			}
 			c.queuedDuration += waited
 			if now.Sub(c.firstQueuedDialEndedAt) > limits.RedialInterval {
-				c.dialAt = max(c.dialAt, now.Add(rand.N(min(2*c.queuedDuration, maxFirstDialBackoff))))
+				c.dialAt = max(c.dialAt, now.Add(rand.N(min(2*c.queuedDuration, limits.MaxFirstDialBackoff))))
 			}
 		}
 	}

@@ -28,6 +28,6 @@ Those packets are outside the budget, and compete with the running calls, which 
 
 A server could instead keep each refused socket open, and write to it when it has capacity. That costs no packet while the joiner waits, but a browser's script cannot read it.
 A script does see its dial complete, so the server could hold a repeated dial in the queue in place of the SDK's backoff. It would need a sign before TLS that this client accepts the wait, and
-a descriptor for each joiner. That was not built.
+a descriptor for each joiner. Only [the first](joiner-waits-after-an-overload.md) was built.
 
 **Test.** `test/known-issues/joiner-backoff-after-an-overload`.

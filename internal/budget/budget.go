@@ -11,6 +11,7 @@ package budget
 import (
 	"context"
 	"runtime"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,10 +39,12 @@ const (
 	// Join is a new membership. It spends no tokens, but is admitted only if the writes that it causes fit the
 	// queue.
 	Join
+	// Redial is the signal that ends the backoff of a joiner whose handshake was refused. It has no minimum share.
+	Redial
 	classCount
 )
 
-func (c Class) isUnmarkedHandshake() bool { return c == Request || c == Handshake }
+func (c Class) isUnmarkedHandshake() bool { return c == Request || c == Handshake || c == Redial }
 
 // minShares keep each class from starving: up to that fraction of the rate, its tasks run even without tokens. No
 // task has a deadline after which it runs anyway, because packets beyond the rate would be lost, and TCP's
@@ -57,6 +60,9 @@ const (
 	// maxJoinWait is the wait of writes at which joins lose their minimum share too. A join needs three
 	// consecutive writes, and must complete within the 10 s of P5.
 	maxJoinWait = 2 * MaxPace
+	// maxPromptHandshakeWait is the wait after which a Handshake yields to later ones. P5: a joiner needs up to five round
+	// trips and two writes more for its roster or its retry hint, whereas a refused handshake is a hint itself.
+	maxPromptHandshakeWait = 3 * time.Second
 	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn. Both are
 	// multiplied by the rate.
 	burstDuration   = 20 * time.Millisecond
@@ -200,7 +206,7 @@ func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn
 		}
 		return isTurn
 	}
-	isTurn = (b.tokens > 0 && !b.isOutranked(class, now)) || b.takeGuaranteedTurn(class, first, now)
+	isTurn = (b.tokens > 0 && !b.isOutranked(class, now)) || (class != Redial && b.takeGuaranteedTurn(class, first, now))
 	if isTurn {
 		b.spend(first.cost)
 	}
@@ -303,6 +309,9 @@ func (b *Budget) takeTask() Task {
 			waiting.removeFirst()
 		}
 		isTurn := len(waiting.tasks) > 0 && b.takeTurn(class, waiting.tasks[0], now)
+		if isTurn && class == Handshake {
+			return waiting.removeFirstSince(now.Add(-maxPromptHandshakeWait))
+		}
 		if isTurn {
 			return waiting.removeFirst()
 		}
@@ -328,6 +337,15 @@ func (q *queue) removeFirst() Task {
 		q.tasks = nil
 	}
 	return first
+}
+
+// removeFirstSince removes the first task that was queued at since or later, or else the last task.
+func (q *queue) removeFirstSince(since clock.Time) Task {
+	index := sort.Search(len(q.tasks)-1, func(index int) bool { return q.tasks[index].queuedAt >= since })
+	selected := q.tasks[index]
+	copy(q.tasks[1:], q.tasks[:index])
+	q.tasks[0] = selected
+	return q.removeFirst()
 }
 
 // Status describes a Budget.

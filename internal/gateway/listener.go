@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
@@ -26,6 +27,8 @@ const (
 	// overloadResponse replaces it without TLS. A proxy uses status 503 for a server that is down.
 	overloadResponse = "HTTP/1.1 429 Too Many Requests\r\nRetry-After: 1\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
 	tlsHandshakeType = 22
+	// minRedialSignalDelay keeps limits.RedialSignal out of the read that takes the overload notice.
+	minRedialSignalDelay = time.Second
 	// maxFirstInputSize holds a browser's TLS hello or request.
 	maxFirstInputSize = 4096
 )
@@ -128,6 +131,9 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	err = l.waitForBudget(ctx, socket, first.unmarkedClass, l.cpu.unmarkedHandshakes)
 	if errors.Is(err, context.DeadlineExceeded) {
 		l.sendOverloadNotice(socket)
+		if first.unmarkedClass == budget.Handshake {
+			l.sendRedialSignal(socket)
+		}
 	}
 	return err
 }
@@ -143,6 +149,20 @@ func (l *admissionListener) sendOverloadNotice(socket net.Conn) {
 	_ = socket.SetDeadline(time.Now().Add(closeTimeout))
 	_, _ = socket.Read(make([]byte, maxFirstInputSize))
 	_, _ = io.WriteString(socket, notice)
+}
+
+// sendRedialSignal ends the backoff of a joiner that keeps its refused socket open. The wait costs no packet.
+func (l *admissionListener) sendRedialSignal(socket net.Conn) {
+	ctx, cancel := context.WithCancel(l.ctx)
+	// After an error of these calls, the joiner dials at the end of its backoff.
+	_ = socket.SetDeadline(time.Now().Add(limits.MaxFirstDialBackoff))
+	go func() {
+		defer cancel()
+		_, _ = socket.Read(make([]byte, 1)) // It returns at the deadline, and when either side closes socket.
+	}()
+	if l.options.Clock.Sleep(ctx, minRedialSignalDelay) == nil && l.options.Budget.Wait(ctx, budget.Redial, 1) == nil {
+		_, _ = io.WriteString(socket, limits.RedialSignal)
+	}
 }
 
 // waitForBudget gives the turn of a dial that its device has given up to the next one.

@@ -116,6 +116,10 @@ const (
 	// redials of waiting devices can use up a server's packets. P6 allows that, because a device that can reach
 	// the server only at the end of ResumeGrace dials just as late.
 	HandshakeSpacing = ResumeGrace + RedialInterval/2
+	// MaxFirstDialBackoff bounds the pause between the dials of a device that has no lease.
+	MaxFirstDialBackoff = time.Minute
+	// RedialSignal ends that pause. A server with capacity writes it to the sockets that have had its overload notice.
+	RedialSignal = "\x00"
 
 	// RatchetInterval is the least time between two ratchet steps of a sender.
 	// P7: a joiner cannot decrypt frames sent more than 2 s before it joined.

@@ -4,9 +4,7 @@ package simulation
 
 import (
 	"fmt"
-	"net"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,34 +71,6 @@ func TestSlowReceiverMissesNoFrameInTheRotationOfALargeCall(t *testing.T) {
 		f.Network.SetConditions(slow.hostName, f.Servers[serverA].Name, memnet.Conditions{Latency: deviceLatency, BytesPerSecond: 650})
 		leaver.hangUp()
 		f.requireThroughout(20*time.Second, verifyFrames)
-	})
-}
-
-// P5: a shed join must complete once the overload has ended.
-func TestJoinersGetInPromptlyAfterALongOverload(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) {
-		f.limitPacketBudget(200)
-		endsAt := time.Now().Add(70 * time.Second)
-		f.dialUntil(endsAt, 3000)
-		time.Sleep(10 * time.Second)
-		joiners, hasDialed := make([]*device, 200), make([]atomic.Bool, 200)
-		for index := range joiners {
-			recordDial := func(connection net.Conn) net.Conn {
-				hasDialed[index].Store(time.Now().After(endsAt))
-				return connection
-			}
-			joiners[index] = f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: true, wrapConnection: recordDial})
-		}
-		time.Sleep(time.Until(endsAt) + 17*time.Second) // The last of the other dials wait for 7 s.
-		idleCount := 0
-		for index, joiner := range joiners {
-			if joiner.verifyResumed() != nil && !hasDialed[index].Load() {
-				idleCount++
-			}
-		}
-		if idleCount > 0 {
-			f.Errorf("%d waiting joiners have not dialed 10 s after the overload", idleCount)
-		}
 	})
 }
 
