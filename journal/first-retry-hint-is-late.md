@@ -12,3 +12,5 @@
 So a dial is still admitted late if no other has arrived in the last 3 s.
 
 **Test.** `TestJoinerHasARosterOrARetryHintInTime`.
+
+The fix also lets [a resume without a mark](unmarked-device-in-overload.md) overtake joiners that all dial at once. The expected failure for that bug therefore spreads its joiners over 7 s.

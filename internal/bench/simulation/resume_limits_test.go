@@ -11,7 +11,7 @@ import (
 
 // P6: as behind one proxy.
 func TestDeviceWithoutAResumeMarkKeepsItsMembershipAtTheAddressOfJoiners(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) { f.verifyUnmarkedResumesInAnOverload(joinersHostName) })
+	simulateRoom(t, 1, func(f *fixture) { f.verifyUnmarkedResumesInAnOverload(joinersHostName, 7) })
 }
 
 // P2: the device's 30 s end within the series.

@@ -34,8 +34,8 @@ func (f *fixture) dialUntil(endsAt time.Time, dialerCount int) {
 }
 
 // verifyUnmarkedResumesInAnOverload breaks the connections of devices whose proxies dial without a resume mark, like a browser
-// without a wildcard domain. With an empty hostName, each has its own address.
-func (f *fixture) verifyUnmarkedResumesInAnOverload(hostName string) {
+// without a wildcard domain. With an empty hostName, each has its own address. The joiners begin in waveCount waves, 1 s apart.
+func (f *fixture) verifyUnmarkedResumesInAnOverload(hostName string, waveCount int) {
 	f.limitPacketBudget(200)
 	var members []*device
 	var isOverloaded atomic.Bool
@@ -46,7 +46,9 @@ func (f *fixture) verifyUnmarkedResumesInAnOverload(hostName string) {
 		members = append(members, f.startDevice(options).waitJoined())
 	}
 	endsAt := time.Now().Add(45 * time.Second)
-	f.dialUntil(endsAt, 2000)
+	for index := range waveCount {
+		time.AfterFunc(time.Duration(index)*time.Second, func() { f.dialUntil(endsAt, 2000/waveCount) })
+	}
 	time.Sleep(8 * time.Second)
 	isOverloaded.Store(true)
 	time.Sleep(time.Until(endsAt) + 15*time.Second)
@@ -55,5 +57,10 @@ func (f *fixture) verifyUnmarkedResumesInAnOverload(hostName string) {
 
 // P6.
 func TestDeviceWithoutAResumeMarkKeepsItsMembershipInAnOverload(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) { f.verifyUnmarkedResumesInAnOverload("") })
+	simulateRoom(t, 1, func(f *fixture) { f.verifyUnmarkedResumesInAnOverload("", 1) })
+}
+
+// P6: the resumes overtake the joiners that have waited for 3 s.
+func TestDeviceWithoutAResumeMarkKeepsItsMembershipInOneWaveOfJoiners(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) { f.verifyUnmarkedResumesInAnOverload(joinersHostName, 1) })
 }
