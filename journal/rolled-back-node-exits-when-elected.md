@@ -1,11 +1,17 @@
-# A node that was rolled back to release 0.2 exits when it is elected
+# A node that was rolled back to release 0.2 exited when it was elected
 
 **Found by** a model tester, on real processes.
 
 **How it showed.** A server of three nodes stored its first room of version 3 while a follower was down for a rollback. With release 0.2, that node was ready and passed `doctor`. When the leader stopped, the node was elected and exited, so no node served (P8).
 
-**Cause.** By the code, `publishStatus` takes the release of a node that is down from its last report, and `cannotReadStore` guards only the addition of a node. [A related case](version-3-room-stops-old-nodes.md) was accepted before.
+**Cause.** `cannotReadStore` guarded only the addition of a node, and not the election of a member. [A related case](version-3-room-stops-old-nodes.md) was accepted before.
 
-**Open.** No fix was tried, for lack of time. Counting an unreachable node as unheard would hold back the server's own rooms of version 3, but not one that it enters.
+**Fix.** Once the store has such a room, no node votes for a member of an earlier release or hands it the leadership, and `node list` and `doctor` report it. That member still follows and votes.
+It would refuse its vote to a shorter log, so the leader sends it an entry only after an upgraded follower has it, unless none is healthy and has caught up.
 
-**Test.** `TestStoppedNodeDoesNotCountAsUpgraded`, [expected to fail](../test/known-issues/rolled-back-node-exits-when-elected). It shows the cause, and does not run release 0.2.
+**Rejected.** Counting a stopped node as one of release 0.2. The loss of a node would then keep its server out of its first room of version 3 (P8), and give the whole federation new rooms of version 2.
+
+**Cost.** Beside such a member, the loss of the upgraded follower delays commits by an election timeout. If the leader is lost too before that follower has caught up, the server needs the leader back, or the member upgraded.
+So it does if most nodes run release 0.2, since they elect each other.
+
+**Tests.** `internal/node/outdated_test.go`. On real processes, the node of release 0.2 was elected in none of 28 stops and kills of the leader.

@@ -188,7 +188,7 @@ func (n *Node) isFirstCandidate() bool {
 			order = cmp.Or(leaseOrder, order)
 		}
 		problemOrder := countTrue(n.getProblem() != "") - countTrue(p.report.Problem != "")
-		if p.report.HasLeader || cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
+		if p.report.HasLeader || !n.isOutdated(p) && cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
 			return false
 		}
 	}
@@ -244,8 +244,9 @@ func (n *Node) mayCampaign() bool { return n.guard.floor == nil && !n.isStopping
 func (n *Node) mayHandle(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
+		candidate := n.findPeerByID(message.GetFrom())
 		return comparePositions(&pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}, n.guard.floor) >= 0 &&
-			!n.isOnOtherBranch(n.findPeerByID(message.GetFrom()))
+			!n.isOnOtherBranch(candidate) && !n.isOutdated(candidate)
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()
 	default:

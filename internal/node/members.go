@@ -65,10 +65,9 @@ func (n *Node) reconcileMembers() {
 	}
 }
 
-// cannotReadStore reports whether the release of p would fail on the store's rooms once it is elected. It logs that once
-// for each node.
+// cannotReadStore is isOutdated, and logs that once for each node.
 func (n *Node) cannotReadStore(p *peer) bool {
-	isUnreadable := p.report.RoomVersion < event.LatestRoomVersion && n.leadership.Store.HasLatestRooms()
+	isUnreadable := n.isOutdated(p)
 	if isUnreadable && p.refusedNodeID != p.report.NodeId {
 		p.refusedNodeID = p.report.NodeId
 		n.options.Logger.Error("a node cannot join until it is upgraded, because its release lacks the version of the server's rooms",

@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -90,6 +91,8 @@ type Node struct {
 	status       atomic.Pointer[Status]
 	publishMutex sync.Mutex
 	watchdog     watchdog
+	// roomVersion is that of the node's reports.
+	roomVersion uint32
 	// problem is the argument of SetProblem.
 	problem atomic.Pointer[string]
 	// servedPurgeRequest is the last result of Store.FindServedPurgeRequest. Run owns it.
@@ -139,6 +142,7 @@ func New(options Options) (*Node, error) {
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
+	n.roomVersion = event.LatestRoomVersion
 	n.SetProblem("")
 	n.leader.Store(n.newLeader("", 0, nil))
 	n.publishStatus()

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/directory"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -163,6 +162,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	case p == nil || p.writer == nil || n.isForbiddenVoteRequest(p, message):
 		n.raft.ReportUnreachable(message.GetTo())
 	default:
+		n.trimForOutdatedNode(p, message)
 		wrapped := n.newMessage()
 		wrapped.Body = &pb.NodeMessage_RaftMessage{RaftMessage: encodeMessage(message)}
 		wrapped.IsVerified = wrapped.IsVerified || n.guard.isFloorVerified
@@ -179,7 +179,7 @@ func (n *Node) sendReports() {
 	report := &pb.NodeReport{
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
-		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL, RoomVersion: event.LatestRoomVersion,
+		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL, RoomVersion: n.roomVersion,
 		Problem: n.getProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
 	}
 	if l := n.leadership; l != nil {

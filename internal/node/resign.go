@@ -19,7 +19,7 @@ func (n *Node) findSuccessor() (successor *peer) {
 	var successorIndex uint64
 	for _, member := range n.group.Members {
 		p := n.peers[member.Address]
-		if !member.IsVoter || p == nil || !n.isInGroup(p) || p.report.IsStopping || p.report.NodeId != member.NodeId {
+		if !member.IsVoter || p == nil || !n.isInGroup(p) || p.report.IsStopping || p.report.NodeId != member.NodeId || n.isOutdated(p) {
 			continue
 		}
 		index, order := n.getProgress(member.NodeId).Match, 0

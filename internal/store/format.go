@@ -65,13 +65,13 @@ func (s *Store) writeFormat(needsRestore bool) error {
 // its first call reads the disk, so it misses what another node writes afterwards.
 func (s *Store) HasLatestRooms() bool {
 	if !s.hasReadFormat.Load() {
-		return s.readHasLatestRooms()
+		return s.ReadHasLatestRooms()
 	}
 	return s.hasLatestRooms.Load()
 }
 
-// readHasLatestRooms is HasLatestRooms, but always reads the format. A read error changes nothing.
-func (s *Store) readHasLatestRooms() bool {
+// ReadHasLatestRooms is HasLatestRooms, but always reads the format. A read error changes nothing.
+func (s *Store) ReadHasLatestRooms() bool {
 	if value, err := s.getRow([]byte(formatVersionKey)); err == nil {
 		s.hasLatestRooms.CompareAndSwap(false, string(value) == strconv.Itoa(latestRoomsFormatVersion))
 		s.hasReadFormat.Store(true)
@@ -83,7 +83,7 @@ func (s *Store) readHasLatestRooms() bool {
 func (b *Batch) raiseFormat(version int) {
 	if version == latestRoomsFormatVersion {
 		b.store.hasLatestRooms.Store(true)
-	} else if b.store.readHasLatestRooms() {
+	} else if b.store.ReadHasLatestRooms() {
 		return
 	}
 	b.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(version)))
