@@ -15,7 +15,7 @@ Doing so for every `Hello` was rejected: each lobby above the limit would have b
 
 **Third fix.** For 8 s after a start, a mirror or a peer can still return a membership, so every such `Hello` was welcomed: three real nodes accepted 64 lobbies against a limit of 32.
 A node now has a third answer, that it cannot know yet. If all nodes give it, none could answer a resume either, and the `Hello` is refused as `UNAVAILABLE`, which a client retries. The same nodes accept 32.
-A device whose membership is loaded is welcomed even before the server is ready. Until the server is ready, each such refusal [prolongs a running grace period](refused-lobby-keeps-a-silent-device.md), like a browser's health check, so a membership that a slow restore returns lasts until the redial.
+A device whose membership is loaded is welcomed even before the server is ready. Each such refusal [prolongs its device's grace period](probe-keeps-other-silent-devices.md), like a browser's health check, so a membership that a slow restore returns lasts until the redial.
 Withholding `Welcome` was rejected: the connections that their clients gave up meanwhile would fill the resumes' allowance.
 
 **Cost.** One read of the core, and one query of each node, for such a `Hello` above the limit. A lobby above the limit is welcomed and then closed if its device is in

@@ -7,7 +7,7 @@
 **Cause.** It first probes `/healthz` and then opens its WebSocket, so its `Join` needs 6.5 round trips. That missed the grace period of 9 s.
 The argument held that a longer period breaks P3's 10 s. But a period that [waiting handshakes prolong](slow-resumes.md) already keeps the rosters in agreement.
 
-**Fix.** The probe carries the resume mark, in the released SDK too, and arrives after 2.5 round trips. The grace period now lasts until 5 s after a probe with a valid mark.
+**Fix.** The probe carries the resume mark, in the released SDK too, and arrives after 2.5 round trips. The grace period now lasts until 5 s after a probe with a valid mark. It was [later limited](probe-keeps-other-silent-devices.md) to the probing device.
 
 A mark can be replayed, and a browser whose WebSockets are blocked probes for ever. So the hold ends 20 s after the last resume, and unlike a waiting handshake
 a probe does not stop the count of a [silent device's grace](silent-device-in-a-fault-loop.md).

@@ -6,6 +6,6 @@
 
 **Cause.** `checkMayResume` calls `ReportResumeProbe` for each `Hello` that it refuses as `UNAVAILABLE`, which prolongs the whole server's grace period from 9 s to 13 s.
 
-**Fix.** A refusal prolongs the grace period only while the server is not ready. That is when a restore can return a membership, which must then last until its device's redial (P6).
+**Fix.** A refusal prolongs the grace period only while the server is not ready. That is when a restore can return a membership, which must then last until its device's redial (P6). A [later fix](probe-keeps-other-silent-devices.md) replaced that condition: a refusal keeps only its own device.
 
 **Test.** `TestRefusedHelloKeepsNoSilentDevice`. `TestDeviceAboveTheConnectionLimitResumesAfterADiskLoss` passes unchanged.

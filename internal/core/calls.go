@@ -25,6 +25,8 @@ import (
 
 func (e *Engine) executeCallEffect(effect call.Effect) {
 	switch effect := effect.(type) {
+	case call.RecordProbe:
+		e.stepRecovery(recovery.Probed(effect))
 	case call.MarkDirty:
 		e.markDirty(e.rooms[effect.Room.ID])
 	case call.BootstrapRoom:

@@ -93,6 +93,8 @@ type Options struct {
 	GetRoomSupport func(serverName string) federation.RoomSupport
 	// HasOlderNode is nil, or reports whether another node is known to lack event.LatestRoomVersion. It must not block.
 	HasOlderNode func() bool
+	// ListMarkDigests returns the keys of EdgeBatch.resume_probes that can stand for a device.
+	ListMarkDigests func(userID, deviceID string) []uint32
 	// GraphTuning is nil outside tests and the simulation.
 	GraphTuning *graph.Tuning
 	Limits      Limits
@@ -186,7 +188,7 @@ func New(options Options) (*Engine, error) {
 	e.graphs = e.newGraphPool()
 	e.calls = call.New(call.Options{
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
-		Host: callHost{e}, Recovery: e.recovery,
+		Host: callHost{e}, Recovery: e.recovery, IsProbed: e.isProbed,
 	})
 	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.replication = replication.New(replication.Options{

@@ -69,6 +69,11 @@ func (e *Engine) signalReadiness() {
 	e.readinessChanged = make(chan struct{})
 }
 
+// isProbed is that of call.Options.
+func (e *Engine) isProbed(userID, deviceID string) bool {
+	return e.recovery.HasProbes(e.now) && e.recovery.IsProbed(e.now, e.options.ListMarkDigests(userID, deviceID))
+}
+
 // detectStall handles a gap in which the process did not run.
 func (e *Engine) detectStall(gap time.Duration) {
 	if gap >= limits.StallThreshold && e.recovery.GetPhase() != recovery.Loading {

@@ -103,12 +103,16 @@ func (l *Link) scheduleBatch() {
 	l.startTimer()
 }
 
-// ReportResumeProbe tells the core that a browser's resume will follow within four round trips.
-func (e *Edge) ReportResumeProbe() {
+// ReportResumeProbe tells the core that the resume of the device with markDigest will follow within four round trips.
+func (e *Edge) ReportResumeProbe(markDigest uint32) {
 	if l := e.link.Load(); l != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.ensureBatch().HasResumeProbe = true
+		batch := l.ensureBatch()
+		if batch.ResumeProbes == nil {
+			batch.ResumeProbes = make(map[uint32]bool)
+		}
+		batch.ResumeProbes[markDigest] = true
 		l.startTimer()
 	}
 }

@@ -2,6 +2,7 @@ package edgelink
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -52,7 +53,11 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 		merged.Inputs, merged.IsOverloaded = append(merged.Inputs, batch.Inputs...), batch.IsOverloaded
 		merged.HasWaitingHandshakes = merged.HasWaitingHandshakes || batch.HasWaitingHandshakes
 		merged.HasMarkedHandshake = merged.HasMarkedHandshake || batch.HasMarkedHandshake
-		merged.HasResumeProbe = merged.HasResumeProbe || batch.HasResumeProbe
+		if merged.ResumeProbes == nil {
+			merged.ResumeProbes = batch.ResumeProbes
+		} else {
+			maps.Copy(merged.ResumeProbes, batch.ResumeProbes)
+		}
 		merged.KeepAliveSessions = append(merged.KeepAliveSessions, batch.KeepAliveSessions...)
 		merged.KeepAliveTimesUs = append(merged.KeepAliveTimesUs, batch.KeepAliveTimesUs...)
 	}

@@ -76,10 +76,8 @@ func (g *Gateway) checkMayResume(ctx context.Context, userID, deviceID string, r
 	case slices.Contains(answers, membershipPossible):
 		return nil
 	}
-	// P6: a membership that a restore returns must last until the redial. On a ready server, the probe would break P2.
-	if g.options.ReportResumeProbe != nil && g.options.CheckReady != nil && g.options.CheckReady() != nil {
-		g.options.ReportResumeProbe()
-	}
+	// P6: a membership that a restore returns must last until the redial.
+	g.reportResumeProbe(g.marks.computeDeviceDigest(userID, deviceID))
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "%s has reached its limit of %d connections, and the server does not know yet whether device %s can resume",
 		userID, g.options.Config.Limits.MaxConnectionsPerUser, deviceID)
 }

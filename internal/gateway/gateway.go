@@ -46,7 +46,7 @@ type Options struct {
 	// LacksMembership reports whether a device is in no call. It fails if this node cannot know, which only a leader can. Nil means always.
 	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
 	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume. It may be nil.
-	ReportResumeProbe func()
+	ReportResumeProbe func(markDigest uint32)
 	// ReportMarkedHandshake is called when the first bytes of a connection show a valid resume mark. It may be nil.
 	ReportMarkedHandshake func()
 	// Gatherer answers /metrics.

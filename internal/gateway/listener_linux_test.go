@@ -68,7 +68,7 @@ func (h tcpHarness) sendInput(input string) net.Conn {
 }
 
 func (h tcpHarness) issueMark() string {
-	return h.gateway.marks.issueMark("@alice:a.example", time.Now())
+	return h.gateway.marks.issueMark(h.gateway.marks.computeDeviceDigest("@alice:a.example", "laptop"), time.Now())
 }
 
 func formatHealthRequest(query string) string {

@@ -29,12 +29,19 @@ const (
 
 	// wrapInitialValue is the initial value of RFC 5649, section 3, for a plaintext of 8 bytes.
 	wrapInitialValue = "\xa6\x59\x59\xa6\x00\x00\x00\x08"
-	// The wrapped block is wrapInitialValue, an accountDigest, and the issue time in Unix seconds.
+	// The wrapped block is wrapInitialValue, a markDigest, and the issue time in Unix seconds.
 	markAccountOffset, markTimeOffset = len(wrapInitialValue), 12
 )
 
 // accountDigest is a keyed hash of a user ID. Two accounts whose digests collide share a budget.
-type accountDigest [markTimeOffset - markAccountOffset]byte
+type accountDigest [3]byte
+
+// markDigest is an accountDigest and one byte of a keyed hash of the device. In a mark of release 0.2, that byte
+// continues the hash of the user ID.
+type markDigest [markTimeOffset - markAccountOffset]byte
+
+// toUint32 returns the form in EdgeBatch.resume_probes.
+func (d markDigest) toUint32() uint32 { return binary.BigEndian.Uint32(d[:]) }
 
 // budgetKey selects one of an account's two budgets. Joiners at a member's address can spend only the one without hasMark.
 type budgetKey struct {
@@ -68,14 +75,36 @@ func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
 	}
 }
 
+func (a *markAuthority) computeDigest(text string) markDigest {
+	digest := kdf.Expand(&a.accountKey, []byte(text))
+	return markDigest(digest[:])
+}
+
 func (a *markAuthority) computeAccountDigest(userID string) accountDigest {
-	digest := kdf.Expand(&a.accountKey, []byte(userID))
+	digest := a.computeDigest(userID)
 	return accountDigest(digest[:])
 }
 
-func (a *markAuthority) issueMark(userID string, wallTime time.Time) string {
+func (a *markAuthority) computeDeviceDigest(userID, deviceID string) markDigest {
+	digest, account := a.computeDigest(userID+"\x00"+deviceID), a.computeAccountDigest(userID)
+	copy(digest[:], account[:])
+	return digest
+}
+
+// ListMarkDigests returns the arguments of Options.ReportResumeProbe that can stand for a device: that of its own marks,
+// and that of the marks which release 0.2 issued to its account.
+func (g *Gateway) ListMarkDigests(userID, deviceID string) []uint32 {
+	return []uint32{g.marks.computeDeviceDigest(userID, deviceID).toUint32(), g.marks.computeDigest(userID).toUint32()}
+}
+
+func (g *Gateway) reportResumeProbe(digest markDigest) {
+	if g.options.ReportResumeProbe != nil {
+		g.options.ReportResumeProbe(digest.toUint32())
+	}
+}
+
+func (a *markAuthority) issueMark(digest markDigest, wallTime time.Time) string {
 	var block [aes.BlockSize]byte
-	digest := a.computeAccountDigest(userID)
 	copy(block[:], wrapInitialValue)
 	copy(block[markAccountOffset:markTimeOffset], digest[:])
 	binary.BigEndian.PutUint32(block[markTimeOffset:], uint32(wallTime.Unix()))
@@ -83,21 +112,27 @@ func (a *markAuthority) issueMark(userID string, wallTime time.Time) string {
 	return markPrefix + hex.EncodeToString(block[:])
 }
 
-// verifyMark returns the account of the first mark in input, if that is authentic and has not expired.
+// verifyMark is decodeMark for the account alone.
 func (a *markAuthority) verifyMark(input []byte, wallTime time.Time) (account accountDigest, isValid bool) {
+	digest, isValid := a.decodeMark(input, wallTime)
+	return accountDigest(digest[:]), isValid
+}
+
+// decodeMark returns the digest of the first mark in input, if that is authentic and has not expired.
+func (a *markAuthority) decodeMark(input []byte, wallTime time.Time) (digest markDigest, isValid bool) {
 	const encodedSize = 2 * aes.BlockSize
 	_, encoded, _ := bytes.Cut(input, []byte(markPrefix))
 	if len(encoded) < encodedSize {
-		return account, false
+		return digest, false
 	}
 	block, err := hex.AppendDecode(nil, encoded[:encodedSize])
 	if err != nil {
-		return account, false
+		return digest, false
 	}
 	a.cipher.Decrypt(block, block)
 	issuedAt := time.Unix(int64(binary.BigEndian.Uint32(block[markTimeOffset:])), 0)
 	isAuthentic := subtle.ConstantTimeCompare(block[:markAccountOffset], []byte(wrapInitialValue)) == 1
-	return accountDigest(block[markAccountOffset:]), isAuthentic && wallTime.Sub(issuedAt).Abs() <= markLifetime
+	return markDigest(block[markAccountOffset:]), isAuthentic && wallTime.Sub(issuedAt).Abs() <= markLifetime
 }
 
 // admitConnection counts one connection with priority for account, or reports false without counting.

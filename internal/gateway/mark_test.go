@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -21,13 +23,14 @@ func newTestAuthority(secret string) *markAuthority {
 // The expected value is from `openssl enc -id-aes256-wrap-pad`, with the keys and the digest from Python's hmac.
 func TestMarkIsAnAESKeyWrapWithPadding(t *testing.T) {
 	const expected = markPrefix + "10e7e720c47021b3778b680eb2f6aec4"
-	if mark := newTestAuthority("secret").issueMark("@alice:a.example", markIssueTime); mark != expected {
+	marks := newTestAuthority("secret")
+	if mark := marks.issueMark(marks.computeDigest("@alice:a.example"), markIssueTime); mark != expected {
 		t.Errorf("the mark is %q, expected %q", mark, expected)
 	}
 }
 
 func TestMarkIsValidOnlyUnchangedUnderItsSecretAndWithinItsLifetime(t *testing.T) {
-	mark := newTestAuthority("secret").issueMark("@alice:a.example", markIssueTime)
+	mark := newTestAuthority("secret").issueMark(markDigest{1, 2, 3, 4}, markIssueTime)
 	if !regexp.MustCompile(`^[a-z][a-z0-9-]{0,62}$`).MatchString(mark) {
 		t.Errorf("the mark %q is no DNS label", mark)
 	}
@@ -58,7 +61,7 @@ func TestMarksOfOneAccountShareABudget(t *testing.T) {
 		now, admittedCount := clock.Epoch.Add(elapsed), 0
 		marks.removeFullBudgets(now)
 		for index := range 1000 {
-			mark := marks.issueMark(userID, markIssueTime.Add(time.Duration(index)*time.Second))
+			mark := marks.issueMark(marks.computeDeviceDigest(userID, strconv.Itoa(index)), markIssueTime.Add(time.Duration(index)*time.Second))
 			if account, isValid := marks.verifyMark([]byte(mark), markIssueTime); isValid && marks.admitConnection(account, true, now) {
 				admittedCount++
 			}
@@ -101,7 +104,7 @@ func TestConnectionAlwaysHasAMarkThatOutlastsAnOutage(t *testing.T) {
 
 func FuzzVerifyMark(f *testing.F) {
 	marks := newTestAuthority("secret")
-	mark := marks.issueMark("@alice:a.example", markIssueTime)
+	mark := marks.issueMark(markDigest{1, 2, 3, 4}, markIssueTime)
 	f.Add("GET /v1/device?" + mark + " HTTP/1.1")
 	f.Add("\x16\x03\x01\x00\x20" + markPrefix)
 	f.Fuzz(func(t *testing.T, input string) {
@@ -115,10 +118,35 @@ func FuzzVerifyMark(f *testing.F) {
 // BenchmarkMark is the server's work on marks for one resume.
 func BenchmarkMark(b *testing.B) {
 	marks := newTestAuthority("secret")
-	hello := []byte(strings.Repeat("x", 1900) + marks.issueMark("@alice:a.example", markIssueTime))
+	hello := []byte(strings.Repeat("x", 1900) + marks.issueMark(markDigest{1, 2, 3, 4}, markIssueTime))
 	for b.Loop() {
 		account, _ := marks.verifyMark(hello, markIssueTime)
 		marks.admitConnection(account, true, clock.Epoch)
-		encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: marks.issueMark("@alice:a.example", markIssueTime)}}})
+		encodeMessage(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: &pb.ResumeMark{Text: marks.issueMark(markDigest{1, 2, 3, 4}, markIssueTime)}}})
 	}
+}
+
+func TestProbeStandsForItsDeviceUnlessItsMarkIsOfRelease02(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const userID = "@alice:a.example"
+		reported := make(chan uint32, 1)
+		h := startHarness(t, func(options *Options) { options.ReportResumeProbe = func(digest uint32) { reported <- digest } })
+		d, marks := h.connect(binarySubprotocol, "laptop"), h.gateway.marks
+		d.send(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{}}})
+		for mark, expectedDeviceIDs := range map[string][]string{
+			d.receiveMessage().GetResumeMark().GetText():             {"laptop"},
+			marks.issueMark(marks.computeDigest(userID), time.Now()): {"laptop", "phone"},
+		} {
+			h.checkResponse("/healthz?"+mark, "", "", 200, "ok")
+			digest := <-reported
+			for _, deviceID := range []string{"laptop", "phone"} {
+				if isMatch := slices.Contains(h.gateway.ListMarkDigests(userID, deviceID), digest); isMatch != slices.Contains(expectedDeviceIDs, deviceID) {
+					t.Errorf("isMatch is %t for %s, expected matches for %v", isMatch, deviceID, expectedDeviceIDs)
+				}
+			}
+			if slices.Contains(h.gateway.ListMarkDigests("@bob:a.example", "laptop"), digest) {
+				t.Errorf("the digest %x matches another account", digest)
+			}
+		}
+	})
 }

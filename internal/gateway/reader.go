@@ -36,6 +36,7 @@ type reader struct {
 	// registration is nil if the connection keeps its goroutine.
 	registration *tcp.Registration
 
+	markDigest markDigest
 	// userID is set while the connection counts against its account, and session once Hello succeeded.
 	userID     string
 	session    Session
@@ -253,6 +254,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 		return newInvalidError("%v", err)
 	}
 	r.userID, r.identity = identity.UserID, identity
+	r.markDigest = r.gateway.marks.computeDeviceDigest(r.userID, hello.GetDeviceId())
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {
 		return err
 	}
@@ -366,7 +368,7 @@ var markRevocation = &pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{Resume
 
 func (r *reader) sendMark(now clock.Time, maxDelay time.Duration) {
 	options := &r.gateway.options
-	mark := &pb.ResumeMark{Text: r.gateway.marks.issueMark(r.userID, options.Clock.WallTime()), IsSubdomain: options.Config.Devices.HasWildcardDomain}
+	mark := &pb.ResumeMark{Text: r.gateway.marks.issueMark(r.markDigest, options.Clock.WallTime()), IsSubdomain: options.Config.Devices.HasWildcardDomain}
 	r.session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_ResumeMark{ResumeMark: mark}}, maxDelay)
 	if r.markSentAt == 0 {
 		r.sourceAddress = getSourceAddress(r.socket)

@@ -43,8 +43,8 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
 
 	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
-		if _, hasMark := g.marks.verifyMark([]byte(request.URL.RawQuery), g.options.Clock.WallTime()); hasMark && g.options.ReportResumeProbe != nil {
-			g.options.ReportResumeProbe()
+		if digest, hasMark := g.marks.decodeMark([]byte(request.URL.RawQuery), g.options.Clock.WallTime()); hasMark {
+			g.reportResumeProbe(digest)
 		}
 		writer.Header().Set("Access-Control-Allow-Origin", "*") // See Welcome.has_cross_origin_health_check.
 		fmt.Fprintln(writer, "ok")

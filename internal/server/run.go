@@ -286,6 +286,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		GetRoomSupport:    r.network.GetRoomSupport,
 		HasOlderNode:      s.hasReportedOlderNode,
 		RequireLink:       r.network.Require,
+		ListMarkDigests:   s.gateway.ListMarkDigests,
 		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
 			MaxDevicesPerUser: bounds.MaxDevicesPerUser, MaxRoomsPerUser: bounds.MaxRoomsPerUser,

@@ -78,7 +78,7 @@ func TestProbesKeepNoSilentDevice(t *testing.T) {
 		timeout                  time.Duration
 	}{
 		"invalid mark": {false, false, limits.GracePeriod + time.Second},
-		"one restart":  {true, false, limits.LeaseDelay + time.Second},
+		"one restart":  {true, false, limits.GracePeriod + limits.MaxResumeGap + time.Second},
 		"crash loop":   {true, true, 30 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -45,18 +45,23 @@ func (m *Machine) FireLeases() {
 	if len(m.absences) == 0 {
 		return
 	}
+	m.fireDueLeases()
 	if m.now < m.getGraceEndTime() {
-		m.fireDueLeases()
 		return
 	}
 	for r, absences := range m.absences {
 		m.restoreLeases(r)
 		for member := range absences.members {
-			if !member.isAwaitingLogStatus && !m.hasInterruptedLease(member) {
+			if !member.isAwaitingLogStatus && !m.hasInterruptedLease(member) && !m.isProbed(member) {
 				m.expireMembership(member)
 			}
 		}
 	}
+}
+
+// isProbed reports whether a probe has announced the resume of member's device.
+func (m *Machine) isProbed(member *membership) bool {
+	return m.options.IsProbed != nil && m.options.IsProbed(member.entry.UserID, member.entry.Content.DeviceId)
 }
 
 // fireDueLeases ends the absent memberships whose leaves cannot wait for the end of a grace period that follows a

@@ -77,6 +77,9 @@ type PushAbsences struct {
 	Absences *roster.Absences
 }
 
+// RecordProbe reports that the device whose resume mark has MarkDigest is about to resume.
+type RecordProbe struct{ MarkDigest uint32 }
+
 // Notice is an Effect without data.
 type Notice uint8
 
@@ -84,7 +87,7 @@ type Notice uint8
 const (
 	// Resumed is the first resume of a membership in a grace period.
 	Resumed Notice = iota
-	// ResumesDelayed means that devices may be waiting for this server to take their resumes, or are about to send them.
+	// ResumesDelayed means that devices may be waiting for this server to take their resumes.
 	ResumesDelayed
 	// AbsencesChanged may complete a roster that the API waits for.
 	AbsencesChanged
@@ -102,6 +105,7 @@ func (StoreRemoval) isEffect()     {}
 func (Acknowledge) isEffect()      {}
 func (MarkDirty) isEffect()        {}
 func (PushAbsences) isEffect()     {}
+func (RecordProbe) isEffect()      {}
 func (Notice) isEffect()           {}
 
 // HandleCommit passes in the result of a Commit. It returns an error if an event that the server itself needs has

@@ -30,6 +30,8 @@ type Options struct {
 	Limits     Limits
 	Host       Host
 	Recovery   Recovery
+	// IsProbed is nil, or reports whether a RecordProbe still prolongs the grace period of a device.
+	IsProbed func(userID, deviceID string) bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil.
 	InheritedLeases *pb.LeaseUpdate
 }

@@ -91,9 +91,10 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 	if batch.HasWaitingHandshakes || edge.isBacklogged {
 		m.resumesDelayedAt = m.now
 		m.addEffect(ResumesDelayed)
-	} else if batch.HasResumeProbe {
+	}
+	for markDigest := range batch.ResumeProbes {
 		// P2: the used grace goes on counting, because probes can continue without a resume.
-		m.addEffect(ResumesDelayed)
+		m.addEffect(RecordProbe{markDigest})
 	}
 	if batch.HasMarkedHandshake {
 		m.markedHandshakeAt = m.now

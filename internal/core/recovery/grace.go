@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
@@ -13,6 +14,9 @@ import (
 
 // maxPendingResumeDelay is how long a new leader needs to get the resumes that the nodes have kept for it.
 const maxPendingResumeDelay = 500 * time.Millisecond
+
+// maxProbeCount bounds Machine.probeDeadlines, and exceeds the number of devices of a server.
+const maxProbeCount = 1 << 20
 
 func (m *Machine) startGrace(now clock.Time) {
 	m.graceStartedAt, m.graceEndsAt, m.graceCredit = now, max(m.graceEndsAt, now.Add(limits.GracePeriod)), 0
@@ -35,9 +39,32 @@ func (m *Machine) holdGrace(now clock.Time) {
 	}
 }
 
-// IsGraceProlonged reports whether the grace period outlasts the time in which rosters must agree (P3).
+// recordProbe prolongs the period for one device, which has reached the server in time (P6). Once the server serves and
+// the period has ended for the others, a probe has no effect, so a series of them keeps no silent device (P2).
+func (m *Machine) recordProbe(now clock.Time, markDigest uint32) {
+	if now >= m.GetGraceEndTime() && m.IsServing() {
+		return
+	}
+	if !m.HasProbes(now) {
+		m.probeDeadlines = make(map[uint32]clock.Time)
+	}
+	if _, isKnown := m.probeDeadlines[markDigest]; isKnown || len(m.probeDeadlines) < maxProbeCount {
+		m.lastProbeDeadline = now.Add(limits.MaxResumeGap)
+		m.probeDeadlines[markDigest] = m.lastProbeDeadline
+	}
+}
+
+// HasProbes reports whether IsProbed is true for any device.
+func (m *Machine) HasProbes(now clock.Time) bool { return now < m.lastProbeDeadline }
+
+// IsProbed reports whether a probe with one of markDigests still prolongs its device's grace period.
+func (m *Machine) IsProbed(now clock.Time, markDigests []uint32) bool {
+	return slices.ContainsFunc(markDigests, func(digest uint32) bool { return now < m.probeDeadlines[digest] })
+}
+
+// IsGraceProlonged reports whether the grace period of any device outlasts the time in which rosters must agree (P3).
 func (m *Machine) IsGraceProlonged() bool {
-	return m.graceEndsAt.Sub(m.graceStartedAt) > limits.ConvergenceTimeout
+	return max(m.graceEndsAt, m.lastProbeDeadline).Sub(m.graceStartedAt) > limits.ConvergenceTimeout
 }
 
 // GetGraceStartTime identifies the latest grace period.

@@ -44,6 +44,8 @@ type (
 	Resumed struct{}
 	// ResumesDelayed reports that connections wait for the server, which cannot tell yet whose they are.
 	ResumesDelayed struct{}
+	// Probed reports that the device whose resume mark has MarkDigest is about to resume.
+	Probed struct{ MarkDigest uint32 }
 	// ReturnedRenewal is a peer's date of the last full renewal of an earlier run.
 	ReturnedRenewal struct{ RenewedAt clock.Time }
 	// LostEvent precedes the storing of an own event that the disk lacked.
@@ -59,6 +61,7 @@ func (Renewed) isInput()         {}
 func (Stalled) isInput()         {}
 func (Resumed) isInput()         {}
 func (ResumesDelayed) isInput()  {}
+func (Probed) isInput()          {}
 func (ReturnedRenewal) isInput() {}
 func (LostEvent) isInput()       {}
 func (LostRoom) isInput()        {}
@@ -115,7 +118,10 @@ type Machine struct {
 	graceCredit time.Duration
 	// isGraceAfterFailovers is set if the server has been up, but without a leader, until graceStartedAt.
 	isGraceAfterFailovers bool
-	ready                 Ready
+	// probeDeadlines has, by mark digest, until when a device that has probed may resume. lastProbeDeadline is their maximum.
+	probeDeadlines    map[uint32]clock.Time
+	lastProbeDeadline clock.Time
+	ready             Ready
 }
 
 // New returns a Machine in the phase Loading.
@@ -170,6 +176,8 @@ func (m *Machine) Step(now clock.Time, input Input) {
 		m.extendGrace(now)
 	case ResumesDelayed:
 		m.holdGrace(now)
+	case Probed:
+		m.recordProbe(now, input.MarkDigest)
 	case ReturnedRenewal:
 		m.returnedAt = max(m.returnedAt, min(input.RenewedAt, m.startedAt), 1)
 	case LostEvent:

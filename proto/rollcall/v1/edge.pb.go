@@ -34,12 +34,12 @@ type EdgeBatch struct {
 	CreatedAtUs int64 `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
 	// Connections wait for their handshakes, and may be devices that want to resume.
 	HasWaitingHandshakes bool `protobuf:"varint,6,opt,name=has_waiting_handshakes,json=hasWaitingHandshakes,proto3" json:"has_waiting_handshakes,omitempty"`
-	// A health check had a valid resume mark, so a browser is about to resume.
-	HasResumeProbe bool `protobuf:"varint,7,opt,name=has_resume_probe,json=hasResumeProbe,proto3" json:"has_resume_probe,omitempty"`
 	// A new connection had a valid resume mark, so a resume follows within two round trips.
 	HasMarkedHandshake bool `protobuf:"varint,8,opt,name=has_marked_handshake,json=hasMarkedHandshake,proto3" json:"has_marked_handshake,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The set of the digests in the resume marks of devices that are about to resume, as a browser is after its health check.
+	ResumeProbes  map[uint32]bool `protobuf:"bytes,9,rep,name=resume_probes,json=resumeProbes,proto3" json:"resume_probes,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EdgeBatch) Reset() {
@@ -114,18 +114,18 @@ func (x *EdgeBatch) GetHasWaitingHandshakes() bool {
 	return false
 }
 
-func (x *EdgeBatch) GetHasResumeProbe() bool {
-	if x != nil {
-		return x.HasResumeProbe
-	}
-	return false
-}
-
 func (x *EdgeBatch) GetHasMarkedHandshake() bool {
 	if x != nil {
 		return x.HasMarkedHandshake
 	}
 	return false
+}
+
+func (x *EdgeBatch) GetResumeProbes() map[uint32]bool {
+	if x != nil {
+		return x.ResumeProbes
+	}
+	return nil
 }
 
 // SessionInput is one step of a device's connection.
@@ -1286,16 +1286,19 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xf8\x02\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xe4\x03\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
 	"\x13keep_alive_times_us\x18\x03 \x03(\x03R\x10keepAliveTimesUs\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x124\n" +
-	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x12(\n" +
-	"\x10has_resume_probe\x18\a \x01(\bR\x0ehasResumeProbe\x120\n" +
-	"\x14has_marked_handshake\x18\b \x01(\bR\x12hasMarkedHandshake\"\x97\x02\n" +
+	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x120\n" +
+	"\x14has_marked_handshake\x18\b \x01(\bR\x12hasMarkedHandshake\x12M\n" +
+	"\rresume_probes\x18\t \x03(\v2(.rollcall.v1.EdgeBatch.ResumeProbesEntryR\fresumeProbes\x1a?\n" +
+	"\x11ResumeProbesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\b\"\x97\x02\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +
@@ -1408,7 +1411,7 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
@@ -1426,41 +1429,43 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*SessionOutput)(nil), // 13: rollcall.v1.SessionOutput
 	(*Attachment)(nil),    // 14: rollcall.v1.Attachment
 	(*Detachment)(nil),    // 15: rollcall.v1.Detachment
-	nil,                   // 16: rollcall.v1.RosterDigests.SumsEntry
-	(*ClientMessage)(nil), // 17: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 18: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 19: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 20: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 21: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 22: rollcall.v1.Error
+	nil,                   // 16: rollcall.v1.EdgeBatch.ResumeProbesEntry
+	nil,                   // 17: rollcall.v1.RosterDigests.SumsEntry
+	(*ClientMessage)(nil), // 18: rollcall.v1.ClientMessage
+	(*Removal)(nil),       // 19: rollcall.v1.Removal
+	(*CallEntry)(nil),     // 20: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil), // 21: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 22: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 23: rollcall.v1.Error
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
-	2,  // 1: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	17, // 2: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
-	3,  // 3: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
-	7,  // 4: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	13, // 5: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	12, // 6: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
-	5,  // 7: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
-	6,  // 8: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
-	9,  // 9: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	10, // 10: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	11, // 11: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	16, // 12: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	18, // 13: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	19, // 14: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	20, // 15: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	20, // 16: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	14, // 17: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	15, // 18: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	21, // 19: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	22, // 20: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
+	2,  // 2: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
+	18, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	3,  // 4: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
+	7,  // 5: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
+	13, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	12, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	5,  // 8: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
+	6,  // 9: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
+	9,  // 10: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	10, // 11: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	11, // 12: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	17, // 13: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	19, // 14: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	20, // 15: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	21, // 16: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	21, // 17: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	14, // 18: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	15, // 19: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	22, // 20: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	23, // 21: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1489,7 +1494,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,17 @@
+# One device's health checks kept every silent device after a restart
+
+**Found by** a model developer, in the code, after [the same mistake with a refused `Hello`](refused-lobby-keeps-a-silent-device.md).
+
+**How it showed.** A device fell silent 19 s before its server was restarted. Another sent `/healthz` with its own resume mark twice a second, and the silent one stayed on the rosters for 40 s (P2).
+
+**Cause.** A probe [prolonged the grace period](distant-browser.md) of the whole server, and the next probe prolonged that, up to 20 s. The core was not told whose probe it was.
+
+**Fix.** A probe keeps only its own device's memberships, for 5 s. It counts only within the server's period, or while the server is not ready, so probes cannot follow on each other.
+A refused `Hello` is such a probe. For this, the last byte of a mark's digest now names the device. A mark of release 0.2 stands for all devices of its account, and each release accepts the other's marks.
+
+**Cost.** An account's digest has 24 bits instead of 32, so among 100,000 accounts about 600 share a budget with another. A probe also keeps one in 256 of its account's other devices.
+A new leader does not inherit probes, but adds 3.5 s to the period, which covers a browser's 12 s.
+
+**The other extensions stay.** A resume adds 10 ms, and [handshakes that wait](slow-resumes.md) in an overload hold the period. The server cannot tell then whose resumes it delays (P6).
+
+**Tests.** `TestProbesKeepNoOtherSilentDevice` and `TestProbeStandsForItsDeviceUnlessItsMarkIsOfRelease02`. `TestProbesKeepNoSilentDevice` now allows the probing device 15 s instead of 21 s.
