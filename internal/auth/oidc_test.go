@@ -173,6 +173,33 @@ func TestProviderKeyRollover(t *testing.T) {
 	checkToken(t, a, "withdrawn key", newToken, unauthenticated)
 }
 
+// observedTransport calls itself between the provider's answer with its keys and that answer's delivery.
+type observedTransport func()
+
+func (observe observedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == mockoidc.JWKSEndpoint {
+		defer observe()
+	}
+	return http.DefaultTransport.RoundTrip(request)
+}
+
+func TestKeyThatIsPublishedDuringAFetchIsFound(t *testing.T) {
+	p, newKeys := startProvider(t), generateKeys(t)
+	a := p.newAuthenticator("sub")
+	checkToken(t, a, "old key", p.signToken(p.Keypair, nil), accepted)
+	answered, released := make(chan struct{}), make(chan struct{})
+	a.provider.client.Transport = observedTransport(sync.OnceFunc(func() {
+		close(answered)
+		<-released
+	}))
+	a.provider.startFetch(a.provider.cache.Load())
+	<-answered
+	p.runLocked(func() { p.Keypair = newKeys })
+	token := p.signToken(newKeys, nil)
+	time.AfterFunc(100*time.Millisecond, func() { close(released) })
+	checkToken(t, a, "new key", token, accepted)
+}
+
 func TestProviderFetchesAreBounded(t *testing.T) {
 	p := startProvider(t)
 	a, valid, foreign := p.newAuthenticator("sub"), p.signToken(p.Keypair, nil), p.signToken(generateKeys(t), nil)

@@ -48,6 +48,8 @@ type provider struct {
 	// fetches runs one fetch at a time, and only a fetch stores to cache.
 	fetches singleflight.Group
 	cache   atomic.Pointer[keyCache]
+	// fetchCount counts the fetches that have begun to send requests.
+	fetchCount atomic.Uint64
 	// fetched has a value if a fetch has succeeded since saveKeys last read cache.
 	fetched chan struct{}
 }
@@ -57,7 +59,8 @@ type keyCache struct {
 	// keys and fetchedAt are from the last fetch that succeeded.
 	keys      []jose.JSONWebKey
 	fetchedAt clock.Time
-	// attemptedAt and failure are from the last fetch.
+	// fetchNumber, attemptedAt and failure are from the last fetch.
+	fetchNumber uint64
 	attemptedAt clock.Time
 	failure     error
 }
@@ -87,20 +90,23 @@ func (p *provider) findKey(ctx context.Context, verify func(jose.JSONWebKey) boo
 		defer cancel()
 	}
 
-	isCurrent := false
-	select {
-	case result := <-p.startFetch(cache):
-		cache = result.Val.(*keyCache)
-		isCurrent = cache.failure == nil
-	case <-ctx.Done():
-	}
-	switch {
-	case slices.ContainsFunc(cache.keys, verify):
-		return nil
-	case isCurrent:
-		return refuseToken("no key of the OIDC provider verifies the token")
-	default:
-		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minFetchInterval, "the server cannot fetch the keys of its OIDC provider")
+	// A fetch that began before the token arrived may lack its key.
+	for earlierCount := p.fetchCount.Load(); ; {
+		isFetched := false
+		select {
+		case result := <-p.startFetch(cache):
+			cache = result.Val.(*keyCache)
+			isFetched = cache.failure == nil
+		case <-ctx.Done():
+		}
+		switch {
+		case slices.ContainsFunc(cache.keys, verify):
+			return nil
+		case !isFetched:
+			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minFetchInterval, "the server cannot fetch the keys of its OIDC provider")
+		case cache.fetchNumber > earlierCount:
+			return refuseToken("no key of the OIDC provider verifies the token")
+		}
 	}
 }
 
@@ -119,9 +125,10 @@ func (p *provider) refreshKeys(previous *keyCache) *keyCache {
 	ctx, cancel := context.WithTimeout(context.Background(), fetchTimeout)
 	defer cancel()
 	_ = p.clock.Sleep(ctx, previous.attemptedAt.Add(minFetchInterval).Sub(p.clock.Now())) // fetchKeys reports an ended ctx.
+	next := *previous
+	next.fetchNumber = p.fetchCount.Add(1)
 	keys, err := p.fetchKeys(ctx)
 
-	next := *previous
 	next.attemptedAt, next.failure = p.clock.Now(), err
 	if err == nil {
 		next.keys, next.fetchedAt = keys, next.attemptedAt
