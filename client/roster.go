@@ -283,6 +283,9 @@ func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 			return
 		}
 		kind = MemberUpdated
+		if entry.ID == c.membership.id {
+			c.membership.isEntryChanged = true
+		}
 	}
 	c.membership.forgetDeparture(entry.ID)
 	c.publishChange(RosterChange{Kind: kind, Member: Member{

@@ -57,6 +57,8 @@ type membership struct {
 	// isRequested is true once a Join was queued, so the server may know the membership.
 	isRequested, hasSnapshot bool
 	receipt                  *Receipt
+	// isEntryChanged is true if the own roster entry has changed since restoreEntry compared it.
+	isEntryChanged bool
 	// isListener is whether the own roster entry was a listener at the last poll of the ring.
 	isListener bool
 	// firstKeyDeadline is nonzero while a former listener waits for the delivery of its first key.
@@ -379,6 +381,7 @@ func (c *Call) advance(now clock.Time) {
 	wakeAt := never
 	if c.membership != nil {
 		if c.leave == nil {
+			c.restoreEntry()
 			wakeAt = min(c.requestIdentities(now), c.pollKeys(now))
 		}
 		if c.connection != nil {
@@ -390,6 +393,20 @@ func (c *Call) advance(now clock.Time) {
 	if state := c.computeState(now); !state.isEqual(c.state) {
 		c.state = state
 		c.notifyWaiters()
+	}
+}
+
+// restoreEntry repeats the last acknowledged Update if the own roster entry has changed to other content. A server that
+// loses its disk can lose an Update, or get an earlier one back from a peer.
+func (c *Call) restoreEntry() {
+	own := c.membership
+	if !own.isEntryChanged || c.update != nil {
+		return
+	}
+	own.isEntryChanged = false
+	listed, isPresent := own.ring.GetMemberByID(own.id)
+	if isPresent && (listed.IsSender != c.entry.IsSender || !bytes.Equal(own.profiles.getApplicationData(listed.Handle), c.entry.ApplicationData)) {
+		c.update = &operation{entry: c.entry}
 	}
 }
 

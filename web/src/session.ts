@@ -11,7 +11,7 @@ import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import type { MembershipId } from "./identity.js";
 import { keyRecordSize } from "./keyring/receiver.js";
 import { encodeAge, Membership } from "./membership.js";
-import type { FindPin } from "./roster.js";
+import type { FindPin, Member } from "./roster.js";
 import { Transport, type TransportListener, type TransportOptions } from "./transport.js";
 import { getJoinEpoch } from "./write-epoch.js";
 
@@ -77,6 +77,8 @@ export class Session implements TransportListener {
   readonly #updates: { readonly changes: Partial<Entry>; readonly result: Deferred<Receipt> }[] = [];
   /** The acknowledged updates of a sender that cannot encrypt yet. */
   readonly #unfinishedUpdates: { readonly result: Deferred<Receipt>; readonly receipt: Receipt }[] = [];
+  /** The own roster entry that `#restoreEntry` compared last. */
+  #comparedMember: Member | undefined;
   #queuedKeyCount = 0;
   /** Whether any membership of this call has had a snapshot. */
   #hasJoined = false;
@@ -341,6 +343,7 @@ export class Session implements TransportListener {
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.requestKeepAlive(),
       onChange: () => {
+        this.#restoreEntry();
         this.#finishUpdates();
         this.listener.handleChange();
       },
@@ -389,6 +392,7 @@ export class Session implements TransportListener {
     const sendNext = () => {
       this.#updates.shift();
       this.#sendUpdate();
+      this.#restoreEntry();
     };
     this.#sendRequest(connection, {
       createBody: () => ({ case: "update", value: entry }),
@@ -404,6 +408,23 @@ export class Session implements TransportListener {
         sendNext();
       },
     });
+  }
+
+  /**
+   * Repeats the last acknowledged update if the own roster entry has changed to other content. A server that loses its
+   * disk can lose an update, or get an earlier one back from a peer.
+   */
+  #restoreEntry(): void {
+    const previous = this.#comparedMember;
+    const listed = this.membership?.roster.getMember(this.membership.id);
+    if (!listed || listed === previous || this.stage !== "active") return;
+    // A membership's first entry is no change.
+    if (listed.id !== previous?.id) this.#comparedMember = listed;
+    else if (this.#updates.length === 0) {
+      this.#comparedMember = listed;
+      const { isSender, applicationData } = this.entry;
+      if (listed.isSender !== isSender || !areBytesEqual(listed.applicationData, applicationData)) this.update({});
+    }
   }
 
   #finishUpdates(): void {
