@@ -24,10 +24,14 @@ executed the first unban, and the user joined (P8, R1). With the whole machine c
 failure, and is then overtaken by a third, is sent twice. The first version failed it instead, and a model tester saw that in 7 of 1,600 writes to a healthy server while another was down.
 
 **Not covered.** A request that got no answer is concurrent with every later request of other programs, and of its own unless it states an epoch.
-Each run of the CLI is another program. A restore from the mirrors [forgets the epochs](../test/known-issues/abandoned-write-after-a-disk-loss); adding them to the mirror log has not been tried.
+Each run of the CLI is another program.
 
 **Second fix.** The epochs were only in the leader's memory, so a restart or failover forgot them. The core now stores a raised epoch in the turn that executes its write, so it is durable whenever
 that write is. A ring bounds the rows to the latest 131,072 changes, and release 0.2 does not read them. That costs one read of the store for each write, and three small rows for each raised epoch or request number, in the write's own sync.
 Binding a request to the leader's incarnation was rejected: it changes both SDKs, and costs each client a round trip after each start.
+
+**Third fix.** A restore from the mirrors forgot the epochs. Each raised epoch and request ID is now in the mirror log, ahead of its write or in the same record, and a late replay applies it with the other decisions.
+That adds 38 bytes to the log, and a record if the request is refused. A compaction drops the values that the store has replaced or evicted. Release 0.2 ignores the field.
+The expected-failure test ran in the core's harness, which replays no mirror, so its replacement is in the simulation.
 
 **Tests.** `internal/gateway/stale_writes_test.go`, `internal/writeepoch`, `web/test/unit/services.test.ts`, and `write_epochs_test.go` in the core, the store and the simulation.

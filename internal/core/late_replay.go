@@ -89,7 +89,7 @@ func (e *Engine) stageDecisions(records iter.Seq2[[][]byte, error]) error {
 }
 
 func (r replayedRecord) selectDecisions() *pb.LogRecord {
-	selected := &pb.LogRecord{AccessRules: r.AccessRules, FetchMarkers: r.FetchMarkers}
+	selected := &pb.LogRecord{AccessRules: r.AccessRules, WriteValues: r.WriteValues, FetchMarkers: r.FetchMarkers}
 	for _, replayed := range r.events {
 		if replayed.Stream.Class == event.ClassControl {
 			selected.Events = append(selected.Events, replayed.Signed)
@@ -121,6 +121,7 @@ func (e *Engine) applyStagedDecisions() error {
 		}
 		rules = append(rules, record.AccessRules...)
 		err = e.updateWhenIdle(context.Background(), writeLane, func() error {
+			e.replayWriteValues(record.WriteValues)
 			for ; len(record.events) > 0; record.events = record.events[1:] {
 				r, err := e.ensureRoom(record.events[0].RoomID)
 				if err != nil {

@@ -109,6 +109,7 @@ func (e *Engine) replayGroup(group []replayedRecord) error {
 }
 
 func (e *Engine) applyRecord(record replayedRecord) error {
+	e.replayWriteValues(record.WriteValues)
 	if err := e.replayFetchMarkers(record.FetchMarkers); err != nil {
 		return err
 	}

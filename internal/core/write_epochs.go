@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/writeepoch"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // admitWrite refuses the API write of ctx if it is superseded or a duplicate. It must run in the turn that executes the
@@ -14,8 +17,26 @@ func (e *Engine) admitWrite(ctx context.Context) error {
 	return cmp.Or(e.err, err)
 }
 
-// raiseWriteValue is a writeepoch.RaiseFunc.
+// raiseWriteValue is a writeepoch.RaiseFunc. It logs a change, so a mirror that has a write also has its epoch.
 func (e *Engine) raiseWriteValue(digest writeepoch.Digest, value uint64) uint64 {
+	previous := e.storeWriteValue(digest, value)
+	if value > previous {
+		logged := &pb.WriteValue{Digest: digest[:], Value: value}
+		record := e.getLogRecord(proto.Size(logged))
+		record.WriteValues = append(record.WriteValues, logged)
+	}
+	return previous
+}
+
+func (e *Engine) replayWriteValues(values []*pb.WriteValue) {
+	for _, logged := range values {
+		var digest writeepoch.Digest
+		copy(digest[:], logged.Digest)
+		e.storeWriteValue(digest, logged.Value)
+	}
+}
+
+func (e *Engine) storeWriteValue(digest writeepoch.Digest, value uint64) uint64 {
 	previous, err := e.getStore().RaiseWriteValue(e.getWrites, digest, value)
 	e.checkStore(err)
 	return previous

@@ -13,18 +13,6 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestAbandonedWriteIsRefusedAfterADiskLoss(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		a := f.servers["a"]
-		roomID, _ := f.startCall(abc[:2])
-		a.expectRenameResult(t, roomID, "epoch=1", nil)
-		time.Sleep(time.Second)
-		a.restartWithEmptyDisk()
-		time.Sleep(20 * time.Second)
-		a.expectRenameResult(t, roomID, "epoch=0", writeepoch.ErrSuperseded)
-	})
-}
-
 func TestAbandonedLeaveRefusesNoPendingJoin(t *testing.T) {
 	runModeratedRoom(t, func(r moderatedRoom) {
 		r.enterRoom("@bob:a")

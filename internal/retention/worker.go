@@ -335,6 +335,11 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 		err = errors.Join(err, readError)
 		return stored == nil
 	})
+	record.WriteValues = slices.DeleteFunc(record.WriteValues, func(logged *pb.WriteValue) bool {
+		stored, readError := f.store.ReadWriteValue(logged.Digest)
+		err = errors.Join(err, readError)
+		return stored != logged.Value
+	})
 	record.Expiries = slices.DeleteFunc(record.Expiries, func(expiry *pb.Expiry) bool {
 		stored, readError := f.store.FindExpiry(expiry.DeviceKey)
 		err = errors.Join(err, readError)

@@ -40,6 +40,12 @@ func (s *Store) RaiseWriteValue(getBatch func() *Batch, digest [sha256.Size]byte
 	return previous, nil
 }
 
+// ReadWriteValue returns the value of digest, which is 0 if it is absent.
+func (s *Store) ReadWriteValue(digest []byte) (uint64, error) {
+	value, _, err := s.readNumberPair(append([]byte(writeValuePrefix), digest...))
+	return value, err
+}
+
 // readNumberPair decodes a row of up to two varints. An absent one is 0.
 func (s *Store) readNumberPair(key []byte) (first, second uint64, err error) {
 	row, err := s.getRow(key)

@@ -26,3 +26,30 @@ func TestAbandonedAndResentWritesAreRefusedAfterAFailover(t *testing.T) {
 		f.requireNoError(sendWrite(1, "epoch=1&request=3"))
 	})
 }
+
+func TestAbandonedAndResentWritesAreRefusedAfterADiskLoss(t *testing.T) {
+	for name, changeDisk := range map[string]func(*Server) error{"wipe": (*Server).WipeData, "rollback": restoreFirstCopy} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				sendWrite := func(query string) error {
+					ctx, call := connect.NewClientContext(f.Context())
+					call.RequestHeader().Set("Rollcall-Write-Epoch", "client=page&"+query)
+					_, err := f.newRoomClient(serverA, creatorName).SetRoomName(ctx, &pb.SetRoomNameRequest{RoomId: f.roomID, Name: query})
+					return err
+				}
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				f.requireNoError(sendWrite("epoch=1&request=2"))
+				for range 2 {
+					f.restartServer(serverA, changeDisk)
+					time.Sleep(20 * time.Second)
+				}
+				for _, query := range []string{"epoch=0&request=1", "epoch=1&request=2"} {
+					if err := sendWrite(query); connect.CodeOf(err) != connect.CodeUnavailable {
+						f.Errorf("the write with %s returned %v, expected unavailable", query, err)
+					}
+				}
+				f.requireNoError(sendWrite("epoch=1&request=3"))
+			})
+		})
+	}
+}

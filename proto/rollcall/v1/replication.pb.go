@@ -1975,6 +1975,7 @@ type LogRecord struct {
 	Deletions     []*StreamDeletion `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	Erasures      []*Erasure        `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	FetchMarkers  []*FetchMarker    `protobuf:"bytes,12,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
+	WriteValues   []*WriteValue     `protobuf:"bytes,13,rep,name=write_values,json=writeValues,proto3" json:"write_values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2065,6 +2066,67 @@ func (x *LogRecord) GetFetchMarkers() []*FetchMarker {
 	return nil
 }
 
+func (x *LogRecord) GetWriteValues() []*WriteValue {
+	if x != nil {
+		return x.WriteValues
+	}
+	return nil
+}
+
+// WriteValue is a raised epoch of an API client, or 1 for a request ID that has been used.
+type WriteValue struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 digest that identifies the client or the request.
+	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	Value         uint64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteValue) Reset() {
+	*x = WriteValue{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteValue) ProtoMessage() {}
+
+func (x *WriteValue) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteValue.ProtoReflect.Descriptor instead.
+func (*WriteValue) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *WriteValue) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *WriteValue) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 // FetchMarker records that a server has only a part of a room's backlog of control events. It replaces the previous
 // marker with the same `room_id` and `subject`.
 type FetchMarker struct {
@@ -2083,7 +2145,7 @@ type FetchMarker struct {
 
 func (x *FetchMarker) Reset() {
 	*x = FetchMarker{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2157,7 @@ func (x *FetchMarker) String() string {
 func (*FetchMarker) ProtoMessage() {}
 
 func (x *FetchMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2170,7 @@ func (x *FetchMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchMarker.ProtoReflect.Descriptor instead.
 func (*FetchMarker) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchMarker) GetRoomId() string {
@@ -2157,7 +2219,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2231,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2244,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2227,7 +2289,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2301,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2314,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2329,7 +2391,7 @@ type FirstJoin struct {
 
 func (x *FirstJoin) Reset() {
 	*x = FirstJoin{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2403,7 @@ func (x *FirstJoin) String() string {
 func (*FirstJoin) ProtoMessage() {}
 
 func (x *FirstJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2416,7 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FirstJoin) GetDecidedAtMs() int64 {
@@ -2384,7 +2446,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2458,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2471,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2467,7 +2529,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2541,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2554,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2535,7 +2597,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2609,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2622,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2638,7 +2700,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2712,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2725,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -2829,7 +2891,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xca\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x86\x04\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
@@ -2841,7 +2903,12 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\tdeletions\x18\n" +
 	" \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\x120\n" +
 	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasures\x12=\n" +
-	"\rfetch_markers\x18\f \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkersJ\x06\b\xe8\a\x10\xe9\a\"\xad\x01\n" +
+	"\rfetch_markers\x18\f \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\x12:\n" +
+	"\fwrite_values\x18\r \x03(\v2\x17.rollcall.v1.WriteValueR\vwriteValuesJ\x06\b\xe8\a\x10\xe9\a\":\n" +
+	"\n" +
+	"WriteValue\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xad\x01\n" +
 	"\vFetchMarker\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1b\n" +
@@ -2909,7 +2976,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -2934,24 +3001,25 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ProofLink)(nil),          // 20: rollcall.v1.ProofLink
 	(*RosterReport)(nil),       // 21: rollcall.v1.RosterReport
 	(*LogRecord)(nil),          // 22: rollcall.v1.LogRecord
-	(*FetchMarker)(nil),        // 23: rollcall.v1.FetchMarker
-	(*LocalTombstone)(nil),     // 24: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 25: rollcall.v1.Expiry
-	(*FirstJoin)(nil),          // 26: rollcall.v1.FirstJoin
-	(*JoinRecord)(nil),         // 27: rollcall.v1.JoinRecord
-	(*LastRemoval)(nil),        // 28: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 29: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 30: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 31: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 32: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 33: rollcall.v1.LeaveReason
+	(*WriteValue)(nil),         // 23: rollcall.v1.WriteValue
+	(*FetchMarker)(nil),        // 24: rollcall.v1.FetchMarker
+	(*LocalTombstone)(nil),     // 25: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 26: rollcall.v1.Expiry
+	(*FirstJoin)(nil),          // 27: rollcall.v1.FirstJoin
+	(*JoinRecord)(nil),         // 28: rollcall.v1.JoinRecord
+	(*LastRemoval)(nil),        // 29: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 30: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 31: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 32: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 33: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 34: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	31, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	32, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -2967,7 +3035,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	32, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	33, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 23: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
@@ -2981,27 +3049,28 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	15, // 31: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	5,  // 32: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	20, // 33: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	32, // 34: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	32, // 35: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	29, // 36: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	24, // 37: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	25, // 38: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	27, // 39: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	33, // 34: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	33, // 35: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	30, // 36: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	25, // 37: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	26, // 38: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	28, // 39: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
 	3,  // 40: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
 	4,  // 41: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	23, // 42: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	5,  // 43: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	33, // 44: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	26, // 45: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	25, // 46: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	26, // 47: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	33, // 48: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	30, // 49: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	24, // 42: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	23, // 43: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	5,  // 44: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	34, // 45: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	27, // 46: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	26, // 47: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	27, // 48: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	34, // 49: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	31, // 50: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3035,14 +3104,14 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[29].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
