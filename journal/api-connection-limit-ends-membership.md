@@ -18,8 +18,11 @@ A node now has a third answer, that it cannot know yet. If all nodes give it, no
 A device whose membership is loaded is welcomed even before the server is ready. Each such refusal [prolongs its device's grace period](probe-keeps-other-silent-devices.md), like a browser's health check, so a membership that a slow restore returns lasts until the redial.
 Withholding `Welcome` was rejected: the connections that their clients gave up meanwhile would fill the resumes' allowance.
 
-**Cost.** One read of the core, and one query of each node, for such a `Hello` above the limit. A lobby above the limit is welcomed and then closed if its device is in
-another call, or [while a node is silent and no other knows](../test/known-issues/connection-limit-in-an-election). After a disk loss, a device above the limit that waits for `Welcome` resumes one redial later.
+**Fourth fix.** A node that did not answer counted as a busy leader that might have the membership, so an account exceeded its limit in an election. Every edge has the rosters of the last leader, and they now decide
+when no leader does: a listed device is welcomed (P6), and any other gets `UNAVAILABLE`.
+
+**Cost.** One read of the core, one query of each node, and without a leader's answer one scan of the rosters, for such a `Hello` above the limit. A lobby above the limit is welcomed and then closed if its device is in
+another call. After a disk loss, a device above the limit that waits for `Welcome` resumes one redial later.
 
 **Rejected.** Closing an older connection with the same device ID. A device has one for each of its calls, so they would close each other
 without end, and the free slot may have gone to another device.

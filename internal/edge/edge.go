@@ -120,6 +120,14 @@ func (e *Edge) OpenSession(userID, deviceID string, connection gateway.Connectio
 	return opened, nil
 }
 
+// IsDeviceListed reports whether a device of this server is in any roster. It visits every member.
+func (e *Edge) IsDeviceListed(userID, deviceID string) bool {
+	e.mutex.RLock()
+	rooms := slices.Collect(maps.Values(e.rooms))
+	e.mutex.RUnlock()
+	return slices.ContainsFunc(rooms, func(r *room) bool { return r.hasLocalDevice(userID, deviceID) })
+}
+
 // CloseConnections sends cause to every device and closes its connection.
 func (e *Edge) CloseConnections(cause error) {
 	for _, open := range e.listSessions() {

@@ -79,6 +79,7 @@ func (o *origin) getConfirmedAt() clock.Time {
 
 type member struct {
 	origin   *origin
+	userID   string
 	prefix   uint64
 	handle   uint32
 	isSender bool
@@ -107,6 +108,14 @@ func newRoom(e *Edge, roomID string) *room {
 		byID: map[event.MembershipID]*member{}, outboxesByPrefix: map[uint64]*outbox{},
 		schedule: schedule{wakeAt: never, urgentAt: never},
 	}
+}
+
+func (r *room) hasLocalDevice(userID, deviceID string) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.ContainsFunc(r.byHandle, func(row memberRow) bool {
+		return row.originHandle == r.origins[0].handle && row.member.userID == userID && row.member.content.DeviceId == deviceID
+	})
 }
 
 func (r *room) findOrigin(serverName string) *origin {
@@ -175,7 +184,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 	switch {
 	case changed == nil:
 		r.lastHandle++
-		changed = &member{origin: r.ensureOrigin(entry.ServerName), prefix: id.GetPrefix(), handle: r.lastHandle, addedVersion: r.version, addedAt: now}
+		changed = &member{origin: r.ensureOrigin(entry.ServerName), userID: entry.UserId, prefix: id.GetPrefix(), handle: r.lastHandle, addedVersion: r.version, addedAt: now}
 		changed.origin.memberCount++
 		r.byID[id] = changed
 		r.byHandle.addMember(changed)

@@ -20,11 +20,11 @@ const lacksMembershipPath = "/v1/nodes/lacks-membership"
 
 // The answers at lacksMembershipPath.
 const (
-	// membershipPossible is also the result of queryNode for a node that does not answer, which may be a busy leader.
-	membershipPossible = 0
-	membershipAbsent   = 1
-	// membershipUnknown is from a follower, or from a leader that may still recover the membership.
-	membershipUnknown = 2
+	// membershipUnknown is from a follower, or from a leader that is busy or may still recover the membership. It is also the
+	// result of queryNode for a node that does not answer.
+	membershipUnknown = 0
+	membershipAbsent  = 1
+	membershipPresent = 2
 )
 
 // awaitedResume is the condition on which a connection exceeds its account's limit.
@@ -63,7 +63,7 @@ func (r *reader) checkAwaitedResume(messages []*pb.ClientMessage, now clock.Time
 }
 
 // checkMayResume returns nil if a resume may follow the device's Hello, and refusal if the leader knows that it has no
-// membership. If every node answers that it cannot know yet, none could answer the resume either, so the device must redial.
+// membership. Without the leader's answer, a device that this node's rosters lack must redial.
 func (g *Gateway) checkMayResume(ctx context.Context, userID, deviceID string, refusal error) error {
 	answers := []int{g.queryMembership(ctx, userID, deviceID)}
 	if g.options.Nodes != nil && answers[0] != membershipAbsent {
@@ -73,7 +73,7 @@ func (g *Gateway) checkMayResume(ctx context.Context, userID, deviceID string, r
 	switch {
 	case slices.Contains(answers, membershipAbsent):
 		return refusal
-	case slices.Contains(answers, membershipPossible):
+	case slices.Contains(answers, membershipPresent), g.options.IsDeviceListed != nil && g.options.IsDeviceListed(userID, deviceID):
 		return nil
 	}
 	// P6: a membership that a restore returns must last until the redial.
@@ -92,8 +92,8 @@ func (g *Gateway) queryMembership(ctx context.Context, userID, deviceID string) 
 	switch isLacking, err := g.options.LacksMembership(ctx, userID, deviceID); {
 	case err == nil && isLacking:
 		return membershipAbsent
-	case err == nil || ctx.Err() != nil:
-		return membershipPossible
+	case err == nil:
+		return membershipPresent
 	}
 	return membershipUnknown
 }

@@ -93,3 +93,20 @@ func TestConnectionLimitHoldsWhileMembershipsAreUnknown(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionLimitHoldsWhileANodeDoesNotAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := startHarness(t, func(o *Options) {
+			allowOneConnection(&o.Config.Limits)
+			o.IsDeviceListed = func(_, deviceID string) bool { return deviceID == "member" }
+			o.LacksMembership = func(ctx context.Context, _, _ string) (bool, error) {
+				<-ctx.Done()
+				return false, ctx.Err()
+			}
+		})
+		h.connect(binarySubprotocol, "laptop")
+		h.sendBareHello("phone").checkClosed(pb.ErrorCode_ERROR_CODE_UNAVAILABLE)
+		synctest.Wait()
+		h.connect(binarySubprotocol, "member")
+	})
+}

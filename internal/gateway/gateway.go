@@ -45,6 +45,8 @@ type Options struct {
 	CheckReady func() error
 	// LacksMembership reports whether a device is in no call. It fails if this node cannot know, which only a leader can. Nil means always.
 	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
+	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader. Nil means never.
+	IsDeviceListed func(userID, deviceID string) bool
 	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume. It may be nil.
 	ReportResumeProbe func(markDigest uint32)
 	// ReportMarkedHandshake is called when the first bytes of a connection show a valid resume mark. It may be nil.

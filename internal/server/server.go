@@ -145,6 +145,7 @@ func Run(ctx context.Context, options Options) error {
 
 		ReportResumeProbe:     s.edge.ReportResumeProbe,
 		ReportMarkedHandshake: s.edge.ReportMarkedHandshake,
+		IsDeviceListed:        s.edge.IsDeviceListed,
 		LacksMembership: func(ctx context.Context, userID, deviceID string) (bool, error) {
 			current, err := s.peekRun()
 			if err != nil {

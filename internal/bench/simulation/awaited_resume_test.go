@@ -112,3 +112,31 @@ func verifyResumeAboveLimit(t *testing.T, changeDisk func(*Server) error, mirror
 		})
 	}
 }
+
+// The raw devices dial node 0, which becomes a follower and then loses both others.
+func TestOnlyAMemberPassesTheConnectionLimitWithoutALeader(t *testing.T) {
+	for name, isMember := range map[string]bool{"member": true, "lobby": false} {
+		t.Run(name, func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				f.nodes[0].CutPower()
+				time.Sleep(maxFailoverDuration)
+				f.requireNoError(f.nodes[0].Start())
+				time.Sleep(limits.LeaseDelay)
+				if isMember {
+					d := f.connectRawDevice(serverA, "a")
+					if refusal := d.request(f.newJoin(1)); refusal != nil {
+						f.Fatalf("the join got %v", refusal)
+					}
+					closeSocket(d.socket)
+					time.Sleep(time.Second)
+				}
+				f.reachConnectionLimit()
+				f.nodes[1].CutPower()
+				f.nodes[2].CutPower()
+				if _, refusal := f.sendBareHello(); isMember && refusal != nil || !isMember && refusal.GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+					f.Errorf("with isMember=%t, the Hello above the limit got %v", isMember, refusal)
+				}
+			})
+		})
+	}
+}
