@@ -21,6 +21,13 @@ undetected rollback, the reports of earlier SDKs, and proofs from before a key r
 reporter's join can be lost with the same leave. Counting only reporters of an earlier SDK fails, because anyone can claim to be one. Letting the subject's running lease refute the
 report fails, because a device that a moderator has just removed has one too. The server sees the same in both cases, and P4 outranks one rejoin.
 
+**Failed attempt.** A model developer made the server ignore every report without a proof. The expected-failure test then passed, but a removed membership resumed and still decrypted 15 s later (P4), so the change was undone.
+`TestReportWithoutAProofRepairsALostLeave` now guards that case.
+
+**Why no fix is possible.** Take two runs in which a server is cut off, a device with the SDK of release 0.2 joins, another goes offline, and the disk is lost. In the first, a moderator removes the offline device before the loss, and the joiner reports it.
+In the second nobody is removed, and the joiner lies. The mirrors, the peers and the subject hold the same bytes in both. That SDK returns nothing of a removal but the member's ID prefix, which every member knows, so the reports are the same too.
+P4 requires the leave in the first run, P6 forbids it in the second, and P4 wins. The attempt above becomes a fix once no device runs that SDK.
+
 ## `is_rejoin`
 
 **How it showed.** Any `Join` with that flag skipped admission in an overload.
