@@ -14,7 +14,9 @@
 before the join's bootstrap, so it is durable whenever the membership is. It is the epoch at the application's request, so an automatic rejoin supersedes no later `LeaveRoom`. No `Join` is refused for its epoch.
 A program that has had no failed write sends nothing; any other adds under 60 bytes to a `Join`, and one read of the store to its admission. Release 0.2 ignores the field.
 
-**Not covered.** A `LeaveRoom` that runs between the application's request and the arrival of its `Join` [refuses that join](../test/known-issues/abandoned-leave-refuses-a-pending-join). The server keeps only a user's last removal,
-so exempting the leave would also hide a moderator's removal before it. Keeping both, with the leave's epoch, has not been tried.
+**Third fix.** A `LeaveRoom` that ran between the application's request and the arrival of its `Join` refused that join. A user's last removal now keeps the epoch of its request, and does not count for a `Join` of the same program
+with a later epoch. The same holds for an abandoned end of the call. The record also keeps the last removal by anyone else, which the exempt one would otherwise hide.
 
-**Tests.** `TestOnlyAnEarlierEpochOfTheSameClientIsRefused`, `TestAbandonedLeaveEndsNoLaterCall`, `client/write_epoch_test.go` and `web/test/unit/write-epoch.test.ts`.
+**Not covered.** The leave itself stands, because the server knew nothing of the join when it ran. So in a locked room the user needs a new invite, as after any leave that has taken effect.
+
+**Tests.** `TestOnlyAnEarlierEpochOfTheSameClientIsRefused`, `TestAbandonedLeaveEndsNoLaterCall`, `TestPendingJoinIgnoresOnlyTheLeaveThatItsProgramAbandoned`, `client/write_epoch_test.go` and `web/test/unit/write-epoch.test.ts`.

@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -35,6 +36,7 @@ func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Ev
 			var eventID []byte
 			if committed != nil {
 				eventID = committed.ID[:]
+				e.rooms[committed.RoomID].getCall().SetRemovalEpoch(committed.ID, writeepoch.GetEpoch(ctx))
 			}
 			if err == nil {
 				e.pipeline.AddReceipt(eventID, func(receipt *pb.Receipt) { receipts <- receipt })

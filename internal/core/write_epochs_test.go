@@ -123,3 +123,43 @@ func TestAbandonedLeaveEndsNoLaterCall(t *testing.T) {
 		}
 	})
 }
+
+func TestPendingJoinIgnoresOnlyTheLeaveThatItsProgramAbandoned(t *testing.T) {
+	const admitted, refused = pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	for name, test := range map[string]struct {
+		leaveQueries []string
+		expected     pb.LeaveReason
+	}{
+		"abandoned":             {[]string{"client=c&epoch=0"}, admitted},
+		"abandoned twice":       {[]string{"client=c&epoch=0", "client=c&epoch=0"}, admitted},
+		"same epoch":            {[]string{"client=c&epoch=1"}, refused},
+		"other program":         {[]string{"client=d&epoch=0"}, refused},
+		"no epoch":              {[]string{""}, refused},
+		"after another removal": {[]string{"", "client=c&epoch=0", "client=c&epoch=0"}, refused},
+	} {
+		for _, isRestarted := range []bool{false, true} {
+			runModeratedRoom(t, func(r moderatedRoom) {
+				time.Sleep(2 * time.Second)
+				for _, query := range test.leaveQueries {
+					r.enterRoom("@bob:a")
+					leave := must(writeepoch.ParseWrite("@bob:a", must(url.ParseQuery(query))))
+					must(r.engine.LeaveRoom(writeepoch.WithWrite(context.Background(), leave), r.roomID, "@bob:a"))
+					time.Sleep(100 * time.Millisecond)
+				}
+				if isRestarted {
+					r.restart()
+				}
+				time.Sleep(10 * time.Second)
+				device := &testDevice{server: r.testServer, userID: "@bob:a", roomID: r.roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+				rand.Read(device.publicKey)
+				device.ageMs, device.writeEpoch = 12_000, &pb.WriteEpoch{ClientId: "c", Epoch: 1}
+				device.connect(false)
+				time.Sleep(time.Second)
+				entries := must(r.engine.GetRoomView(context.Background(), r.roomID, "@owner:a", pb.RoomView_ROOM_VIEW_UNSPECIFIED)).Entries
+				if reason := device.getView().endReason; reason != test.expected || (len(entries) == 1) != (reason == admitted) {
+					t.Errorf("%s, isRestarted=%t: the call has %d entries and the join ended with %v, expected %v", name, isRestarted, len(entries), reason, test.expected)
+				}
+			})
+		}
+	}
+}

@@ -6,6 +6,7 @@
 package writeepoch
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -158,6 +159,23 @@ type writeKey struct{}
 // WithWrite returns a context that carries write to AdmitAttempt.
 func WithWrite(ctx context.Context, write Write) context.Context {
 	return context.WithValue(ctx, writeKey{}, &write)
+}
+
+// GetEpoch returns the client and epoch of the write of ctx, or nil if it states none.
+func GetEpoch(ctx context.Context) *pb.WriteValue {
+	if write, hasWrite := ctx.Value(writeKey{}).(*Write); hasWrite && write.client != (Digest{}) {
+		return &pb.WriteValue{Digest: write.client[:], Value: write.epoch}
+	}
+	return nil
+}
+
+// IsSupersededByJoin reports whether stated, the write_epoch of a Join by userID, follows written, a result of GetEpoch. Both may be nil.
+func IsSupersededByJoin(written *pb.WriteValue, userID string, stated *pb.WriteEpoch) bool {
+	if written == nil || stated.GetEpoch() <= written.Value {
+		return false
+	}
+	join := newWrite(userID, stated.ClientId, "", stated.Epoch)
+	return bytes.Equal(join.client[:], written.Digest)
 }
 
 // AdmitAttempt records the write of ctx, if any, before each attempt to execute it. It returns nil, ErrSuperseded or

@@ -206,7 +206,7 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 		expiry = &pb.Expiry{MembershipId: id[:]}
 		if j.decidedAt != unknownDecisionTime && m.findDeviceMembership(r, userID, j.session.deviceID) == nil {
 			// No record orders the membership, so the rejoin counts as a first Join that was delayed since the user's decision.
-			reason = cmp.Or(reason, m.findRemovalDuring(r, userID, joinDelay{j.decidedBy, m.now}))
+			reason = cmp.Or(reason, m.findRemovalDuring(r, userID, j.newDelay(m.now)))
 		}
 	}
 	reason = cmp.Or(reason, m.findReportedRemoval(r, expiry))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -24,6 +25,19 @@ type removal struct {
 	userID    string
 	reason    pb.LeaveReason
 	decidedAt clock.Time
+	// writeEpoch and previous are those of pb.LastRemoval, and may be nil.
+	writeEpoch *pb.WriteValue
+	previous   *removal
+}
+
+// SetRemovalEpoch records the epoch, which may be nil, of the API write that has just committed eventID. r may be nil.
+func (r *Room) SetRemovalEpoch(eventID event.ID, writeEpoch *pb.WriteValue) {
+	if r == nil {
+		return
+	}
+	if index := slices.IndexFunc(r.pendingRemovals, func(pending removal) bool { return pending.eventID == eventID }); index >= 0 {
+		r.pendingRemovals[index].writeEpoch = writeEpoch
+	}
 }
 
 // ObserveControlEvent must be called before a new control event is added to the graph of r. notBefore is a lower
@@ -68,15 +82,31 @@ func (m *Machine) settleRemovals(r *Room) {
 		isAttached, hasTakenEffect := r.state.FindControlEvent(pending.eventID)
 		// A repetition is no new decision. Its original is known only once it is attached.
 		pending.decidedAt = pending.decidedAt.Add(-r.state.GetRepetitionDelay(pending.eventID))
-		if hasTakenEffect && pending.decidedAt > m.findRemoval(r, pending.userID).decidedAt {
+		if !hasTakenEffect {
+			return isAttached
+		}
+		if last := m.findRemoval(r, pending.userID); pending.decidedAt > last.decidedAt {
+			pending.previous = pending.selectPrevious(last)
 			if r.removals == nil {
 				r.removals = make(map[string]removal)
 			}
 			r.removals[pending.userID] = pending
-			m.addEffect(StoreRemoval{ComputeDeviceKey(r.ID, pending.userID, ""), &pb.LastRemoval{Reason: pending.reason, DecidedAtUnixUs: m.convertToWallTime(pending.decidedAt)}})
+			m.addEffect(StoreRemoval{ComputeDeviceKey(r.ID, pending.userID, ""), m.encodeRemoval(&pending)})
 		}
 		return isAttached
 	})
+}
+
+// selectPrevious returns the previous of next, which replaces last.
+func (next removal) selectPrevious(last removal) *removal {
+	switch {
+	case next.writeEpoch == nil || last.reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
+		return nil
+	case slices.Equal(next.writeEpoch.Digest, last.writeEpoch.GetDigest()):
+		return last.previous // A Join that supersedes next also supersedes last.
+	default:
+		return &removal{reason: last.reason, decidedAt: last.decidedAt}
+	}
 }
 
 // findRemoval returns the last removal of userID. Its time precedes every other if there is none.
@@ -84,19 +114,48 @@ func (m *Machine) findRemoval(r *Room, userID string) removal {
 	if found, isKnown := r.removals[userID]; isKnown {
 		return found
 	}
-	if stored := m.host.FindLastRemoval(ComputeDeviceKey(r.ID, userID, "")); stored != nil {
-		if decidedAt, isPast := m.convertFromWallTime(stored.DecidedAtUnixUs); isPast {
-			return removal{reason: stored.Reason, decidedAt: decidedAt}
-		}
+	if stored := m.decodeRemoval(m.host.FindLastRemoval(ComputeDeviceKey(r.ID, userID, ""))); stored != nil {
+		return *stored
 	}
 	return removal{decidedAt: math.MinInt64}
 }
 
+// encodeRemoval returns nil for nil.
+func (m *Machine) encodeRemoval(last *removal) *pb.LastRemoval {
+	if last == nil {
+		return nil
+	}
+	return &pb.LastRemoval{Reason: last.reason, DecidedAtUnixUs: m.convertToWallTime(last.decidedAt), WriteEpoch: last.writeEpoch, Previous: m.encodeRemoval(last.previous)}
+}
+
+// decodeRemoval returns nil for nil, and for a date in the future.
+func (m *Machine) decodeRemoval(stored *pb.LastRemoval) *removal {
+	if stored != nil {
+		if decidedAt, isPast := m.convertFromWallTime(stored.DecidedAtUnixUs); isPast {
+			return &removal{reason: stored.Reason, decidedAt: decidedAt, writeEpoch: stored.WriteEpoch, previous: m.decodeRemoval(stored.Previous)}
+		}
+	}
+	return nil
+}
+
 // joinDelay is a time throughout which a first Join was pending. The zero value is empty.
-type joinDelay struct{ start, end clock.Time }
+type joinDelay struct {
+	start, end clock.Time
+	// userID and writeEpoch are those of the Join.
+	userID     string
+	writeEpoch *pb.WriteEpoch
+}
+
+func (j *Join) newDelay(now clock.Time) joinDelay {
+	return joinDelay{j.decidedBy, now, j.session.userID, j.message.WriteEpoch}
+}
 
 // getReason returns the reason of candidate if it was decided during d, and otherwise UNSPECIFIED.
 func (d joinDelay) getReason(candidate removal) pb.LeaveReason {
+	if writeepoch.IsSupersededByJoin(candidate.writeEpoch, d.userID, d.writeEpoch) {
+		// The joining program had given that request up before it asked to join.
+		candidate = *cmp.Or(candidate.previous, &removal{})
+	}
 	if d.start < candidate.decidedAt && candidate.decidedAt <= d.end {
 		return candidate.reason
 	}
@@ -108,7 +167,7 @@ func (j *Join) getDelay(now clock.Time) joinDelay {
 	if j.message.IsRejoin || j.message.IsResume {
 		return joinDelay{}
 	}
-	return joinDelay{j.decidedBy, now}
+	return j.newDelay(now)
 }
 
 // findRemovalDuring returns why a removal during delay ends a join of userID before its admission, or UNSPECIFIED.

@@ -2523,8 +2523,12 @@ type LastRemoval struct {
 	Reason LeaveReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
 	// On this server's wall clock.
 	DecidedAtUnixUs int64 `protobuf:"varint,2,opt,name=decided_at_unix_us,json=decidedAtUnixUs,proto3" json:"decided_at_unix_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The client and epoch of the API write that made the removal, if it stated them.
+	WriteEpoch *WriteValue `protobuf:"bytes,3,opt,name=write_epoch,json=writeEpoch,proto3" json:"write_epoch,omitempty"`
+	// With `write_epoch`: the last removal that was not of this client, without its own `write_epoch` and `previous`.
+	Previous      *LastRemoval `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LastRemoval) Reset() {
@@ -2569,6 +2573,20 @@ func (x *LastRemoval) GetDecidedAtUnixUs() int64 {
 		return x.DecidedAtUnixUs
 	}
 	return 0
+}
+
+func (x *LastRemoval) GetWriteEpoch() *WriteValue {
+	if x != nil {
+		return x.WriteEpoch
+	}
+	return nil
+}
+
+func (x *LastRemoval) GetPrevious() *LastRemoval {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
 }
 
 // AccessRule suspends a user or revokes a device. A denial is in force until a rule whose writer knew it replaces it.
@@ -2941,10 +2959,13 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
 	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x125\n" +
 	"\n" +
-	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoinJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"l\n" +
+	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoinJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
-	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\"\xf1\x02\n" +
+	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\x128\n" +
+	"\vwrite_epoch\x18\x03 \x01(\v2\x17.rollcall.v1.WriteValueR\n" +
+	"writeEpoch\x124\n" +
+	"\bprevious\x18\x04 \x01(\v2\x18.rollcall.v1.LastRemovalR\bprevious\"\xf1\x02\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -3065,12 +3086,14 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	26, // 47: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
 	27, // 48: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
 	34, // 49: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	31, // 50: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	23, // 50: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	29, // 51: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	31, // 52: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
