@@ -45,6 +45,8 @@ type Call struct {
 	decidedAtUs int64
 	// writeEpoch is the program's at startedAt, or nil.
 	writeEpoch *pb.WriteEpoch
+	// rejoinContext is the last one that the server has sent, or nil.
+	rejoinContext []byte
 	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it last refused one since
 	// it last accepted one, or zero, and tokenRefusalDuration how long it has been refusing them.
 	wasWelcomed          bool

@@ -213,6 +213,8 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 		c.applyWelcome(body.Welcome)
 	case *pb.ServerMessage_ResumeMark:
 		c.connector.setResumeMark(body.ResumeMark)
+	case *pb.ServerMessage_RejoinContext:
+		c.rejoinContext = body.RejoinContext
 	case *pb.ServerMessage_Error:
 		return c.applyError(decodeError(body.Error), now)
 	case *pb.ServerMessage_Reply:
@@ -433,7 +435,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
 			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot,
-			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey,
+			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, RejoinContext: c.rejoinContext,
 			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
 			DepartedPrefixes: own.departedPrefixes, DepartureProofs: own.departureProofs,

@@ -17,7 +17,7 @@
 **Cost.** If a rejoin has no record of its first join, an exit that a join has replaced ends it only after the heal, at most 8 s later. A kick or ban in force applies at once.
 While a room has several heads, each check of a rejoin with a revoked kick resolves them again.
 
-**Limit.** If no peer returns the entry within that heal, [an earlier kick still counts as later](../test/known-issues/earlier-kick-refuses-a-lost-join), and so does a leave. An end of the call does not wait for the entry, so [an earlier one still ends the rejoin](../test/known-issues/returned-call-end-ends-a-rejoin).
-So does [an earlier, reversed kick across a cut](../test/known-issues/reversed-kick-ends-a-rejoin). Only dates order the two, and [a lagging clock would then spare a later kick](earlier-removal-ends-a-rejoin.md).
+**Limit.** A lost entry needed [another fix](lost-join-misorders-a-rejoin.md).
+The rejoin is still ended by [an earlier, reversed kick across a cut](../test/known-issues/reversed-kick-ends-a-rejoin). Only dates order the two, and [a lagging clock would then spare a later kick](earlier-removal-ends-a-rejoin.md).
 
 **Tests.** `TestDecisionThatAPeerReturnsLateEndsARejoin` and `internal/core/late_exit_test.go`.

@@ -6,6 +6,6 @@
 
 **Cause.** `RestoreExpiry` leaves `UserRemovalCount` at 0, so `hasUserRemovalSince` asks `HasCallRemovalAfter` whether a removal follows the leave. That counts the laptop's removal, which only copies the earlier removal's marker.
 
-**Open.** No fix was tried, for lack of time. One would trace each marker to its source with `findMarkerSource`, and order only those sources against the leave. The restored `Expiry` stays, because without it a rejoin undoes a later end of the call, which is worse than this refusal.
+**Fix.** Only a removal of that device or of all devices is ordered against [the baseline](rejoin-invariant.md). No count is needed.
 
-**Test.** `TestRemovalOfAnotherDeviceForbidsNoRejoinAfterALostExpiry`, [expected to fail](../test/known-issues/other-device-removal-ends-a-restored-rejoin). Its case without the disk loss passes.
+**Test.** `TestRemovalOfAnotherDeviceForbidsNoRejoinAfterALostExpiry`.

@@ -14,7 +14,6 @@ So the home server now also traces the highest marker to the removal that added 
 
 **Cost.** 8 bytes in the event for each revoked removal, of which at most 64 count. Each check of a rejoin whose user was once removed reads that user's removals.
 
-**Limit.** Two removals that are concurrent share a number. A device that joins between them, unseen by the second moderator, stays whether or not its lease expires.
-The rejoin has [an expected-failure test](../test/known-issues/concurrent-removals-spare-a-rejoin).
+**Later.** [Concurrent removals](concurrent-removals-spare-a-rejoin.md) shared a number, and [the baseline](rejoin-invariant.md) replaced the trace.
 
 **Tests.** `TestRemovalAfterARevokedOneForbidsARejoin`, `TestRemovalAfterManyRevokedOnesForbidsARejoin` and `TestRemovalThatReusesARevokedMarkerForbidsARejoin`.

@@ -1,11 +1,9 @@
 package core
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -183,7 +181,6 @@ func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 type roomState struct{ *room }
 
 func (r roomState) GetCallEndDigest() uint64                        { return r.getState().GetCallEndDigest() }
-func (r roomState) HasCallEndSince(digest uint64) bool              { return r.getState().HasCallEndSince(digest) }
 func (r roomState) GetExclusion(entry *roster.Entry) pb.LeaveReason { return r.getExclusion(entry) }
 func (r roomState) FindDenial(userID string) *pb.Denial             { return r.findRoomDenial(userID) }
 func (r roomState) MayJoin(userID string) bool {
@@ -210,8 +207,10 @@ func (r *room) ListEntryParents(id event.MembershipID) [][]byte {
 
 func (r roomState) HasAllEvents(eventIDs [][]byte) bool { return r.getState().HasAllEvents(eventIDs) }
 
-func (r roomState) PrecedesEntry(id event.ID, parentIDs [][]byte) bool {
-	return r.getState().PrecedesEntry(id, parentIDs)
+func (r roomState) ListHeadIDs() [][]byte { return r.getState().ListHeadIDs() }
+
+func (r roomState) ListPrecedingEvents(userID string) [][]byte {
+	return r.getState().ListPrecedingEvents(userID)
 }
 
 func (r roomState) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
@@ -226,23 +225,12 @@ func (r roomState) FindOwnMemberEvent(userID string, beforeMs int64) []byte {
 	return r.getState().FindOwnMemberEvent(userID, beforeMs)
 }
 
-func (r roomState) HasCallRemovalAfter(userID string, expiry *pb.Expiry) bool {
-	return r.getState().HasCallRemovalAfter(userID, expiry.ControlParents, r.newRemovalFilter(expiry))
+func (r roomState) HasCallEndAfter(parentIDs [][]byte) bool {
+	return r.getState().HasCallEndAfter(parentIDs)
 }
 
-func (r roomState) HasMarkerReuseAfter(userID string, marker uint64, expiry *pb.Expiry) bool {
-	return r.getState().HasMarkerReuseAfter(userID, marker, expiry.ControlParents, r.newRemovalFilter(expiry))
-}
-
-// newRemovalFilter returns a predicate for the removals that precede the membership of expiry, although its control parents lack them.
-func (r roomState) newRemovalFilter(expiry *pb.Expiry) func(event.ID) bool {
-	return func(id event.ID) bool {
-		return slices.ContainsFunc(expiry.UndoneRemovalIds, func(undoneID []byte) bool { return bytes.Equal(undoneID, id[:]) })
-	}
-}
-
-func (r roomState) ListUndoneRemovals(userID string) [][]byte {
-	return r.getState().ListUndoneRemovals(userID)
+func (r roomState) HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool {
+	return r.getState().HasUserRemovalAfter(userID, targets, countMarkers, parentIDs)
 }
 
 func (r roomState) ListRevokedPrefixes(userID string) []uint64 {

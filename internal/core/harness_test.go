@@ -405,6 +405,8 @@ type testDevice struct {
 	endReason     pb.LeaveReason
 	// removalConfirmedAt is the confirmation in the last removal.
 	removalConfirmedAt clock.Time
+	// rejoinContext is the last one that the device was sent.
+	rejoinContext []byte
 }
 
 // join starts the join of a new device, which sends keep-alives until the test ends.
@@ -418,7 +420,9 @@ func (s *testServer) join(user, roomID string) *testDevice {
 func (d *testDevice) newJoin(isResume bool) *pb.ClientMessage {
 	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs, AgeMs: d.ageMs}
 	join.IsRejoin, join.PreviousPublicKey = d.previousPublicKey != nil, d.previousPublicKey
-	join.WriteEpoch = d.writeEpoch
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	join.WriteEpoch, join.RejoinContext = d.writeEpoch, d.rejoinContext
 	return &pb.ClientMessage{RequestId: 1, Body: &pb.ClientMessage_Join{Join: join}}
 }
 
@@ -498,6 +502,9 @@ func (d *testDevice) Write(written gateway.Frame) {
 		}
 		for _, confirmation := range append(message.GetSnapshot().GetConfirmations(), message.GetDelta().GetConfirmations()...) {
 			d.confirmations[confirmation.Origin] = clock.Time(confirmation.ConfirmedAtUs)
+		}
+		if rejoinContext := message.GetRejoinContext(); rejoinContext != nil {
+			d.rejoinContext = rejoinContext
 		}
 		if reply := message.GetReply(); reply != nil {
 			d.replies = append(d.replies, reply)

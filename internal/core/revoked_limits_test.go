@@ -38,7 +38,7 @@ func (f *testFederation) expireAfterRevokedRemovals(targetID string, earlierCoun
 	return expired
 }
 
-// P6: the ends exceed the digests that HasCallEndSince compares.
+// P6 holds for any number of revoked ends.
 func TestManyRevokedEndsOfACallForbidNoRejoin(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		rejoined := f.expireAfterRevokedRemovals("", 1, 1100).rejoinAfterEnd()

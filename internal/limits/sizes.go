@@ -10,6 +10,8 @@ const (
 	MaxApplicationDataSize = 256
 	// MaxEventSize fits a removal of MaxCallSize memberships.
 	MaxEventSize = 192 << 10
+	// MaxPrecedingDecisionCount bounds the moderators' decisions that the record of a first join lists.
+	MaxPrecedingDecisionCount = 8
 	// MaxClientFrameSize fits one key bundle for MaxCallSize recipients.
 	MaxClientFrameSize = 2 << 20
 	// MaxServerFrameSize fits a snapshot of MaxCallSize members of the greatest size.

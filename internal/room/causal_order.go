@@ -49,70 +49,97 @@ func (g *Graph) precedesEntry(decision nodeIndex, parentIDs [][]byte) bool {
 	return false
 }
 
-// HasCallRemovalAfter reports whether the resolved state has a removal of userID from the call, or for "" an end of the call,
-// that does not precede an entry with parentIDs. It ignores the events that isIgnored selects and their repetitions.
-func (g *Graph) HasCallRemovalAfter(userID string, parentIDs [][]byte, isIgnored func(event.ID) bool) bool {
+// ListHeadIDs returns GetHeads in the form of Event.ControlParents.
+func (g *Graph) ListHeadIDs() (eventIDs [][]byte) {
+	for _, head := range g.GetHeads() {
+		eventIDs = append(eventIDs, head[:])
+	}
+	return eventIDs
+}
+
+// ListPrecedingEvents returns the IDs of the heads, and of the last ends of the call, removals of userID and exits of userID,
+// newest first. Those decisions thus precede the result even if every copy of the heads is lost.
+func (g *Graph) ListPrecedingEvents(userID string) [][]byte {
+	pending := []nodeIndex{g.keys.At(g.findKey(userID)).latest}
+	for _, sender := range g.removalSenders {
+		pending = append(pending, g.getRemovalKey(sender, "").latest, g.getRemovalKey(sender, userID).latest)
+	}
+	eventIDs := g.ListHeadIDs()
+	for maxCount := len(eventIDs) + limits.MaxPrecedingDecisionCount; len(eventIDs) < maxCount; {
+		index := slices.Max(pending)
+		if g.countStep(); index == noNode {
+			break
+		}
+		latest := *g.nodes.At(index)
+		pending[slices.Index(pending, index)] = latest.previousOfKey
+		if latest.kind == kindCallRemoval || latest.getMembership() >= membershipLeave {
+			eventIDs = append(eventIDs, slices.Clone(latest.id[:]))
+		}
+	}
+	return eventIDs
+}
+
+// HasCallEndAfter reports whether the resolved state has an end of the call that does not precede an entry with parentIDs.
+func (g *Graph) HasCallEndAfter(parentIDs [][]byte) bool {
 	return slices.ContainsFunc(g.removalSenders, func(sender keyIndex) bool {
-		original := g.getOriginal(g.getRemovalKey(sender, userID).current)
-		return original != noNode && !g.precedesEntry(original, parentIDs) && !isIgnored(g.nodes.At(original).id)
+		original := g.getOriginal(g.getRemovalKey(sender, "").current)
+		return original != noNode && !g.precedesEntry(original, parentIDs)
 	})
 }
 
-// HasMarkerReuseAfter reports whether the resolved state has marker from a removal of userID that does not precede an entry
-// with parentIDs, and that added marker again after a resolution had dropped it. It ignores the events that isIgnored selects.
-func (g *Graph) HasMarkerReuseAfter(userID string, marker uint64, parentIDs [][]byte, isIgnored func(event.ID) bool) bool {
-	var marked []nodeIndex
+// HasUserRemovalAfter reports whether an unrevoked removal of userID from the call does not precede an entry with parentIDs. Its
+// last prefix must be one of targets, or else one of countMarkers that it has not copied, which is how earlier releases remove all devices.
+func (g *Graph) HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool {
+	var removals []nodeIndex
 	for _, sender := range g.removalSenders {
 		for index := g.getRemovalKey(sender, userID).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
-			if g.countStep(); slices.Contains(g.readRemovedPrefixes(index), marker) {
-				marked = append(marked, index)
-			}
+			g.countStep()
+			removals = append(removals, index)
 		}
 	}
-	slices.Sort(marked)
-	for _, index := range marked {
-		if !g.hasTakenEffect(index) {
-			continue
+	return slices.ContainsFunc(removals, func(index nodeIndex) bool {
+		prefixes := g.readRemovedPrefixes(index)
+		if g.countStep(); len(prefixes) == 0 {
+			return false
 		}
-		source := g.findMarkerSource(index, marked)
-		id := g.nodes.At(source).id
-		isReused := slices.ContainsFunc(marked, func(other nodeIndex) bool { return other < source && g.precedesEntry(other, [][]byte{id[:]}) })
-		if isReused && !g.precedesEntry(source, parentIDs) && !isIgnored(id) {
-			return true
-		}
-	}
-	return false
+		marker := prefixes[len(prefixes)-1]
+		isTarget := slices.Contains(targets, marker)
+		return (isTarget || slices.Contains(countMarkers, marker)) && g.removals.contains(g.findKey(userID), marker) &&
+			!g.precedesEntry(g.getOriginal(index), parentIDs) && (isTarget || !g.isMarkerCopied(g.getOriginal(index), marker, removals)) && g.isKeptRemoval(index)
+	})
 }
 
-// findMarkerSource returns the removal that added the marker which index has. A removal copies the markers of those in the
-// state before it. marked has every event with that marker, in ascending order.
-func (g *Graph) findMarkerSource(index nodeIndex, marked []nodeIndex) nodeIndex {
-	index = g.getOriginal(index)
-	for _, earlier := range slices.Backward(marked) {
+// isMarkerCopied reports whether the state before the removal at index has one of removals with marker.
+func (g *Graph) isMarkerCopied(index nodeIndex, marker uint64, removals []nodeIndex) bool {
+	return slices.ContainsFunc(removals, func(earlier nodeIndex) bool {
 		if g.countStep(); earlier >= index {
-			continue
+			return false
 		}
 		stateNodes := []nodeIndex{index}
 		if g.nodes.At(earlier).key == g.nodes.At(index).key {
 			stateNodes = g.appendNodeParents(nil, index)
 		}
-		if slices.ContainsFunc(stateNodes, func(other nodeIndex) bool { return g.sets.contains(g.nodes.At(other).state, earlier) }) {
-			index = g.getOriginal(earlier)
-		}
-	}
-	return index
+		return slices.ContainsFunc(stateNodes, func(other nodeIndex) bool { return g.sets.contains(g.nodes.At(other).state, earlier) }) &&
+			slices.Contains(g.readRemovedPrefixes(earlier), marker)
+	})
 }
 
-// ListUndoneRemovals returns the ID of the original of each sender's latest removal of userID from the call, if the
-// resolved state lacks that removal. It returns at most limits.MaxControlParentCount.
-func (g *Graph) ListUndoneRemovals(userID string) (eventIDs [][]byte) {
-	for _, sender := range g.removalSenders {
-		if key := g.getRemovalKey(sender, userID); key.latest != key.current && len(eventIDs) < limits.MaxControlParentCount {
-			id := g.nodes.At(g.getOriginal(key.latest)).id
-			eventIDs = append(eventIDs, id[:])
-		}
+// isKeptRemoval reports whether the removal from the call at index is in the resolved state, or was replaced and not revoked.
+// Version 2 records no dropped events, so there each replaced one counts.
+func (g *Graph) isKeptRemoval(index nodeIndex) bool {
+	current := g.keys.At(g.nodes.At(index).key).current
+	if current == index || current == noNode || !g.isVersion3(g.current) {
+		return index <= current
 	}
-	return eventIDs
+	return !g.isDroppedAtHeads(index)
+}
+
+// isDroppedAtHeads reports whether the resolution of version 3 drops the event at index.
+func (g *Graph) isDroppedAtHeads(index nodeIndex) bool {
+	state, dropped := g.resolveWithDropped(g.listResolvedHeads())
+	g.sets.release(state)
+	defer g.sets.release(dropped)
+	return g.sets.contains(dropped, index)
 }
 
 // HasRoomExitAfter reports whether the member event of userID in the resolved state is or replaces a leave, kick or ban that
@@ -161,10 +188,7 @@ func (g *Graph) isKeptExclusion(index nodeIndex) bool {
 		// Version 2 records no dropped events. An event that has lost to its own ancestor was dropped.
 		return !g.precedesEntry(g.keys.At(exit.key).current, [][]byte{exit.id[:]}) && g.isAuthorizedExclusion(index)
 	}
-	state, dropped := g.resolveWithDropped(g.listResolvedHeads())
-	g.sets.release(state)
-	defer g.sets.release(dropped)
-	return !g.sets.contains(dropped, index)
+	return !g.isDroppedAtHeads(index)
 }
 
 // isBypassedWithdrawal reports whether the event at index withdraws an invite, and no requested join of its target descends
@@ -192,10 +216,4 @@ func (g *Graph) FindOwnMemberEvent(userID string, beforeMs int64) []byte {
 		}
 	}
 	return nil
-}
-
-// PrecedesEntry reports whether the graph has the accepted event id, as one of parentIDs or an ancestor of one.
-func (g *Graph) PrecedesEntry(id event.ID, parentIDs [][]byte) bool {
-	index, isPresent := g.findNode(id)
-	return isPresent && g.precedesEntry(index, parentIDs)
 }

@@ -2,7 +2,6 @@ package room
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -36,33 +35,6 @@ func (g *Graph) GetCallEndDigest() uint64 {
 		}
 	}
 	return digest
-}
-
-// maxComparedDigestCount bounds the work of HasCallEndSince, which reports an end if it finds no match.
-const maxComparedDigestCount = 1024
-
-// HasCallEndSince reports whether the resolved state has an end of the call that it lacked when GetCallEndDigest returned
-// digest. The digest also changes when an end is revoked or repeated, so each moderator's later events, and the earlier
-// ones of the same decision, count as alternatives.
-func (g *Graph) HasCallEndSince(digest uint64) bool {
-	if digest == g.callEndDigest || digest == g.GetCallEndDigest() {
-		return false
-	}
-	candidates := []uint64{g.callEndDigest}
-	for _, sender := range g.removalSenders {
-		key, previous := g.getRemovalKey(sender, ""), candidates
-		original := g.getOriginal(key.current)
-		for index := key.latest; index != noNode && index >= original && len(candidates) < maxComparedDigestCount; index = g.nodes.At(index).previousOfKey {
-			if index == key.current || index < key.current && g.getOriginal(index) != original {
-				continue
-			}
-			difference := g.getIDPrefix(index) ^ g.getIDPrefix(key.current)
-			for _, candidate := range previous {
-				candidates = append(candidates, candidate^difference)
-			}
-		}
-	}
-	return !slices.Contains(candidates, digest)
 }
 
 // getRemovalKey returns the state key of the removals of userID by sender, which has no event if there are none.

@@ -29,6 +29,8 @@ export interface EntryOptions {
 export interface RejoinOptions extends EntryOptions {
   /** From `Call.leaveForRejoin`. The join ends if a moderator has removed that membership, or ended its call. */
   readonly previousPublicKey?: Bytes | undefined;
+  /** From `Call.getRejoinContext`. */
+  readonly rejoinContext?: Uint8Array | undefined;
 }
 
 /** An encrypted frame and the membership that sent it. The application carries both. */
@@ -82,7 +84,9 @@ export class Call {
         this.#publishChanges(membership);
       },
     };
-    this.#session = new Session(device, roomId, entry, lobby?.takeTransport(), listener, options.previousPublicKey);
+    const { previousPublicKey, rejoinContext } = options;
+    const transport = lobby?.takeTransport();
+    this.#session = new Session(device, roomId, entry, transport, listener, previousPublicKey, rejoinContext);
     lobby?.followJoin(this.waitJoined());
   }
 
@@ -225,6 +229,14 @@ export class Call {
     const rejoinKey = this.#session.getRejoinKey();
     this.#session.leave(rejoinKey !== undefined);
     return rejoinKey;
+  }
+
+  /**
+   * Returns the `rejoinContext` that accompanies the result of `leaveForRejoin`.
+   * @internal
+   */
+  getRejoinContext(): Uint8Array {
+    return this.#session.rejoinContext;
   }
 
   /** @internal */

@@ -68,6 +68,8 @@ export class Session implements TransportListener {
   error: Error | undefined;
   /** The acknowledgement of the present membership. */
   joined = new Deferred<Receipt>();
+  /** The last one that the server has sent, or that of the call which this one continues. */
+  rejoinContext: Uint8Array;
   readonly transport: Transport;
   readonly #left = new Deferred<Receipt | undefined>();
   readonly #leaveTimer: Timer;
@@ -106,7 +108,9 @@ export class Session implements TransportListener {
     lobbyTransport: Transport | undefined,
     private readonly listener: SessionListener,
     previousPublicKey?: Bytes,
+    rejoinContext?: Uint8Array,
   ) {
+    this.rejoinContext = rejoinContext ?? new Uint8Array();
     this.#previousPublicKey = previousPublicKey;
     this.#leaveTimer = new Timer(device.clock, () =>
       this.#end(new Error("the server did not acknowledge the hang-up")),
@@ -204,6 +208,10 @@ export class Session implements TransportListener {
         break;
       case "resumeMark":
         this.transport.setResumeMark(body.value);
+        break;
+      case "rejoinContext":
+        // The value is a view of the whole frame.
+        this.rejoinContext = Uint8Array.from(body.value);
         break;
       case "reply":
         connection.handleReply(body.value);
@@ -361,6 +369,7 @@ export class Session implements TransportListener {
         isResume: membership.hasHadSnapshot,
         isRejoin: this.#previousPublicKey !== undefined,
         previousPublicKey: this.#previousPublicKey ?? new Uint8Array(),
+        rejoinContext: this.rejoinContext,
         ageMs: Math.max(encodeAge(this.device.clock.getTime() - this.#startedAt), 1),
         minAgeMs: Math.max(encodeAge(this.device.clock.getActiveTime() - this.#startedAtActiveTime), 1),
         decidedAtUs: this.#decidedAtUs,

@@ -21,11 +21,8 @@ import (
 // decision that would have ended the membership, such as a kick, revokes that permission. A decision about a
 // membership for which no event can be written any more is recorded as a LocalTombstone.
 //
-// The state that an Expiry summarises can lack an earlier decision, during a restore or a fork. So a change of that state
-// counts only if its event does not precede the membership in the graph, by the control parents of the entry.
-//
-// Both records are in the mirrored log. join_records.go carries them through rejoins and restarts, and removals.go
-// orders first joins against moderators' decisions. See journal/stale-requests.md.
+// Both records are in the mirrored log. join_records.go carries them through rejoins and restarts. rejoin_order.go orders
+// rejoins against moderators' decisions, and removals.go first joins. See journal/stale-requests.md.
 
 // decisionTime is when a user asked to join.
 type decisionTime struct {
@@ -100,12 +97,11 @@ func (r *Room) countMarkers(userID string, getModeration func(string, event.Memb
 // maxRevokedMarkerCount bounds the markers that a demoted moderator's events can add to a new CallRemoval.
 const maxRevokedMarkerCount = 64
 
-// ListRemovalMarkers returns the marker prefixes to include in a new CallRemoval of userID: those of earlier
-// removals, and a new one if isForAllDevices. A device whose lease has expired is in no roster, so only a marker
-// tells its rejoin that the user was removed.
-func (r *Room) ListRemovalMarkers(userID string, isForAllDevices bool) (prefixes []uint64) {
+// ListRemovalMarkers returns the prefixes that end a new CallRemoval of deviceID, or for "" of all devices of userID. A device whose
+// lease has expired is in no roster, so the last one names the target. The others count the removals of all devices, for version 0.2.
+func (r *Room) ListRemovalMarkers(userID, deviceID string) []uint64 {
 	markerCount := r.countUserRemovals(userID)
-	if isForAllDevices {
+	if deviceID == "" {
 		// An Expiry may have counted removals that were revoked later, so their markers are not new.
 		revoked, limit := r.state.ListRevokedPrefixes(userID), markerCount+maxRevokedMarkerCount
 		for markerCount < limit && slices.Contains(revoked, computeRemovalMarker(r.ID, userID, markerCount).GetPrefix()) {
@@ -113,6 +109,10 @@ func (r *Room) ListRemovalMarkers(userID string, isForAllDevices bool) (prefixes
 		}
 		markerCount++
 	}
+	return append(r.listCountMarkers(userID, markerCount), ComputeDeviceKey(r.ID, userID, deviceID).GetPrefix())
+}
+
+func (r *Room) listCountMarkers(userID string, markerCount uint32) (prefixes []uint64) {
 	for index := range markerCount {
 		prefixes = append(prefixes, computeRemovalMarker(r.ID, userID, index).GetPrefix())
 	}
@@ -163,7 +163,7 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 		// After a restart, a join with an earlier decision replaced j before this resume could tell the server of
 		// its later one. Reporting an expired lease makes the device rejoin, which reverses that.
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
-	case reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && m.isRemovalUndone(r, j):
+	case reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && m.mayUndoRemoval(r, j):
 		return cmp.Or(m.findLaterDecision(r, j, j.id), pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
 	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED:
 		return reason
@@ -183,26 +183,39 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	return reason
 }
 
+// findSeriesExpiry returns the Expiry of the membership id of the join's device, which may be live, or nil if no copy remains.
+func (m *Machine) findSeriesExpiry(r *Room, j *Join, id event.MembershipID) *pb.Expiry {
+	expiry := m.findExpiry(j)
+	if live := m.findDeviceMembership(r, j.session.userID, j.session.deviceID); live.isInSeriesOf(id) {
+		expiry = m.buildExpiry(live)
+	} else if !coversMembership(expiry, id) {
+		expiry = nil
+	}
+	return j.selectExpiry(expiry, id)
+}
+
 // findLaterDecision returns what would have ended the expired membership id of the join's device, or UNSPECIFIED.
 func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.LeaveReason {
 	reason := m.host.FindLocalTombstone(id).GetReason()
 	if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || r == nil {
 		return reason
 	}
-	userID, expiry := j.session.userID, m.findExpiry(j)
+	userID, expiry := j.session.userID, m.findSeriesExpiry(r, j, id)
 	// While the state is incomplete, a rejoin waits for it, and is checked again.
-	switch isStateComplete := r.state.CheckIdle() == nil && !r.state.IsCatchingUp(); {
-	case !coversMembership(expiry, id):
+	switch {
+	case expiry == nil:
 		reason = r.state.GetModeration(userID, id)
-	case isStateComplete && r.hasRoomExitSince(userID, expiry):
+	case r.state.CheckIdle() != nil || r.state.IsCatchingUp() || r.lacksOldestDecision(expiry):
+		reason = r.findNamedRemoval(userID, expiry)
+	case r.hasRoomExitSince(userID, expiry):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	default:
-		reason = r.findRemovalSince(userID, expiry, isStateComplete)
+		reason = cmp.Or(r.findDecisionSince(userID, j.session.deviceID, expiry, nil), r.findNamedRemoval(userID, expiry))
 	}
 	if m.mayAttachLostJoin(r) {
 		reason = omitRoomRemoval(reason)
 	}
-	if !coversMembership(expiry, id) {
+	if expiry == nil {
 		expiry = &pb.Expiry{MembershipId: id[:]}
 		if j.decidedAt != unknownDecisionTime && m.findDeviceMembership(r, userID, j.session.deviceID) == nil {
 			// No record orders the membership, so the rejoin counts as a first Join that was delayed since the user's decision.

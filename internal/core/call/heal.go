@@ -9,8 +9,8 @@ import (
 )
 
 // P4 lets no ban wait for the rest of a heal, which may undo it. So the membership gets its leave at once, but the
-// removal is provisional: it has an Expiry, which lets the device rejoin if its user's join of the room comes back into
-// force. The device is told nothing until the heal is over.
+// removal is provisional: it has an Expiry, which lets the device rejoin unless an exit from the room has followed its
+// first join. The device is told nothing until the heal is over.
 
 // isRemovalProvisional reports whether only a state of a heal removes ended from the room.
 func (m *Machine) isRemovalProvisional(ended *membership) bool {
@@ -27,11 +27,9 @@ func (m *Machine) parkRemovedSession(s *session, previous *Join, removed *member
 	m.parkJoin(s.join)
 }
 
-// isRemovalUndone reports whether the membership of j has a provisional removal, and its user is joined as before it.
-func (m *Machine) isRemovalUndone(r *Room, j *Join) bool {
-	expiry := m.findExpiry(j)
-	_, eventID := r.state.GetMember(j.session.userID)
-	return bytes.Equal(expiry.GetMembershipId(), j.id[:]) && bytes.Equal(expiry.RoomJoinEventId, eventID[:])
+// mayUndoRemoval reports whether the membership of j has a provisional removal, and the room admits its user.
+func (m *Machine) mayUndoRemoval(r *Room, j *Join) bool {
+	return bytes.Equal(m.findExpiry(j).GetMembershipId(), j.id[:]) && r.state.MayJoin(j.session.userID)
 }
 
 // getProvenReason returns the reason for the departure proof of a local leave. That of a provisional removal must not forbid a rejoin.

@@ -1,7 +1,6 @@
 package call
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"time"
@@ -35,8 +34,6 @@ type Join struct {
 	// confirmedAt is a lower bound of when the device got its last confirmation. leaseStartedAt is a lower bound
 	// of the last keep-alive that the server had applied.
 	confirmedAt, leaseStartedAt clock.Time
-	// replacedFirstJoin is the firstJoin of the live membership that a rejoin replaces.
-	replacedFirstJoin *pb.FirstJoin
 }
 
 // isFromEdge reports whether j is an edge's resume at a new core, which no device has sent.
@@ -186,7 +183,7 @@ func (m *Machine) checkAdmission(j *Join) error {
 		}
 	}
 	if j.message.IsRejoin {
-		return m.checkRoomRejoin(j)
+		return cmp.Or(m.checkBaseline(j), m.checkRoomRejoin(j))
 	}
 	return nil
 }
@@ -195,16 +192,9 @@ func (m *Machine) checkAdmission(j *Join) error {
 // again if the user's join was lost with a disk.
 func (m *Machine) checkRoomRejoin(j *Join) error {
 	r, userID := j.room, j.session.userID
-	switch relation, eventID := r.state.GetMember(userID); relation {
-	case pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE:
-		if bytes.Equal(eventID[:], m.findLostJoinParent(j)) {
-			return nil
-		}
-	case pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
-		if !r.state.HasRoomExitAfter(userID, append(m.listContinuedParents(j), m.findLostJoinParent(j))) {
-			return nil
-		}
-	default:
+	relation, _ := r.state.GetMember(userID)
+	if relation != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE ||
+		!r.state.HasRoomExitAfter(userID, append(m.listContinuedParents(j), m.findLostJoinParent(j))) {
 		return nil
 	}
 	if r.state.DeferDecision() || m.awaitsControlParents(r, j) {
@@ -234,9 +224,8 @@ func (m *Machine) HandleRoomJoin(j *Join, err error) {
 		return
 	}
 	if previous := m.findDeviceMembership(r, s.userID, s.deviceID); previous != nil {
-		if previous.entry.ID == j.previousID || coversMembership(previous.predecessor, j.previousID) {
-			m.retainPredecessors(previous)
-			j.replacedFirstJoin = previous.firstJoin
+		if previous.isInSeriesOf(j.previousID) && !previous.isEnding {
+			m.recordExpiry(previous)
 		}
 		m.endMembership(previous, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
@@ -284,6 +273,7 @@ func (m *Machine) bindSession(bound *membership, j *Join) {
 	if j.decidedAt.earliest > bound.decidedAt.earliest {
 		bound.decidedAt = j.decidedAt
 	}
+	m.restoreSeries(bound, j)
 	m.recordResume(bound, j)
 	m.setState(j, joinBound)
 }

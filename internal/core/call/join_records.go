@@ -2,10 +2,10 @@ package call
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -38,13 +38,16 @@ func (m *Machine) recordJoin(j *Join) {
 	if record.Predecessor == nil {
 		record.Predecessor = m.findRestoredExpiry(j)
 	}
+	if len(j.message.PreviousPublicKey) > 0 {
+		record.Predecessor = j.selectExpiry(record.Predecessor, j.previousID)
+	}
 	if record.Predecessor == nil && len(j.message.PreviousPublicKey) > 0 {
-		// The previous membership was still live, or its Expiry was lost with a disk.
+		// The Expiry was lost with a disk, and the device has no rejoin context.
 		record.Predecessor = j.room.newExpiry(j.session.userID, j.previousID)
-		record.Predecessor.ControlParents, record.Predecessor.FirstJoin = j.room.state.ListEntryParents(j.id), j.replacedFirstJoin
+		record.Predecessor.ControlParents = j.room.state.ListEntryParents(j.id)
 	}
 	if record.Predecessor == nil && !j.message.IsRejoin && !j.message.IsResume {
-		record.FirstJoin = &pb.FirstJoin{DecidedAtMs: m.convertToWallTime(j.decidedAt.earliest) / 1000}
+		record.FirstJoin = &pb.FirstJoin{DecidedAtMs: m.convertToWallTime(j.decidedAt.earliest) / 1000, PrecedingEventIds: j.room.state.ListPrecedingEvents(j.session.userID)}
 	}
 	m.addEffect(Record{decisions})
 }
@@ -62,6 +65,11 @@ func (j *Join) continuesMembership(expiry *pb.Expiry) bool {
 // device names a predecessor if it has never learnt that its last rejoin was admitted.
 func coversMembership(expiry *pb.Expiry, id event.MembershipID) bool {
 	return bytes.Equal(expiry.GetMembershipId(), id[:]) || slices.Contains(expiry.GetPredecessorPrefixes(), id.GetPrefix())
+}
+
+// isInSeriesOf reports whether id is member, which may be nil, or one of its predecessors.
+func (member *membership) isInSeriesOf(id event.MembershipID) bool {
+	return member != nil && (member.entry.ID == id || coversMembership(member.predecessor, id))
 }
 
 // ApplyJoinRecord gives a membership its record, and reports whether the membership is live. Otherwise the owner
@@ -106,10 +114,7 @@ func (m *Machine) convertFromWallTime(unixUs int64) (at clock.Time, isPast bool)
 
 // newExpiry returns the room's present state as the Expiry of the membership id of userID.
 func (r *Room) newExpiry(userID string, id event.MembershipID) *pb.Expiry {
-	expiry := &pb.Expiry{
-		MembershipId: id[:], CallEndDigest: r.state.GetCallEndDigest(),
-		UserRemovalCount: r.countUserRemovals(userID), UndoneRemovalIds: r.state.ListUndoneRemovals(userID),
-	}
+	expiry := &pb.Expiry{MembershipId: id[:], CallEndDigest: r.state.GetCallEndDigest(), UserRemovalCount: r.countUserRemovals(userID)}
 	if relation, eventID := r.state.GetMember(userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		expiry.RoomJoinEventId = eventID[:]
 	}
@@ -117,9 +122,28 @@ func (r *Room) newExpiry(userID string, id event.MembershipID) *pb.Expiry {
 }
 
 func (m *Machine) recordExpiry(expired *membership) {
+	expiries := []*pb.Expiry{m.buildExpiry(expired)}
+	if expired.isRemovalProvisional {
+		// The heal may return an older membership of the device, whose Expiry then takes the device key.
+		copied := proto.CloneOf(expiries[0])
+		copied.DeviceKey, expiries = copied.MembershipId, append(expiries, copied)
+	}
+	m.addEffect(Record{&pb.LogRecord{Expiries: expiries}})
+}
+
+// buildExpiry returns the Expiry of the live membership expired, if that ends now.
+func (m *Machine) buildExpiry(expired *membership) *pb.Expiry {
 	r, entry := expired.room, expired.entry
-	deviceKey, expiry := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
-	expiry.DeviceKey, expiry.ControlParents = deviceKey[:], r.state.ListEntryParents(entry.ID)
+	deviceKey, present := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
+	expiry := expired.continueSeries(maxPredecessorCount)
+	expiry.DeviceKey, expiry.RoomJoinEventId = deviceKey[:], present.RoomJoinEventId
+	if expired.predecessor == nil {
+		expiry.ControlParents = r.state.ListEntryParents(entry.ID)
+		expiry.ObservedHeads, expiry.CallEndDigest, expiry.UserRemovalCount = r.state.ListHeadIDs(), present.CallEndDigest, present.UserRemovalCount
+		if expired.isUnresumed {
+			expiry.ObservedHeads = expired.loadedHeadIDs // The disk may have lost a leave that precedes the later events.
+		}
+	}
 	if !expired.isNew && m.recovery.HasLostEvents() && m.mayAttachLostJoin(r) {
 		// The resolved state may have a room join from before or after that of the membership.
 		expiry.RoomJoinEventId = nil
@@ -129,14 +153,7 @@ func (m *Machine) recordExpiry(expired *membership) {
 			expiry.RoomJoinEventId = joinID[:]
 		}
 	}
-	expiry.FirstJoin = cmp.Or(expired.firstJoin, expired.predecessor.GetFirstJoin())
-	if predecessor := expired.predecessor; predecessor != nil {
-		prefixes := listContinuedPrefixes(predecessor)
-		expiry.PredecessorPrefixes = prefixes[max(len(prefixes)-maxPredecessorCount, 0):]
-		expiry.CallEndDigest, expiry.UserRemovalCount = predecessor.CallEndDigest, predecessor.UserRemovalCount
-		expiry.ControlParents, expiry.UndoneRemovalIds = predecessor.ControlParents, predecessor.UndoneRemovalIds
-	}
-	m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{expiry}}})
+	return expiry
 }
 
 // RestoreExpiry must be called for each leave of this server that a peer returns. The Expiry of an expired lease or of a reload
@@ -186,59 +203,6 @@ func listContinuedPrefixes(expiry *pb.Expiry) []uint64 {
 	return append(slices.Clip(expiry.PredecessorPrefixes), id.GetPrefix())
 }
 
-// findRemovalSince returns the decision of a moderator that forbids userID to continue the membership of expiry,
-// or UNSPECIFIED. Without isStateComplete, it finds only the decisions that name a membership.
-func (r *Room) findRemovalSince(userID string, expiry *pb.Expiry, isStateComplete bool) (reason pb.LeaveReason) {
-	switch {
-	case !isStateComplete:
-	case r.state.HasCallEndSince(expiry.CallEndDigest) && r.state.HasCallRemovalAfter("", expiry):
-		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
-	case r.hasUserRemovalSince(userID, expiry):
-		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
-	}
-	for _, prefix := range listContinuedPrefixes(expiry) {
-		var id event.MembershipID // A removal names only the prefix.
-		binary.BigEndian.PutUint64(id[:], prefix)
-		reason = cmp.Or(reason, r.state.GetModeration(userID, id))
-	}
-	return reason
-}
-
-// hasUserRemovalSince reports whether all devices of userID were removed from the call after the membership of expiry.
-func (r *Room) hasUserRemovalSince(userID string, expiry *pb.Expiry) bool {
-	removalCount := r.countUserRemovals(userID)
-	if removalCount <= expiry.UserRemovalCount {
-		// The Expiry may have counted removals that were revoked since, and a new removal may have the marker of one.
-		return removalCount > 0 && r.state.HasMarkerReuseAfter(userID, computeRemovalMarker(r.ID, userID, removalCount-1).GetPrefix(), expiry)
-	}
-	// A removal that applies by its proof is not in the graph yet, and so counts as later.
-	return removalCount > r.countMarkers(userID, r.state.GetAttachedModeration) || r.state.HasCallRemovalAfter(userID, expiry)
-}
-
-// hasRoomExitSince reports whether the stay of userID in the room has ended since the membership of expiry, even if another has begun.
-func (r *Room) hasRoomExitSince(userID string, expiry *pb.Expiry) bool {
-	relation, eventID := r.state.GetMember(userID)
-	switch {
-	case relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED || bytes.Equal(expiry.RoomJoinEventId, eventID[:]):
-		return false
-	case len(expiry.RoomJoinEventId) == 0:
-		return len(expiry.ControlParents) > 0 && r.state.HasRoomExitAfter(userID, expiry.ControlParents)
-	}
-	return relation != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN || !r.state.PrecedesEntry(eventID, expiry.ControlParents)
-}
-
-// hasLateRoomExit reports whether the user of the rejoin member has an exit from the room that arrived after its admission. A
-// join of the room that has replaced the exit is no request to join the call.
-func (member *membership) hasLateRoomExit() bool {
-	state, userID, predecessor := member.room.state, member.entry.UserID, member.predecessor
-	if !state.HasReplacedExitAfter(userID, predecessor.ControlParents) {
-		return false
-	}
-	parentIDs := state.ListEntryParents(member.entry.ID)
-	earlierID := state.FindOwnMemberEvent(userID, predecessor.FirstJoin.GetDecidedAtMs())
-	return state.HasAllEvents(parentIDs) && state.HasReplacedExitAfter(userID, slices.Concat(parentIDs, predecessor.ControlParents, [][]byte{earlierID}))
-}
-
 // findLostJoinParent returns the ID of an event that precedes the membership that j continues, if no copy of that membership
 // remains, or nil. It is a join or leave of the user, which this server has dated, from before the user's decision and the loss.
 func (m *Machine) findLostJoinParent(j *Join) []byte {
@@ -248,21 +212,21 @@ func (m *Machine) findLostJoinParent(j *Join) []byte {
 	return j.room.state.FindOwnMemberEvent(j.session.userID, m.convertToWallTime(min(j.decidedBy, m.recovery.GetStartTime()))/1000)
 }
 
-// listContinuedParents returns Expiry.ControlParents for the membership that j continues, or nil if there is none or no record of it.
+// listContinuedParents returns listPrecedingIDs for the membership that j continues, or nil if there is none or no record of it.
 func (m *Machine) listContinuedParents(j *Join) [][]byte {
 	if !j.message.IsRejoin {
 		return nil
 	}
 	if expiry := m.findExpiry(j); j.continuesMembership(expiry) {
-		return expiry.GetControlParents()
+		return listPrecedingIDs(j.selectExpiry(expiry, j.previousID))
 	}
-	return j.room.state.ListEntryParents(j.previousID)
+	return append(listPrecedingIDs(j.decodeRejoinContext(j.previousID)), j.room.state.ListEntryParents(j.previousID)...)
 }
 
 // awaitsControlParents reports whether the graph lacks events that order the expired membership of the join's device, and
 // may still get them.
 func (m *Machine) awaitsControlParents(r *Room, j *Join) bool {
-	return (r.state.IsResolving() || m.recovery.MayRecoverLostEvents(m.now)) && !r.state.HasAllEvents(m.findExpiry(j).GetControlParents())
+	return (r.state.IsResolving() || m.recovery.MayRecoverLostEvents(m.now)) && !r.state.HasAllEvents(listBaselineIDs(j.selectExpiry(m.findExpiry(j), j.previousID)))
 }
 
 // isStateComplete reports whether the resolved state has every event that this server had when it wrote an Expiry.

@@ -39,8 +39,3 @@ func addEntryParents(expiry *pb.Expiry, entry *event.Event) (isChanged bool) {
 	}
 	return isChanged
 }
-
-// awaitsLostEntry reports whether a heal may still return the entry that the rejoin member continues, and then defers the decision.
-func (m *Machine) awaitsLostEntry(member *membership) bool {
-	return member.predecessor.FirstJoin == nil && member.room.state.DeferDecision()
-}

@@ -41,6 +41,8 @@ type membership struct {
 	// predecessor and firstJoin are those of the JoinRecord.
 	predecessor *pb.Expiry
 	firstJoin   *pb.FirstJoin
+	// loadedHeadIDs has the room's heads on the disk, if that has this first membership with a running lease.
+	loadedHeadIDs [][]byte
 	// usedGrace is zero unless the device has missed a part of a grace period since its last keep-alive (silence.go).
 	usedGrace time.Duration
 	// joinDelay is empty unless a first Join created the membership in this run.
@@ -61,6 +63,9 @@ func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
 	added.isUnresumed = added.keepAliveAt == 0
 	m.restoreJoin(added, m.host.FindJoinRecord(entry.ID))
+	if added.isUnresumed && added.firstJoin != nil && added.usedGrace == 0 {
+		added.loadedHeadIDs, r.hasLoadedHeads = r.state.ListHeadIDs(), true
+	}
 	m.markLeaseChanged(added)
 	added.lease = m.leases.Add(added, added.keepAliveAt)
 	m.memberships[entry.ID] = added
@@ -122,6 +127,10 @@ func (m *Machine) endMembership(ended *membership, reason pb.LeaveReason) {
 	}
 	ended.isEnding = true
 	ended.isRemovalProvisional = reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && m.isRemovalProvisional(ended)
+	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && !ended.isRemovalProvisional && ended.lacksOnlyRoomJoin() &&
+		m.findReportedLeave(ended) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+		reason = pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The next rejoin joins the room.
+	}
 	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || ended.isRemovalProvisional {
 		m.recordExpiry(ended)
 	}
@@ -197,10 +206,7 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	}
 	reason = cmp.Or(reason, member.getLateRemoval())
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
-		reason = omitRoomRemoval(member.room.findRemovalSince(member.entry.UserID, member.predecessor, m.isStateComplete(member.room)))
-		if m.isStateComplete(member.room) && member.hasLateRoomExit() && !m.awaitsLostEntry(member) {
-			reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-		}
+		reason = m.findRejoinExclusion(member)
 	}
 	return cmp.Or(reason, m.findReportedLeave(member))
 }

@@ -62,8 +62,9 @@ func (m *Machine) attachJoiners(r *Room) {
 			return false
 		}
 		entry := s.membership.entry
+		attachment := &pb.Attachment{RoomId: r.ID, MembershipId: entry.ID[:], RequestId: j.requestID, RejoinContext: s.membership.encodeRejoinContext(j)}
 		m.setState(j, joinAttached)
-		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: r.ID, MembershipId: entry.ID[:], RequestId: j.requestID}}})
+		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: attachment}})
 		m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: j.requestID, EventID: bytes.Clone(entry.EventID[:]), Deadline: j.getReceiptDeadline(m.now)})
 		return true
 	})

@@ -73,8 +73,7 @@ func TestRejoinAfterAHangUpDoesNotSkipAdmission(t *testing.T) {
 // roomWithCallEnd is a room in which a moderator has ended the call, by an event that names no membership.
 type roomWithCallEnd struct{ *transcript }
 
-func (*roomWithCallEnd) GetCallEndDigest() uint64           { return 1 }
-func (*roomWithCallEnd) HasCallEndSince(digest uint64) bool { return digest != 1 }
+func (*roomWithCallEnd) GetCallEndDigest() uint64 { return 1 }
 
 func TestReloadDoesNotRestartACallThatEndedAfterItsHangUp(t *testing.T) {
 	s := newTranscript(t, 10)

@@ -43,6 +43,7 @@ func (r *Room) SetRemovalEpoch(eventID event.ID, writeEpoch *pb.WriteValue) {
 // ObserveControlEvent must be called before a new control event is added to the graph of r. notBefore is a lower
 // bound of when it was signed, or zero. The event's wall time counts only if it lies between that bound and now.
 func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore clock.Time) {
+	m.markLoadedHeadsOutdated(r)
 	userID, reason := r.classifyRemoval(observed.Body)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || (userID != "" && event.GetServerName(userID) != m.options.ServerName) {
 		return
@@ -60,13 +61,14 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore 
 // classifyRemoval returns the userID and the reason of a removal, or UNSPECIFIED for any other event.
 func (r *Room) classifyRemoval(body *pb.Event) (userID string, reason pb.LeaveReason) {
 	member, callRemoval := body.GetMember(), body.GetCallRemoval()
-	switch {
+	switch prefixes := callRemoval.GetMembershipPrefixes(); {
 	case member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && body.Intent != pb.Intent_INTENT_UNBAN:
 		return member.UserId, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	case callRemoval == nil:
 	case callRemoval.UserId == "":
 		return "", pb.LeaveReason_LEAVE_REASON_CALL_ENDED
-	case slices.Contains(callRemoval.MembershipPrefixes, computeRemovalMarker(r.ID, callRemoval.UserId, r.countUserRemovals(callRemoval.UserId)).GetPrefix()):
+	case len(prefixes) > 0 && prefixes[len(prefixes)-1] == ComputeDeviceKey(r.ID, callRemoval.UserId, "").GetPrefix(),
+		slices.Contains(prefixes, computeRemovalMarker(r.ID, callRemoval.UserId, r.countUserRemovals(callRemoval.UserId)).GetPrefix()):
 		return callRemoval.UserId, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	}
 	return "", pb.LeaveReason_LEAVE_REASON_UNSPECIFIED

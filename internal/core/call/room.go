@@ -16,20 +16,17 @@ type RoomState interface {
 	// GetMember returns the user's membership of the room, and the event that gave it.
 	GetMember(userID string) (pb.RoomMembership, event.ID)
 	GetCallEndDigest() uint64
-	// HasCallEndSince reports whether a moderator has ended the call since GetCallEndDigest returned digest.
-	HasCallEndSince(digest uint64) bool
+	ListHeadIDs() [][]byte
 	// ListEntryParents returns the control parents of the entry of a live membership, or nil.
 	ListEntryParents(event.MembershipID) [][]byte
 	// These order decisions against such parents; see the methods of room.Graph.
 	HasAllEvents(eventIDs [][]byte) bool
-	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
+	ListPrecedingEvents(userID string) [][]byte
 	HasRoomExitAfter(userID string, parentIDs [][]byte) bool
 	HasReplacedExitAfter(userID string, parentIDs [][]byte) bool
 	FindOwnMemberEvent(userID string, beforeMs int64) []byte
-	HasMarkerReuseAfter(userID string, marker uint64, expiry *pb.Expiry) bool
-	HasCallRemovalAfter(userID string, expiry *pb.Expiry) bool
-	// ListUndoneRemovals returns the IDs of the user's removals from the call that a resolution has dropped.
-	ListUndoneRemovals(userID string) [][]byte
+	HasCallEndAfter(parentIDs [][]byte) bool
+	HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool
 	// ListRevokedPrefixes returns the membership prefixes of the user's removals from the call that a resolution has dropped.
 	ListRevokedPrefixes(userID string) []uint64
 	// FindControlEvent reports whether the graph has an event, and whether the resolved state has it or a successor.
@@ -83,6 +80,8 @@ type Room struct {
 	holdEndsAt clock.Time
 	// mayExcludeOwn is set when a membership may have to end.
 	mayExcludeOwn, hasReportedDepartures bool
+	// hasLoadedHeads is set while the room's heads are the loadedHeadIDs of a membership.
+	hasLoadedHeads bool
 	// pendingRemovals have arrived, but the resolved state has yet to accept them. removals has the last accepted
 	// one since the room was loaded, by removal.userID.
 	pendingRemovals []removal

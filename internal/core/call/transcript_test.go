@@ -82,7 +82,6 @@ func (*transcript) GetMember(string) (pb.RoomMembership, event.ID) {
 	return pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, event.ID{}
 }
 func (*transcript) GetCallEndDigest() uint64                                { return 0 }
-func (*transcript) HasCallEndSince(digest uint64) bool                      { return digest != 0 }
 func (*transcript) ListRevokedPrefixes(string) []uint64                     { return nil }
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
@@ -104,14 +103,14 @@ func (*transcript) GetAttachedModeration(string, event.MembershipID) pb.LeaveRea
 
 func (*transcript) ListEntryParents(event.MembershipID) [][]byte { return nil }
 func (*transcript) HasAllEvents([][]byte) bool                   { return true }
-func (*transcript) PrecedesEntry(event.ID, [][]byte) bool        { return false }
 func (*transcript) HasRoomExitAfter(string, [][]byte) bool       { return false }
-func (*transcript) HasCallRemovalAfter(string, *pb.Expiry) bool  { return true }
-func (*transcript) ListUndoneRemovals(string) [][]byte           { return nil }
+func (*transcript) HasCallEndAfter([][]byte) bool                { return true }
+func (*transcript) ListPrecedingEvents(string) [][]byte          { return nil }
+func (*transcript) ListHeadIDs() [][]byte                        { return nil }
 
-func (*transcript) HasReplacedExitAfter(string, [][]byte) bool          { return false }
-func (*transcript) FindOwnMemberEvent(string, int64) []byte             { return nil }
-func (*transcript) HasMarkerReuseAfter(string, uint64, *pb.Expiry) bool { return false }
+func (*transcript) HasReplacedExitAfter(string, [][]byte) bool                    { return false }
+func (*transcript) FindOwnMemberEvent(string, int64) []byte                       { return nil }
+func (*transcript) HasUserRemovalAfter(string, []uint64, []uint64, [][]byte) bool { return false }
 
 func formatUserID(number uint64) string { return fmt.Sprintf("@u%d:a", number%10) }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
@@ -222,15 +223,38 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
 		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
-			return r.buildRemoval(userID, targetID, deviceID)
+			if err := cmp.Or(r.CheckEntries(), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
+				return nil, err
+			}
+			return r.buildRemoval(userID, targetID, deviceID), nil
 		})
 	}
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", "")
+		return r.buildRemoval(userID, "", ""), r.CheckEntries()
 	})
 	return attachResult(receipt, result), err
+}
+
+// checkRemovalTarget accepts a member of the room without a matching entry, since a device whose lease has fired is in no roster
+// and could rejoin. It does not if the request probably means another entry: one of another login ID of typedID, or one whose
+// device ID differs only in case.
+func (r *Room) checkRemovalTarget(typedID, targetID, deviceID string) error {
+	loginIDs, _ := event.ListLoginIDs(typedID) // resolveMember has validated typedID.
+	isAccepted := r.getState().GetMembership(targetID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	for entry := range r.Roster.ListEntries() {
+		if entry.UserID == targetID && (deviceID == "" || entry.Content.DeviceId == deviceID) {
+			return nil
+		}
+		if slices.Contains(loginIDs, entry.UserID) && (deviceID == "" || strings.EqualFold(entry.Content.DeviceId, deviceID)) {
+			isAccepted = false
+		}
+	}
+	if !isAccepted {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
+	}
+	return nil
 }
 
 // maxRepeatedPrefixCount bounds the memberships that a removal takes from the one that it replaces, and so its size.
@@ -239,28 +263,18 @@ const maxRepeatedPrefixCount = 1024
 // buildRemoval returns an event that removes the matching devices from the call. In the room's state it replaces
 // this moderator's previous removal of targetID, so it also names the memberships that were removed earlier. That
 // includes those that have left, because one whose lease fired first could rejoin.
-func (r *Room) buildRemoval(moderatorID, targetID, deviceID string) (*pb.Event, error) {
-	if err := r.CheckEntries(); err != nil {
-		return nil, err
-	}
+func (r *Room) buildRemoval(moderatorID, targetID, deviceID string) *pb.Event {
 	removal := &pb.CallRemoval{UserId: targetID}
-	matchCount := 0
 	for entry := range r.Roster.ListEntries() {
 		isMatch := (targetID == "" || entry.UserID == targetID) && (deviceID == "" || entry.Content.DeviceId == deviceID)
-		if isMatch {
-			matchCount++
-		}
 		if isMatch || (entry.UserID == targetID && r.Control.GetExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
 			removal.MembershipPrefixes = append(removal.MembershipPrefixes, entry.ID.GetPrefix())
 		}
 	}
-	if matchCount == 0 && targetID != "" {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the call has no such device of user %.80q", targetID)
-	}
 	if targetID != "" {
-		added := slices.Concat(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID == ""))
+		added := slices.Concat(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID))
 		repeated := slices.DeleteFunc(r.getState().ListRemovedPrefixes(moderatorID, targetID), func(prefix uint64) bool { return slices.Contains(added, prefix) })
 		removal.MembershipPrefixes = slices.Concat(repeated[max(len(repeated)-maxRepeatedPrefixCount, 0):], added)
 	}
-	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}, nil
+	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}
 }

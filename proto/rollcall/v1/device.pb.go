@@ -384,7 +384,9 @@ type Join struct {
 	DepartureProofs []uint64 `protobuf:"fixed64,18,rep,packed,name=departure_proofs,json=departureProofs,proto3" json:"departure_proofs,omitempty"`
 	// The program's epoch when the application asked to join. The server then refuses the API writes of earlier epochs,
 	// and never refuses the Join for its epoch. It may be unset for epoch 0, and has no effect on a resume.
-	WriteEpoch    *WriteEpoch `protobuf:"bytes,19,opt,name=write_epoch,json=writeEpoch,proto3" json:"write_epoch,omitempty"`
+	WriteEpoch *WriteEpoch `protobuf:"bytes,19,opt,name=write_epoch,json=writeEpoch,proto3" json:"write_epoch,omitempty"`
+	// The call's last ServerMessage.rejoin_context, on a resume or a rejoin.
+	RejoinContext []byte `protobuf:"bytes,20,opt,name=rejoin_context,json=rejoinContext,proto3" json:"rejoin_context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *Join) GetDepartureProofs() []uint64 {
 func (x *Join) GetWriteEpoch() *WriteEpoch {
 	if x != nil {
 		return x.WriteEpoch
+	}
+	return nil
+}
+
+func (x *Join) GetRejoinContext() []byte {
+	if x != nil {
+		return x.RejoinContext
 	}
 	return nil
 }
@@ -1099,6 +1108,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Identities
 	//	*ServerMessage_Error
 	//	*ServerMessage_ResumeMark
+	//	*ServerMessage_RejoinContext
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1231,6 +1241,15 @@ func (x *ServerMessage) GetResumeMark() *ResumeMark {
 	return nil
 }
 
+func (x *ServerMessage) GetRejoinContext() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_RejoinContext); ok {
+			return x.RejoinContext
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -1276,6 +1295,12 @@ type ServerMessage_ResumeMark struct {
 	ResumeMark *ResumeMark `protobuf:"bytes,10,opt,name=resume_mark,json=resumeMark,proto3,oneof"`
 }
 
+type ServerMessage_RejoinContext struct {
+	// Precedes a membership's first snapshot. It is opaque, has at most 8 KiB, and tells a server that has lost its disk which
+	// removals preceded the user's request to join.
+	RejoinContext []byte `protobuf:"bytes,11,opt,name=rejoin_context,json=rejoinContext,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Reply) isServerMessage_Body() {}
@@ -1295,6 +1320,8 @@ func (*ServerMessage_Identities) isServerMessage_Body() {}
 func (*ServerMessage_Error) isServerMessage_Body() {}
 
 func (*ServerMessage_ResumeMark) isServerMessage_Body() {}
+
+func (*ServerMessage_RejoinContext) isServerMessage_Body() {}
 
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
 // already need not wait.
@@ -2246,7 +2273,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
-	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\xb9\x05\n" +
+	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\xe0\x05\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2270,7 +2297,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"min_age_ms\x18\x11 \x01(\rR\bminAgeMs\x12)\n" +
 	"\x10departure_proofs\x18\x12 \x03(\x06R\x0fdepartureProofs\x128\n" +
 	"\vwrite_epoch\x18\x13 \x01(\v2\x17.rollcall.v1.WriteEpochR\n" +
-	"writeEpoch\"?\n" +
+	"writeEpoch\x12%\n" +
+	"\x0erejoin_context\x18\x14 \x01(\fR\rrejoinContext\"?\n" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
@@ -2309,7 +2337,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\x12,\n" +
 	"\x12redial_interval_ms\x18\x06 \x01(\rR\x10redialIntervalMs\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\"\xd6\x04\n" +
+	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\"\xff\x04\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -2325,7 +2353,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x05error\x18\t \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05error\x12:\n" +
 	"\vresume_mark\x18\n" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
-	"resumeMarkB\x06\n" +
+	"resumeMark\x12'\n" +
+	"\x0erejoin_context\x18\v \x01(\fH\x00R\rrejoinContextB\x06\n" +
 	"\x04body\"\xed\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
@@ -2522,6 +2551,7 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_Identities)(nil),
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_ResumeMark)(nil),
+		(*ServerMessage_RejoinContext)(nil),
 	}
 	file_rollcall_v1_device_proto_msgTypes[16].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),

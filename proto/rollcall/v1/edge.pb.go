@@ -1190,7 +1190,9 @@ type Attachment struct {
 	RoomId       string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
 	MembershipId []byte                 `protobuf:"bytes,2,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	// The Join that it answers.
-	RequestId     uint32 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint32 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// ServerMessage.rejoin_context, or empty.
+	RejoinContext []byte `protobuf:"bytes,4,opt,name=rejoin_context,json=rejoinContext,proto3" json:"rejoin_context,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1246,13 @@ func (x *Attachment) GetRequestId() uint32 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *Attachment) GetRejoinContext() []byte {
+	if x != nil {
+		return x.RejoinContext
+	}
+	return nil
 }
 
 type Detachment struct {
@@ -1388,13 +1397,14 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"detachment\x126\n" +
 	"\amessage\x18\x04 \x01(\v2\x1a.rollcall.v1.ServerMessageH\x00R\amessage\x12*\n" +
 	"\x05close\x18\x05 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05closeB\x06\n" +
-	"\x04body\"i\n" +
+	"\x04body\"\x90\x01\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\rR\trequestId\"\f\n" +
+	"request_id\x18\x03 \x01(\rR\trequestId\x12%\n" +
+	"\x0erejoin_context\x18\x04 \x01(\fR\rrejoinContext\"\f\n" +
 	"\n" +
 	"DetachmentB\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tEdgeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"

@@ -2261,8 +2261,8 @@ func (x *LocalTombstone) GetReason() LeaveReason {
 	return LeaveReason_LEAVE_REASON_UNSPECIFIED
 }
 
-// Expiry is the state of a room when a device's lease last fired in it. A change forbids the automatic rejoin,
-// unless its event precedes the membership by `control_parents`.
+// Expiry orders a device's automatic rejoin against moderators' decisions. One of those forbids the rejoin, unless it is among
+// `control_parents`, `observed_heads`, the events of `first_join` and their ancestors. Without any, the digest and the count decide.
 type Expiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The membership ID for an empty public key.
@@ -2279,10 +2279,10 @@ type Expiry struct {
 	PredecessorPrefixes []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessor_prefixes,json=predecessorPrefixes,proto3" json:"predecessor_prefixes,omitempty"`
 	// Event.control_parents of the membership's last entry. A rejoin inherits those of its predecessor. Version 0.2 leaves it empty.
 	ControlParents [][]byte `protobuf:"bytes,7,rep,name=control_parents,json=controlParents,proto3" json:"control_parents,omitempty"`
-	// The IDs of the user's removals from the call that a fork had undone, so that `user_removal_count` omits them.
-	UndoneRemovalIds [][]byte `protobuf:"bytes,8,rep,name=undone_removal_ids,json=undoneRemovalIds,proto3" json:"undone_removal_ids,omitempty"`
 	// The join that began the series of rejoins, if it is known.
-	FirstJoin     *FirstJoin `protobuf:"bytes,9,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
+	FirstJoin *FirstJoin `protobuf:"bytes,9,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
+	// The room's heads when the first membership of the series was last known to be live.
+	ObservedHeads [][]byte `protobuf:"bytes,10,rep,name=observed_heads,json=observedHeads,proto3" json:"observed_heads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2366,16 +2366,16 @@ func (x *Expiry) GetControlParents() [][]byte {
 	return nil
 }
 
-func (x *Expiry) GetUndoneRemovalIds() [][]byte {
+func (x *Expiry) GetFirstJoin() *FirstJoin {
 	if x != nil {
-		return x.UndoneRemovalIds
+		return x.FirstJoin
 	}
 	return nil
 }
 
-func (x *Expiry) GetFirstJoin() *FirstJoin {
+func (x *Expiry) GetObservedHeads() [][]byte {
 	if x != nil {
-		return x.FirstJoin
+		return x.ObservedHeads
 	}
 	return nil
 }
@@ -2384,9 +2384,11 @@ func (x *Expiry) GetFirstJoin() *FirstJoin {
 type FirstJoin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A lower bound of when the user asked to join, on the server's wall clock.
-	DecidedAtMs   int64 `protobuf:"varint,3,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecidedAtMs int64 `protobuf:"varint,3,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
+	// The room's heads at the admission, and its last decisions about the user.
+	PrecedingEventIds [][]byte `protobuf:"bytes,4,rep,name=preceding_event_ids,json=precedingEventIds,proto3" json:"preceding_event_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FirstJoin) Reset() {
@@ -2424,6 +2426,13 @@ func (x *FirstJoin) GetDecidedAtMs() int64 {
 		return x.DecidedAtMs
 	}
 	return 0
+}
+
+func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
+	if x != nil {
+		return x.PrecedingEventIds
+	}
+	return nil
 }
 
 // JoinRecord is what a home server keeps of a live membership besides its entry.
@@ -2936,7 +2945,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x90\x03\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x8f\x03\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
@@ -2945,12 +2954,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
 	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
 	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\x12'\n" +
-	"\x0fcontrol_parents\x18\a \x03(\fR\x0econtrolParents\x12,\n" +
-	"\x12undone_removal_ids\x18\b \x03(\fR\x10undoneRemovalIds\x125\n" +
+	"\x0fcontrol_parents\x18\a \x03(\fR\x0econtrolParents\x125\n" +
 	"\n" +
-	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\";\n" +
+	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
+	"\x0eobserved_heads\x18\n" +
+	" \x03(\fR\robservedHeadsJ\x04\b\b\x10\t\"k\n" +
 	"\tFirstJoin\x12\"\n" +
-	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
+	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\x12.\n" +
+	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIdsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +

@@ -1,6 +1,6 @@
 // The call page. It reads its link, and connects the controls to the present call.
 
-import { type Bytes, Client, createServices, SystemClock } from "@rollcall/client";
+import { Client, createServices, SystemClock } from "@rollcall/client";
 import { addClickListener, getElement, setText, setVisible } from "../dom.js";
 import { getServerUrl } from "../link.js";
 import { type CallLink, takeCallLink } from "./call-link.js";
@@ -13,7 +13,7 @@ import { MessageLog } from "./messages.js";
 import { ModerationDialog } from "./moderation-dialog.js";
 import { NoticeError, showNotice } from "./notice.js";
 import { PinStore } from "./pins.js";
-import { saveInterruptedCall, takeInterruptedCall } from "./reload.js";
+import { type RejoinState, saveInterruptedCall, takeInterruptedCall } from "./reload.js";
 import { ignoreRepeatedClicks } from "./repeated-clicks.js";
 import { Room } from "./room.js";
 import { describeCall } from "./status.js";
@@ -51,8 +51,8 @@ async function startPage(): Promise<void> {
   nameInput.value = sessionStorage.getItem("name") ?? localStorage.getItem("name") ?? "";
   const interrupted = takeInterruptedCall(link);
   context.isMutedByUser = interrupted?.isMuted ?? false;
-  if (interrupted?.previousPublicKey) {
-    joinCall(context, interrupted.previousPublicKey);
+  if (interrupted?.rejoinState) {
+    joinCall(context, interrupted.rejoinState);
     return;
   }
   if (interrupted?.endStatus?.notice) {
@@ -95,12 +95,12 @@ async function showLobby({ client, room }: PageContext): Promise<void> {
   }
 }
 
-function joinCall(context: PageContext, previousPublicKey?: Bytes): void {
+function joinCall(context: PageContext, rejoinState?: RejoinState): void {
   const { client, room } = context;
   const name = nameInput.value.trim();
   for (const storage of [sessionStorage, localStorage]) storage.setItem("name", name);
   view?.call.close();
-  const options = { isSender: true, applicationData: new TextEncoder().encode(name), previousPublicKey };
+  const options = { isSender: true, applicationData: new TextEncoder().encode(name), ...rejoinState };
   const call = client.startJoin(room.roomId, options);
   view = new CallView(call, name, context);
   call.on("state", () => pollRoom(room));
@@ -142,9 +142,11 @@ function bindLifecycle(link: CallLink, context: PageContext): void {
   const isInCall = () => !["leaving", "ended"].includes(view?.call.getState().phase ?? "ended");
   const leaveForUnload = () => {
     const rejoinKey = view?.call.getState().phase === "reconnecting" ? undefined : view?.call.leaveForRejoin();
+    const rejoinState = view &&
+      rejoinKey && { previousPublicKey: rejoinKey, rejoinContext: view.call.getRejoinContext() };
     void hangUp();
-    saveInterruptedCall(link, rejoinKey, context.isMutedByUser);
-    return rejoinKey;
+    saveInterruptedCall(link, rejoinState, context.isMutedByUser);
+    return rejoinState;
   };
   let isNavigatingFromCall = false;
   addEventListener("beforeunload", () => {
@@ -153,11 +155,11 @@ function bindLifecycle(link: CallLink, context: PageContext): void {
     if (!navigator.userAgent.includes("Firefox/") || !isInCall() || view?.call.getState().phase === "reconnecting")
       return;
     isNavigatingFromCall = false;
-    const [leftView, rejoinKey] = [view, leaveForUnload()];
+    const [leftView, rejoinState] = [view, leaveForUnload()];
     setTimeout(() => {
-      if (view !== leftView || !rejoinKey) return;
+      if (view !== leftView || !rejoinState) return;
       takeInterruptedCall(link);
-      joinCall(context, rejoinKey);
+      joinCall(context, rejoinState);
       isNavigatingFromCall = true;
     }, unloadTimeoutMs);
   });

@@ -13,26 +13,42 @@ interface SavedCall {
   readonly token: string;
   readonly unloadedAtMs: number;
   readonly previousPublicKey: number[] | undefined;
+  readonly rejoinContext: number[] | undefined;
   readonly isMuted: boolean;
   readonly endStatus: CallStatus | undefined;
 }
 
+/** Names the membership, whose removal the page may have missed, to the server. */
+export interface RejoinState {
+  readonly previousPublicKey: Bytes;
+  readonly rejoinContext: Uint8Array;
+}
+
 export interface InterruptedCall {
   readonly isMuted: boolean;
-  /** Set if the page rejoins. It names the membership, whose removal the page may have missed, to the server. */
-  readonly previousPublicKey: Bytes | undefined;
+  /** Set if the page rejoins. */
+  readonly rejoinState: RejoinState | undefined;
   /** Set if the call ended between the start of the navigation and the unload. */
   readonly endStatus: CallStatus | undefined;
 }
 
 export function saveInterruptedCall(
   { roomId, token }: CallLink,
-  rejoinKey: Bytes | undefined,
+  rejoinState: RejoinState | undefined,
   isMuted: boolean,
   endStatus?: CallStatus,
 ): void {
-  const previousPublicKey = rejoinKey && [...rejoinKey];
-  const saved: SavedCall = { roomId, token, unloadedAtMs: Date.now(), previousPublicKey, isMuted, endStatus };
+  const previousPublicKey = rejoinState && [...rejoinState.previousPublicKey];
+  const rejoinContext = rejoinState && [...rejoinState.rejoinContext];
+  const saved: SavedCall = {
+    roomId,
+    token,
+    unloadedAtMs: Date.now(),
+    previousPublicKey,
+    rejoinContext,
+    isMuted,
+    endStatus,
+  };
   sessionStorage.setItem(storageKey, JSON.stringify(saved));
 }
 
@@ -42,6 +58,9 @@ export function takeInterruptedCall({ roomId, token }: CallLink): InterruptedCal
   sessionStorage.removeItem(storageKey);
   if (saved?.roomId !== roomId || saved.token !== token) return undefined;
   const isRecent = Math.abs(Date.now() - saved.unloadedAtMs) < maxReloadDurationMs;
-  const previousPublicKey = isRecent && saved.previousPublicKey ? Uint8Array.from(saved.previousPublicKey) : undefined;
-  return { isMuted: saved.isMuted, previousPublicKey, endStatus: saved.endStatus };
+  const rejoinState = saved.previousPublicKey && {
+    previousPublicKey: Uint8Array.from(saved.previousPublicKey),
+    rejoinContext: Uint8Array.from(saved.rejoinContext ?? []),
+  };
+  return { isMuted: saved.isMuted, rejoinState: isRecent ? rejoinState : undefined, endStatus: saved.endStatus };
 }

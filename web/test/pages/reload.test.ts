@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fromBinary } from "@bufbuild/protobuf";
+import { ClientFrameSchema, type Join } from "../../src/generated/rollcall/v1/device_pb.js";
 import { findMember, waitForStatus } from "../support/browser.js";
 import { startPageSuite } from "../support/page-suite.js";
 import type { TestRoom } from "../support/test-room.js";
@@ -70,4 +72,22 @@ test("a reload does not restart a call that is ended while its join waits", asyn
   isReachable = true;
   await bob.getByText("A moderator ended the call").waitFor();
   assert.deepEqual(await room.listUserIds(), []);
+});
+
+test("the rejoin after a reload has the rejoin context", async (context) => {
+  const room = await createRoom(context);
+  const bob = await room.addMember(0, "bob");
+  const joins: Join[] = [];
+  await bob.routeWebSocket(/\/v1\/device/, (socket) => {
+    socket.onMessage((payload) => {
+      for (const { body } of fromBinary(ClientFrameSchema, Buffer.from(payload)).messages) {
+        if (body.case === "join") joins.push(body.value);
+      }
+      server.send(payload);
+    });
+    const server = socket.connectToServer();
+  });
+  await bob.reload();
+  await waitForStatus(bob, "Connected", 10_000);
+  assert.ok(joins[0]?.isRejoin && joins[0].rejoinContext.length > 0);
 });

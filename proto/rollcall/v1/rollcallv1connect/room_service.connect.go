@@ -83,7 +83,8 @@ type RoomServiceClient interface {
 	// SetJoinRule locks a room with JOIN_RULE_INVITE and unlocks it with JOIN_RULE_PUBLIC.
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
-	// RemoveFromCall ends the memberships of one device or one user, who stays in the room.
+	// RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
+	// rejoins, so it accepts a member of the room who is not in the roster.
 	RemoveFromCall(context.Context, *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error)
 	EndCall(context.Context, *v1.EndCallRequest) (*v1.EndCallResponse, error)
 	GetRoom(context.Context, *v1.GetRoomRequest) (*v1.GetRoomResponse, error)
@@ -381,7 +382,8 @@ type RoomServiceHandler interface {
 	// SetJoinRule locks a room with JOIN_RULE_INVITE and unlocks it with JOIN_RULE_PUBLIC.
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
-	// RemoveFromCall ends the memberships of one device or one user, who stays in the room.
+	// RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
+	// rejoins, so it accepts a member of the room who is not in the roster.
 	RemoveFromCall(context.Context, *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error)
 	EndCall(context.Context, *v1.EndCallRequest) (*v1.EndCallResponse, error)
 	GetRoom(context.Context, *v1.GetRoomRequest) (*v1.GetRoomResponse, error)

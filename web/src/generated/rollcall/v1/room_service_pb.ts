@@ -989,7 +989,8 @@ export const RoomService: GenService<{
     output: typeof SetPowerLevelResponseSchema;
   },
   /**
-   * RemoveFromCall ends the memberships of one device or one user, who stays in the room.
+   * RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
+   * rejoins, so it accepts a member of the room who is not in the roster.
    *
    * @generated from rpc rollcall.v1.RoomService.RemoveFromCall
    */
