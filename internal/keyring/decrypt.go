@@ -99,6 +99,7 @@ func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, h
 	if err != nil {
 		return nil, err
 	}
+	source.hasAuthenticatedFrame = true
 	if index > held.index && held.advanceAt == Never {
 		held.advanceIndex, held.advanceAt = index, now.Add(reorderRetention)
 	}

@@ -49,6 +49,7 @@ type receiver struct {
 	ciphers []cachedCipher
 	// idleWindows has the replay windows of the held keys whose ciphers were dropped.
 	idleWindows map[keyReference]trackTable[replayWindow]
+	archive     replayArchive
 	sweptAt     clock.Time
 	// firstExpiryAt is a time before which no key and no departed member expires.
 	firstExpiryAt clock.Time
@@ -106,6 +107,9 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 		installed, r.keys = keyReference(len(r.keys)), extendTable(r.keys)
 	}
 	r.freeKey = r.keys[installed].older
+	if windows, isArchived := r.archive.getState(source.ID).windowsByGeneration[index.GetGeneration()]; isArchived {
+		r.idleWindows[installed] = windows
+	}
 
 	link, expiresAt := &source.newestKey, Never
 	supersededExpiry := now.Add(supersededRetention)

@@ -73,6 +73,8 @@ type member struct {
 	isOwed, isUnreported bool
 	// isAbsent is true after a snapshot omitted the member. It may be banned, so its keys are unused unless it returns.
 	isAbsent bool
+	// hasAuthenticatedFrame is true once a frame of the member has changed a replay window.
+	hasAuthenticatedFrame bool
 }
 
 func (m *member) isPresent() bool { return m.expiresAt == Never }
@@ -310,6 +312,7 @@ func (r *Ring) addMember(now clock.Time, entry Member) {
 	if !isReturning {
 		slot = r.allocateSlot()
 		r.slotsByID.addSlot(hashID(&entry.ID), slot)
+		r.members[slot].droppedGeneration = r.archive.getState(entry.ID).droppedGeneration
 	}
 	added := &r.members[slot]
 	added.slot, added.isAbsent = slot, false
@@ -426,6 +429,7 @@ func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
 
 func (r *Ring) freeMember(slot int32) {
 	freed := &r.members[slot]
+	r.archiveWindows(freed)
 	r.dropKeys(freed, &freed.newestKey)
 	r.slotsByID.removeSlot(hashID(&freed.ID), slot)
 	*freed = member{}

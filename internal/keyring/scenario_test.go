@@ -191,6 +191,20 @@ var scenarios = map[string]func(t *testing.T, f call){
 		f.advanceTime(time.Second)
 		f.requireRecovery()
 	},
+	"replay-after-a-return": func(t *testing.T, f call) {
+		frame, _ := f.c.ring.encryptFrame(f.now, []byte("frame"))
+		requireResult(t, f.a, f.c, f.federation, frame, nil)
+		for range 2 {
+			f.dropEntry(f.servers[0], f.c, false)
+			f.advanceTime(departedRetention + sweepInterval)
+			requireResult(t, f.a, f.c, f.federation, frame, ErrUnknownSender)
+			f.pushDelta(f.servers[0], Update{Members: []Member{f.c.Member}})
+			f.advanceTime(5 * time.Second)
+			requireResult(t, f.a, f.c, f.federation, frame, ErrReplay)
+			next, _ := f.c.ring.encryptFrame(f.now, nil)
+			requireResult(t, f.a, f.c, f.federation, next, nil)
+		}
+	},
 	"restart-without-confirmations": func(t *testing.T, f call) {
 		f.servers[0].isDown, f.servers[2].isDown, f.c.leftAt = true, true, f.now
 		f.advanceTime(3 * time.Second)

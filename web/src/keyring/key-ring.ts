@@ -285,6 +285,7 @@ export class KeyRing {
     const table = this.#table;
     const restoredPeer = this.receiver.restorePeer(now, entry.id);
     const peer = restoredPeer ?? new Peer(entry.id, this.#takeChannel(entry), table.getOrigin(entry.origin));
+    this.receiver.handleAddition(peer);
     peer.isSender = entry.isSender;
     table.senderCount += Number(peer.isSender);
     table.peersById.set(peer.id, peer);

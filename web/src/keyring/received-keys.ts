@@ -53,12 +53,18 @@ export class ReceivedGeneration {
   }
 }
 
+/** Rejects the replayed frames of one sender. It has no secret, and outlives the sender's keys. */
+export class ReplayState {
+  /** Generations up to this one are never installed again, which would reset their replay window. */
+  droppedGeneration = 0;
+  readonly windowsByGeneration = new Map<number, WindowsByTrack>();
+}
+
 /** The keys of one sender. */
 export class ReceivedKeys {
   /** In ascending order. */
   generations: ReceivedGeneration[] = [];
-  /** Generations up to this one are never installed again, which would reset their replay window. */
-  droppedGeneration = 0;
+  replayState = new ReplayState();
 
   findGeneration(number: number): ReceivedGeneration | undefined {
     return this.generations.find((generation) => generation.number === number);
@@ -67,8 +73,11 @@ export class ReceivedKeys {
   /** Returns whether the generation is new. */
   install(now: number, key: MediaKey): boolean {
     this.prune(now);
-    const installed = new ReceivedGeneration(key);
-    if (installed.number <= this.droppedGeneration || this.findGeneration(installed.number)) return false;
+    const { droppedGeneration, windowsByGeneration } = this.replayState;
+    const number = getGeneration(key.index);
+    if (number <= droppedGeneration || this.findGeneration(number)) return false;
+    if (!windowsByGeneration.has(number)) windowsByGeneration.set(number, new Map());
+    const installed = new ReceivedGeneration(key, windowsByGeneration.get(number));
     this.generations = [...this.generations, installed].sort((left, right) => left.number - right.number);
     for (const generation of this.generations.slice(0, -1)) {
       generation.expiresAt = Math.min(generation.expiresAt, now + supersededRetention);
@@ -80,6 +89,9 @@ export class ReceivedKeys {
   prune(now: number): void {
     const lastExpiredIndex = this.generations.findLastIndex((generation) => now >= generation.expiresAt);
     const dropCount = Math.max(lastExpiredIndex + 1, this.generations.length - maxGenerationCount);
-    this.droppedGeneration = this.generations.splice(0, dropCount).at(-1)?.number ?? this.droppedGeneration;
+    for (const { number } of this.generations.splice(0, dropCount)) {
+      this.replayState.droppedGeneration = number;
+      this.replayState.windowsByGeneration.delete(number);
+    }
   }
 }

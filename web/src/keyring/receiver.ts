@@ -5,12 +5,15 @@ import type { MembershipId } from "../identity.js";
 import { decodeHeader } from "../sframe.js";
 import { getGeneration, type KeyIndex, MediaKey } from "./media-key.js";
 import { ciphertextSize } from "./pairwise.js";
+import type { ReplayState } from "./received-keys.js";
 import type { Requester } from "./requester.js";
 import type { Peer, PeerTable } from "./state.js";
 
 export const keyRecordSize = 4 + 8 + ciphertextSize;
 /** How long the frames of a member that left still decrypt, since they may be in flight. */
 const departedRetention = 10 * second;
+/** Bounds the memory for departed members. It is the size of the largest call. */
+const maxReplayStateCount = 20_000;
 
 export interface ReceivedKey {
   readonly sender: MembershipId;
@@ -22,6 +25,8 @@ export interface ReceivedKey {
 export class Receiver {
   /** Members that left and whose keys are kept, in the order of their `keptUntil`. */
   readonly #departedPeers = new Map<MembershipId, Peer>();
+  /** Those of the last departed members, oldest first. One whose entry has only expired returns with the same keys. */
+  readonly #replayStates = new Map<MembershipId, ReplayState>();
   #keysProcessed = Promise.resolve();
 
   constructor(
@@ -42,6 +47,14 @@ export class Receiver {
   handleRemoval(now: number, peer: Peer, isModerated: boolean): void {
     peer.keptUntil = isModerated ? now : now + departedRetention;
     if (!isModerated) this.#departedPeers.set(peer.id, peer);
+    this.#replayStates.set(peer.id, peer.keys.replayState);
+    const [oldestId] = this.#replayStates.keys();
+    if (oldestId && this.#replayStates.size > maxReplayStateCount) this.#replayStates.delete(oldestId);
+  }
+
+  handleAddition({ id, keys }: Peer): void {
+    keys.replayState = this.#replayStates.get(id) ?? keys.replayState;
+    this.#replayStates.delete(id);
   }
 
   /** Returns a member that has come back to the roster, if its keys were kept. */
@@ -97,7 +110,8 @@ export class Receiver {
     }
     const generation = peer.keys.findGeneration(number);
     if (generation) return generation.decrypt(now, header, peer.idBytes, frame);
-    if (peer.keptUntil === Infinity && number > peer.keys.droppedGeneration) this.requester.handleMissingKey(now, peer);
+    if (peer.keptUntil === Infinity && number > peer.keys.replayState.droppedGeneration)
+      this.requester.handleMissingKey(now, peer);
     throw new FrameError("missing-key");
   }
 
