@@ -8,6 +8,6 @@
 
 **Fix.** It dials all addresses at once, and reports the first that passes, or else the one that got furthest.
 
-**Not covered.** The other probes still take one address for each attempt.
+The [other probes](probe-dials-one-node.md) had the same fault.
 
 **Test.** `TestDiagnosisPassesIfAnyAddressAnswers`.

@@ -1,8 +1,13 @@
 package federation
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"net"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -36,11 +41,42 @@ func (n *Network) propagateDirectory(current *directory.Directory, now clock.Tim
 	})
 }
 
-// probeServer runs a handshake with the server hello.PeerName, after which both have the newer directory. It returns that server's hello.
+// probeServer returns the first success of one probeNode for each address. Each begins after a failure, or after dialInterval.
 func (n *Network) probeServer(ctx context.Context, hello *pb.LinkHello) (*pb.LinkHello, error) {
+	addresses, err := n.listAddresses(hello.PeerName)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, failures := make([]*pb.LinkHello, len(addresses)), make([]error, len(addresses))
+	var probes sync.WaitGroup
+	for index, address := range addresses {
+		dial := func(ctx context.Context, _ string) (net.Conn, error) { return n.options.Dial(ctx, "tcp", address) }
+		delayContext, endDelay := context.WithTimeout(ctx, dialInterval)
+		probes.Go(func() {
+			defer endDelay()
+			if answers[index], failures[index] = n.probeNode(ctx, proto.CloneOf(hello), dial); failures[index] == nil {
+				cancel()
+			}
+		})
+		if <-delayContext.Done(); ctx.Err() != nil {
+			break
+		}
+	}
+	probes.Wait()
+	if answer := cmp.Or(answers...); answer != nil {
+		return answer, nil
+	}
+	return nil, failures[0]
+}
+
+// probeNode runs a handshake with a node of the server hello.PeerName, after which both have the newer directory.
+// It returns that server's hello.
+func (n *Network) probeNode(ctx context.Context, hello *pb.LinkHello, dial func(ctx context.Context, name string) (net.Conn, error)) (*pb.LinkHello, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
 	defer cancel()
-	socket, err := n.dialSocket(ctx, hello.PeerName)
+	socket, err := dial(ctx, hello.PeerName)
 	if err != nil {
 		return nil, explainFailure(ctx, err)
 	}
