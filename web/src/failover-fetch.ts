@@ -19,6 +19,8 @@ const watchTimeoutMs = 3_000;
 /** A server of an earlier release lacks this header, and its idle stream is silent. */
 const keepAliveHeader = "Rollcall-Keep-Alive-Ms";
 const unavailableStatuses = [502, 503, 504];
+/** These precede the server's check for duplicates. If a browser has resent the request, its first copy may still arrive. */
+const earlyRefusalStatuses = [401, 408, 429];
 
 /**
  * Returns a `fetch` that sends each request to the first of `urls`, and avoids a URL whose node fails. `fetch` does not
@@ -47,7 +49,7 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
         await response.body?.cancel();
         return await sendRequest(input, init);
       }
-      if (response.status >= 500) write?.abandon();
+      if (response.status >= 500 || earlyRefusalStatuses.includes(response.status)) write?.abandon();
       if (unavailableStatuses.includes(response.status)) avoidUrl();
       clearTimeout(failoverTimer);
       // A failure in the body of a unary response counts as one before its headers.

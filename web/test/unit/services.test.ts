@@ -203,3 +203,14 @@ test("repeats a write that it still awaits if another's failure has made its epo
   await createServices({ serverUrl, token: "token" }).rooms.banUser({});
   assert.deepEqual(epochs, [epochs[0], Number(epochs[0]) + 1]);
 });
+
+test("raises the epoch after a refusal that may answer only a browser's second copy of a write", async (context) => {
+  const statuses = [429, 401, 408, 403];
+  const epochs: number[] = [];
+  const serverUrl = await startNode(context, (response) => {
+    epochs.push(Number(new URLSearchParams(response.req.url?.split("?")[1]).get("epoch")));
+    response.writeHead(statuses.shift() ?? 500).end();
+  });
+  while (statuses.length > 0) await assert.rejects(createServices({ serverUrl, token: "token" }).rooms.unbanUser({}));
+  assert.equal(new Set(epochs).size, 4);
+});
