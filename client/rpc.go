@@ -198,12 +198,9 @@ func (a *authorizedClient) sendRequest(pool *http.Transport, request *http.Reque
 	}
 	copied.Host = ""
 	var response *http.Response
-	if request.URL.Path == rollcallv1connect.AdminServiceWatchRostersProcedure {
-		response, err = a.openWatch(pool, copied)
-	} else {
-		response, err = pool.RoundTrip(copied)
-	}
-	if err == nil {
+	if request.URL.Path != rollcallv1connect.AdminServiceWatchRostersProcedure {
+		response, err = a.sendWithProbes(pool, copied, serverURL)
+	} else if response, err = a.openWatch(pool, copied); err == nil {
 		response, err = prepareBody(ctx, response)
 	}
 	return response, isConnected.Load(), err
