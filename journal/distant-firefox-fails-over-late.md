@@ -18,4 +18,11 @@ membership in 3 of 3 runs. So did the call page after a reboot of its server. An
 
 **Not tried.** WebSockets in HTTP/2 (RFC 8441). The gateway's poller and admission need a socket for each device.
 
-**Test.** [An expected failure](../test/known-issues/distant-firefox-fails-over-late).
+**Fix.** In Firefox, while frames are over 350 ms old, the SDK requests `/healthz` every 20 s from the node that it would dial next. Firefox then needs one connection for its WebSocket.
+
+**Wrong guess.** Any request would do. After a single one without credentials, Firefox still needed two connections.
+
+**Cost.** One idle connection for each distant Firefox. If that node is lost too, the next still needs two connections.
+
+**Tests.** "only a distant Firefox" in `web/test/unit/failover.test.ts`. It replaces an expected failure that counted Firefox's connections without the SDK.
+In real Firefox at 900 ms, the next node's first frame came RESULT after the pause, against 12.2 and 13.0 s before.

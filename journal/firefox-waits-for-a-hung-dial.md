@@ -8,7 +8,11 @@
 **Cause.** `Transport.#handleProbeAnswer` stops the redial timer and keeps one WebSocket. That one hung for its whole timeout of 9.4 s, which exceeds the grace period of 9 s. The next opened at once.
 A socket from the outage stayed in SYN-SENT throughout, so Firefox probably made the WebSocket wait for it.
 
-**No fix was tried.** There was no time to test a change of the redials in real browsers. The server selects HTTP/2 for Firefox again, and 4 of 4 runs then passed.
-The SDK's defect remains wherever Firefox gets HTTP/1.1, as from a proxy without HTTP/2.
+**Fix.** That WebSocket gets as long as the last handshake took plus 0.5 s, and at least 2.5 s. The second gets twice that, and so on up to 9.4 s, in case the network has become slow.
+Other browsers than Firefox add the 5 s for which Chromium may delay it.
 
-**Test.** [An expected failure](../test/known-issues/firefox-waits-for-a-hung-dial) in virtual time. It scripts the hang and omits the refusals, so a fix also needs several runs in Firefox.
+**Rejected.** A timeout from the probe's duration: a probe took up to 6 s on loopback, because it had waited for such a socket itself.
+
+**Cost.** A handshake that has become much slower is repeated. The SDK reads the user agent.
+
+**Tests.** `web/test/unit/hung-dial.test.ts`. In real Firefox without HTTP/2, the first WebSocket hung in 4 of 7 runs with the fix, and the page connected 2.9 to 6.5 s after the start in those.

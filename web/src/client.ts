@@ -53,6 +53,7 @@ export class Client {
       // The health check avoids Chromium's delay of new WebSockets. A custom class has no such delay, and may have TLS
       // settings that `fetch` lacks.
       probeServer: options.WebSocket ? undefined : probeServer,
+      isFirefox: typeof navigator !== "undefined" && navigator.userAgent.includes("Firefox/"),
       getIdentityKey: () => (identityKey ??= generateIdentityKey()),
       findPin: (userId, deviceId) => this.#pins.get(formatPinKey(userId, deviceId)),
     };

@@ -41,6 +41,10 @@ const minHandshakeTimeout = 2.5 * second;
 const maxHandshakeTimeout = 4.4 * second;
 /** The longest delay with which Chromium starts a WebSocket after many have failed or were cancelled. */
 const maxThrottlingDelay = 5 * second;
+/** P8: from this round trip on, the nine of a failover in Firefox exceed the 3.6 s that its detection leaves. */
+const minDistantRoundTrip = 0.35 * second;
+/** Below a server's idle timeout of 60 s. */
+const preconnectInterval = 20 * second;
 const dnsLabelPattern = /^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$/;
 
 export interface TransportOptions extends Pick<ServerOptions, "token"> {
@@ -53,7 +57,11 @@ export interface TransportOptions extends Pick<ServerOptions, "token"> {
    * failures, so a redial probes first and opens one only when it can succeed. Only `mode` "cors" shows the status of
    * another origin's answer, and so a proxy's error page, but it needs a server that allows it.
    */
-  readonly probeServer: ((url: string, signal: AbortSignal, mode: "cors" | "no-cors") => Promise<void>) | undefined;
+  readonly probeServer:
+    | ((url: string, signal: AbortSignal, mode: "cors" | "no-cors", credentials?: "include") => Promise<void>)
+    | undefined;
+  /** Firefox connects WebSockets differently, in ways that no feature test shows. */
+  readonly isFirefox?: boolean;
 }
 
 export interface TransportListener {
@@ -98,6 +106,9 @@ export class Transport implements ConnectionListener {
   /** The dials in progress. The first to open ends the others. */
   readonly #dials = new Set<Dial>();
   #dialCount = 0;
+  /** The dials since the last frame whose probe was answered after an earlier one had timed out. */
+  #answeredDialCount = 0;
+  #preconnectedAt = -Infinity;
   /** The URLs that were dialled or lost since the last frame, oldest first. */
   #history: string[] = [];
   /**
@@ -119,6 +130,8 @@ export class Transport implements ConnectionListener {
   /** How long the WebSocket of the newest open connection took to open. */
   #handshakeDuration = 0;
   readonly #silence = new SilencePolicy();
+  /** P8: the wait for such a roster needs no longer timeout, which would keep a joiner on a hung node. */
+  #expectsFragmentedRoster = false;
   /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
@@ -205,7 +218,9 @@ export class Transport implements ConnectionListener {
     else this.#standby = this.active;
     this.active = connection;
     this.#mayHaveLease = true;
-    const acceptsFragments = this.#silence.isLinkSlow(this.options.clock.getTime());
+    const isLinkSlow = this.#silence.isLinkSlow(this.options.clock.getTime());
+    this.#expectsFragmentedRoster = !isLinkSlow && this.options.serverUrls.count > 1;
+    const acceptsFragments = isLinkSlow || this.#expectsFragmentedRoster;
     connection.enqueue({
       case: "hello",
       value: { token: dial.token, deviceId: this.options.deviceId, acceptsFragments },
@@ -221,6 +236,7 @@ export class Transport implements ConnectionListener {
       if (body.case !== "welcome") continue;
       this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
       connection.hasFragments = body.value.sendsFragments;
+      this.#expectsFragmentedRoster &&= connection.hasFragments;
     }
     const observed = {
       size,
@@ -236,7 +252,8 @@ export class Transport implements ConnectionListener {
     this.#cancelDials();
     this.#standby?.close();
     this.#standby = undefined;
-    this.#dialCount = 0;
+    this.#dialCount = this.#answeredDialCount = 0;
+    this.#preconnectNextNode(dates);
     this.#unprobedDialTimes.clear();
     this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
     this.#hasRedialPhase = false;
@@ -269,13 +286,31 @@ export class Transport implements ConnectionListener {
     }
   }
 
+  /**
+   * P8: without an HTTP/2 connection to a node, Firefox needs two connections in a row for a WebSocket. That is too
+   * slow for a failover over a long round trip, so a request keeps one open to the node that it would dial next.
+   */
+  #preconnectNextNode({ writtenAt }: FrameDates): void {
+    const { clock, isFirefox, probeServer, serverUrls } = this.options;
+    const now = clock.getTime();
+    if (!isFirefox || now - writtenAt < minDistantRoundTrip || now < this.#preconnectedAt + preconnectInterval) return;
+    const ownUrls = [...serverUrls.listAliases(this.#activeUrl), this.#activeUrl];
+    const nextUrl = serverUrls.getFirst(ownUrls);
+    if (ownUrls.includes(nextUrl)) return;
+    this.#preconnectedAt = now;
+    const signal = AbortSignal.timeout(redialTimeout / millisecond);
+    // A WebSocket has credentials, and Firefox pools the connections without them separately.
+    probeServer?.(`${this.#addMark(nextUrl)}/healthz`, signal, "no-cors", "include").catch(() => undefined);
+  }
+
   #expectAnswer(): void {
     this.#keepAliveTimer.start(keepAliveInterval);
     if (this.active && !this.#silenceTimer.isRunning) this.#startSilenceTimer();
   }
 
   #startSilenceTimer(): void {
-    this.#silenceTimer.start(this.#silence.getTimeout(this.options.clock.getTime(), this.#isRosterAwaited()));
+    const expectsLargeFrame = this.#isRosterAwaited() && !this.#expectsFragmentedRoster;
+    this.#silenceTimer.start(this.#silence.getTimeout(this.options.clock.getTime(), expectsLargeFrame));
   }
 
   #isRosterAwaited(): boolean {
@@ -395,7 +430,11 @@ export class Transport implements ConnectionListener {
   #getHandshakeTimeout(index: number): number {
     if (!this.active) return maxUnqueuedDialDuration;
     if (index >= failoverDialCount) return maxHandshakeTimeout;
-    return Math.min(Math.max(this.#handshakeDuration + handshakeMargin, minHandshakeTimeout), maxHandshakeTimeout);
+    return Math.min(this.#estimateHandshakeDuration(), maxHandshakeTimeout);
+  }
+
+  #estimateHandshakeDuration(): number {
+    return Math.max(this.#handshakeDuration + handshakeMargin, minHandshakeTimeout);
   }
 
   async #runProbe(dial: Dial): Promise<void> {
@@ -431,7 +470,12 @@ export class Transport implements ConnectionListener {
   #startDialTimeout(dial: Dial): void {
     // A throttled WebSocket must outlast the start of the next one, and have time for its handshake.
     const mayBeThrottled = dial.probe !== "pending" && this.#isLateDial(dial) && this.#unprobedDialTimes.size > 0;
-    const timeout = mayBeThrottled ? maxThrottlingDelay + maxHandshakeTimeout : redialTimeout;
+    let timeout = mayBeThrottled ? maxThrottlingDelay + maxHandshakeTimeout : redialTimeout;
+    // P6: Firefox can give this WebSocket a connection attempt from the outage, which is in TCP's backoff.
+    if (mayBeThrottled && dial.probe === "answered") {
+      const handshakeTimeout = ++this.#answeredDialCount * this.#estimateHandshakeDuration();
+      timeout = Math.min(timeout, (this.options.isFirefox ? 0 : maxThrottlingDelay) + handshakeTimeout);
+    }
     dial.timeoutTimer.start(this.#mayHaveLease ? timeout : firstDialTimeout);
   }
 

@@ -113,10 +113,11 @@ async function receiveSlowSnapshot(deliveredShare: number) {
   const socket = sockets[1];
   assert.ok(socket);
   await socket.open();
-  const [isFirstFragmented, sendsFragments] = [first, socket].map(({ messages }) =>
-    messages.some(({ body }) => body.case === "hello" && body.value.acceptsFragments),
+  const { socket: onlyNodeSocket } = await joinCall();
+  const [isOnlyNodeFragmented, isFirstFragmented, sendsFragments] = [onlyNodeSocket, first, socket].map(
+    ({ messages }) => messages.some(({ body }) => body.case === "hello" && body.value.acceptsFragments),
   );
-  assert.equal(isFirstFragmented, false);
+  assert.deepEqual([isOnlyNodeFragmented, isFirstFragmented], [false, true]);
   socket.deliver({ case: "welcome", value: { userId: options.userId, sendsFragments } });
   const member = { handle: 1, userId: options.userId, deviceId: options.deviceId, publicKey };
   const snapshot = { case: "snapshot" as const, value: { members: [member] } };
@@ -255,3 +256,25 @@ for (const [name, first, redial, token, limit] of [
     assert.ok(duration <= limit * second, `the redials took ${duration / second} s, expected at most ${limit} s`);
   });
 }
+
+test("only a distant Firefox keeps a connection to the node that it would dial next", async () => {
+  for (const [isFirefox, roundTrip, expectedCount] of [
+    [true, 0.9, 3],
+    [true, 0.1, 0],
+    [false, 0.9, 0],
+  ] as const) {
+    const hosts: string[] = [];
+    const probeServer = (url: string) => Promise.resolve(void hosts.push(new URL(url).host));
+    const serverUrls = new ServerUrls(options.serverUrl, ["https://b.example", "https://c.example"]);
+    const { clock, sockets } = await startTransport({ isFirefox, probeServer, serverUrls });
+    sockets[0]?.dispatchEvent(new Event("open"));
+    for (let index = 0; index < 25; index++) {
+      await clock.advance(2 * second);
+      sockets[0]?.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now - roundTrip * second) } });
+    }
+    const preconnectedHosts = [...hosts];
+    sockets[0]?.dispatchEvent(new Event("close"));
+    await clock.advance(0.25 * second);
+    assert.deepEqual(preconnectedHosts, Array(expectedCount).fill(new URL(sockets[1]?.url ?? "").host));
+  }
+});

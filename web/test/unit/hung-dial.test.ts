@@ -1,7 +1,7 @@
-// An expected failure: see test/known-issues/firefox-waits-for-a-hung-dial.
+// P6 after a power loss, whose connection attempts Firefox can give to a later WebSocket.
 
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { second } from "../../src/clock.js";
 import { ServerUrls } from "../../src/server-urls.js";
 import { Transport } from "../../src/transport.js";
@@ -11,7 +11,8 @@ const gracePeriod = 9 * second;
 const outageDuration = 30 * second;
 const pollInterval = 0.1 * second;
 
-test("a browser reconnects within the grace period if its WebSocket hangs after an answered probe", async (context) => {
+/** Returns the time from the return of the server until each of two hung WebSockets is replaced. */
+async function measureReplacements(context: TestContext, isFirefox: boolean): Promise<[number, number]> {
   context.mock.method(Math, "random", () => 0.5);
   const clock = new VirtualClock();
   const { sockets, WebSocket: socketConstructor } = createSocketClass();
@@ -24,7 +25,7 @@ test("a browser reconnects within the grace period if its WebSocket hangs after 
   }
   const ignore = () => undefined;
   new Transport(
-    { ...options, serverUrls: new ServerUrls(options.serverUrl), clock, socketConstructor, probeServer },
+    { ...options, serverUrls: new ServerUrls(options.serverUrl), clock, socketConstructor, probeServer, isFirefox },
     { needsRoster: false, handleConnection: ignore, handleFrame: ignore, handleStatus: ignore, handleSignOut: ignore },
   );
   await clock.advance(0);
@@ -39,12 +40,21 @@ test("a browser reconnects within the grace period if its WebSocket hangs after 
   }
   await advanceUntil("an answered probe", () => answeredProbeCount > 0);
   // Every WebSocket so far hangs, including that of the answered dial. The next one would open at once.
-  const hungSocketCount = sockets.length;
-  await advanceUntil("another WebSocket", () => sockets.length > hungSocketCount);
+  async function awaitReplacement(): Promise<number> {
+    const hungSocketCount = sockets.length;
+    await advanceUntil("another WebSocket", () => sockets.length > hungSocketCount);
+    return clock.getTime() - reachableAt;
+  }
+  return [await awaitReplacement(), await awaitReplacement()];
+}
 
-  const delay = clock.getTime() - reachableAt;
-  assert.ok(
-    delay < gracePeriod,
-    `the hung WebSocket was replaced ${(delay / second).toFixed(1)} s after the server was reachable`,
-  );
+test("a browser reconnects within the grace period if its WebSocket hangs after an answered probe", async (context) => {
+  const [delay] = await measureReplacements(context, false);
+  assert.ok(delay < gracePeriod, `the hung WebSocket was replaced after ${delay / second} s`);
+});
+
+test("Firefox replaces that WebSocket within 4 s, and gives the next one time for a slow handshake", async (context) => {
+  const [firstDelay, secondDelay] = await measureReplacements(context, true);
+  assert.ok(firstDelay < 4 * second, `the hung WebSocket was replaced after ${firstDelay / second} s`);
+  assert.ok(secondDelay - firstDelay >= 5 * second, `the next one was replaced after ${secondDelay / second} s`);
 });
