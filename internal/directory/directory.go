@@ -73,6 +73,9 @@ type Directory struct {
 	archive       keyArchive
 	// omission is set if servers has keys or revocations of earlier versions that the file lacks.
 	omission error
+	// original and retained are set with omission: the directory as it was signed, and those other versions.
+	original *Directory
+	retained []*Directory
 }
 
 // GetVersion returns the version, which starts at 1 and grows with every edit.

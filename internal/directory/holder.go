@@ -2,15 +2,18 @@ package directory
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync/atomic"
 )
 
 // Holder holds a server's current Directory. It is safe for concurrent use.
 type Holder struct {
-	current   atomic.Pointer[Directory]
-	persist   func(content []byte) error
-	saveError atomic.Pointer[error]
+	current atomic.Pointer[Directory]
+	persist func(content []byte) error
+	// persistRetained, if set, stores the ListRetained of a directory after persist.
+	persistRetained func(*Directory) error
+	saveError       atomic.Pointer[error]
 	// installSemaphore serializes Install. It is not a mutex, because persist waits for I/O.
 	installSemaphore chan struct{}
 }
@@ -29,6 +32,30 @@ func (h *Holder) Get() *Directory { return h.current.Load() }
 // Install is Publish for a file that another server or node already runs. Its events may need that file's keys, so a file
 // that omits a key or a revocation is installed too. What it omits stays in force, and GetOmission reports that.
 func (h *Holder) Install(content []byte) error { return h.install(content, true) }
+
+// Merge is Install for a file of any version. If the current directory supersedes it, what that omits of the file comes
+// into force, so the order in which a server gets two files does not matter.
+func (h *Holder) Merge(content []byte) error {
+	if err := h.Install(content); !errors.Is(err, ErrOutdated) {
+		return err
+	}
+	other, err := Parse(content, h.Get().authority)
+	if err != nil {
+		return err
+	}
+	h.installSemaphore <- struct{}{}
+	defer func() { <-h.installSemaphore }()
+	current := h.Get()
+	if other.archiveDigest != current.archiveDigest {
+		return nil
+	}
+	other.archive = current.archive
+	if merged := current.retainOmitted(other); merged != current {
+		h.current.Store(merged)
+		h.saveCurrent()
+	}
+	return nil
+}
 
 // Publish verifies a signed file and makes it current. Publishing the current directory again does nothing. An older
 // version, other content under the current version, or a file that omits a key or a revocation, gives ErrOutdated.
@@ -98,6 +125,9 @@ func (h *Holder) saveCurrent() {
 		return
 	}
 	err := h.persist(h.Get().EncodeFile())
+	if err == nil && h.persistRetained != nil {
+		err = h.persistRetained(h.Get())
+	}
 	if err != nil {
 		err = fmt.Errorf("directory version %d is in use but not saved: %w", h.Get().version, err)
 	}

@@ -105,13 +105,37 @@ func (l Location) saveOmitted(content []byte) error {
 	}
 	for _, path := range []string{l.File, l.getFallbackFile()} {
 		if replaced, err := ReadFile(path, next.authority); err == nil && next.checkSuccession(replaced) != nil {
-			name := fmt.Sprintf("%s%020d.toml", retainedFilePrefix, replaced.version)
-			if err := atomicfile.Replace(filepath.Join(l.DataDirectory, name), replaced.EncodeFile(), 0o644); err != nil {
+			if err := l.writeRetained(replaced); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// GetRetainedFileName returns the name in Location.DataDirectory of an element of ListRetained.
+func (d *Directory) GetRetainedFileName() string {
+	return fmt.Sprintf("%s%020d-%x.toml", retainedFilePrefix, d.version, d.signature[:8])
+}
+
+func (l Location) writeRetained(retained ...*Directory) error {
+	for _, d := range retained {
+		path := filepath.Join(l.DataDirectory, d.GetRetainedFileName())
+		if _, err := os.Stat(path); err == nil {
+			continue
+		}
+		if err := atomicfile.Replace(path, d.EncodeFile(), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NewHolder returns a Holder that saves each change at l.
+func (l Location) NewHolder(initial *Directory) *Holder {
+	holder := NewHolder(initial, l.Write)
+	holder.persistRetained = func(d *Directory) error { return l.writeRetained(d.retained...) }
+	return holder
 }
 
 // ReadFile parses the directory file at path, with its archive. A nil authority accepts the one that the file names.

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -50,6 +52,10 @@ func (d *Directory) checkSuccession(earlier *Directory) error {
 	return nil
 }
 
+// ListRetained returns the other signed versions whose keys or revocations d keeps in force, although its file omits
+// them. The caller must not change the result.
+func (d *Directory) ListRetained() []*Directory { return d.retained }
+
 // retainOmitted returns the file of d, with the servers, keys and revocations of earlier in force too. Both must have one authority.
 func (d *Directory) retainOmitted(earlier *Directory) *Directory {
 	omission := d.checkSuccession(earlier)
@@ -58,6 +64,13 @@ func (d *Directory) retainOmitted(earlier *Directory) *Directory {
 	}
 	merged := *d
 	merged.servers, merged.omission = d.ListServers(), omission
+	merged.original, merged.retained = cmp.Or(d.original, d), slices.Clip(d.retained)
+	for _, source := range append(slices.Clip(earlier.retained), cmp.Or(earlier.original, earlier)) {
+		isListed := slices.ContainsFunc(merged.retained, func(listed *Directory) bool { return bytes.Equal(listed.signature, source.signature) })
+		if !isListed && merged.original.checkSuccession(source) != nil {
+			merged.retained = append(merged.retained, source)
+		}
+	}
 	for _, previous := range earlier.servers {
 		index, isListed := merged.findIndex(previous.Name)
 		if !isListed {

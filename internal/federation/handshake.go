@@ -114,9 +114,9 @@ func createDirectoryMessage(current *directory.Directory) *pb.LinkDirectory {
 	return &pb.LinkDirectory{Version: current.GetVersion(), Content: current.Encode()}
 }
 
-// installDirectory installs a directory from a peer, unless a newer one has arrived meanwhile.
+// installDirectory merges a directory from a peer into the current one.
 func (n *Network) installDirectory(content []byte) error {
-	if err := n.options.Directory.Install(content); err != nil && !errors.Is(err, directory.ErrOutdated) {
+	if err := n.options.Directory.Merge(content); err != nil {
 		return fmt.Errorf("install the peer's directory: %w", err)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -49,10 +50,12 @@ type session struct {
 		receivedAt clock.Time
 	}
 	peerDirectoryVersion uint64
-	isHeartbeatDue       bool
-	isRequiredLocally    bool
-	lastWriteAt          clock.Time
-	lastRequiredAt       clock.Time
+	// sentRetained is the result of ListRetained at the last write.
+	sentRetained      []*directory.Directory
+	isHeartbeatDue    bool
+	isRequiredLocally bool
+	lastWriteAt       clock.Time
+	lastRequiredAt    clock.Time
 	// silenceStart is the earliest time from which silence counts.
 	silenceStart clock.Time
 }

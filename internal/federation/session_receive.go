@@ -155,10 +155,7 @@ func (s *session) readControl(c *connection, size int64) error {
 		s.mutex.Lock()
 		s.peerDirectoryVersion = max(s.peerDirectoryVersion, offered.Version)
 		s.mutex.Unlock()
-		if offered.Version > s.network.options.Directory.Get().GetVersion() {
-			return s.network.installDirectory(offered.Content)
-		}
-		return nil
+		return s.network.installDirectory(offered.Content)
 	}
 	return s.network.handleRelayControl(s.peer, control)
 }

@@ -151,10 +151,17 @@ func (s *session) buildBatch(batch []byte, isSwitching bool) (_ []byte, hasMore 
 	emptySize := len(batch)
 
 	// Every queued message was signed under this directory or an older one, so none can overtake it.
-	if current := s.network.options.Directory.Get(); current.GetVersion() > s.peerDirectoryVersion {
+	current := s.network.options.Directory.Get()
+	if current.GetVersion() > s.peerDirectoryVersion {
 		batch = appendControl(batch, &pb.LinkControl{Directory: createDirectoryMessage(current)})
 		s.peerDirectoryVersion = current.GetVersion()
 	}
+	for _, retained := range current.ListRetained() {
+		if !slices.Contains(s.sentRetained, retained) {
+			batch = appendControl(batch, &pb.LinkControl{Directory: createDirectoryMessage(retained)})
+		}
+	}
+	s.sentRetained = current.ListRetained()
 	if s.pendingAck.number != 0 {
 		batch = appendFrame(batch, frameAck, s.pendingAck.number, int64(s.pendingAck.receivedAt))
 		s.pendingAck.number = 0

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"time"
@@ -34,6 +33,8 @@ type peer struct {
 	dialError   error
 	// streamID is that of the latest dial, and offeredStreamID that of the latest stream from the peer that was not admitted.
 	streamID, offeredStreamID uint64
+	// sentRetained has the retained directories that the latest stream has carried.
+	sentRetained []*directory.Directory
 
 	// accepted is the latest admitted stream from the peer. The fields up to reportedAt are from its latest report.
 	accepted    *acceptedStream
@@ -119,7 +120,7 @@ func (n *Node) checkPeers() {
 			delete(n.peers, address)
 		case n.now.Sub(p.dialedAt) >= redialDelay:
 			ctx, cancel := context.WithCancel(n.ctx)
-			p.closeStream, p.dialedAt, p.streamID = cancel, n.now, drawID()
+			p.closeStream, p.dialedAt, p.streamID, p.sentRetained = cancel, n.now, drawID(), nil
 			n.goroutines.Go(func() {
 				err := n.writeMessages(ctx, cancel, p)
 				cancel()
@@ -196,6 +197,13 @@ func (n *Node) sendReports() {
 			message.Body = &pb.NodeMessage_Directory{Directory: current.Encode()}
 			p.writer.Send(message)
 		}
+		// One with each report cannot fill the stream's queue.
+		isUnsent := func(retained *directory.Directory) bool { return !slices.Contains(p.sentRetained, retained) }
+		if index := slices.IndexFunc(current.ListRetained(), isUnsent); index >= 0 {
+			retained := current.ListRetained()[index]
+			message.Body, p.sentRetained = &pb.NodeMessage_Directory{Directory: retained.Encode()}, append(p.sentRetained, retained)
+			p.writer.Send(message)
+		}
 	}
 }
 
@@ -210,7 +218,7 @@ func (n *Node) readMessages(accepted net.Conn) {
 			return
 		}
 		if content := message.GetDirectory(); content != nil {
-			if err := n.options.Directory.Install(content); err != nil && !errors.Is(err, directory.ErrOutdated) {
+			if err := n.options.Directory.Merge(content); err != nil {
 				n.options.Logger.Error("cannot install the directory of another node", "node", message.Address, "error", err)
 			}
 			continue

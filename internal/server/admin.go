@@ -119,7 +119,12 @@ func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest,
 	}
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
 	// A read-only directory_file lacks the later versions, which may list the mirrors or revoke a server.
-	err = current.store.Backup(output, store.Attachment{Name: directory.FallbackFileName, Content: s.Directory.Get().EncodeFile()})
+	installed := s.Directory.Get()
+	attachments := []store.Attachment{{Name: directory.FallbackFileName, Content: installed.EncodeFile()}}
+	for _, retained := range installed.ListRetained() {
+		attachments = append(attachments, store.Attachment{Name: retained.GetRetainedFileName(), Content: retained.EncodeFile()})
+	}
+	err = current.store.Backup(output, attachments...)
 	if isDiskFull(err) {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, "the server's data_directory has no space for the backup: %v", err)
 	}

@@ -215,7 +215,7 @@ func (s *server) applyDefaults() error {
 		if err != nil {
 			return err
 		}
-		s.Directory = directory.NewHolder(initial, s.Config.GetDirectoryLocation().Write)
+		s.Directory = s.Config.GetDirectoryLocation().NewHolder(initial)
 	}
 	key, err := s.Directory.Get().SelectSigningKey(s.Config.ServerName, s.Secrets.SigningKeys)
 	s.signingKey.Store(&key)
