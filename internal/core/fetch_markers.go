@@ -5,12 +5,16 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // The store and the mirrors keep the fetched part of a backlog, so they must also keep that it is only a part. Fetch markers
 // are the durable copy of room.fetchedAdmissions, and of the peers' unmet control offers while that is not empty.
+
+// maxSharedMarkerCount keeps a summary within the size of a message.
+const maxSharedMarkerCount = 1 << 15
 
 func (e *Engine) setFetchedAdmission(r *room, userID string, isFetched bool) {
 	if r.fetchedAdmissions[userID] != isFetched {
@@ -34,11 +38,7 @@ func (e *Engine) writeUnmetOffers(r *room) {
 			continue
 		}
 		r.setWrittenOffers(remote.Peer.Name, targets)
-		marker := &pb.FetchMarker{RoomId: r.ID, Subject: remote.Peer.Name, IsServer: true, IsDeleted: len(targets) == 0}
-		for _, target := range targets {
-			marker.Offers = append(marker.Offers, target.Encode())
-		}
-		e.writeFetchMarker(marker)
+		e.writeFetchMarker(newServerMarker(r.ID, remote.Peer.Name, targets))
 	}
 }
 
@@ -84,16 +84,61 @@ func (e *Engine) replayFetchMarkers(markers []*pb.FetchMarker) error {
 		case !e.recovery.HasReplayed():
 			e.restoreFetchMarker(r, marker)
 			e.writeFetchMarker(marker)
-		case marker.IsDeleted:
-		case marker.IsServer:
-			remote := e.ensureOrigin(r, marker.Subject)
-			remote.RestoreControlOffers(append(remote.ListUnmetControlOffers(), e.decodeOffers(marker)...))
-			e.writeUnmetOffers(r)
 		default:
-			e.setFetchedAdmission(r, marker.Subject, true)
+			e.addFetchMarker(r, marker)
+			e.writeUnmetOffers(r)
 		}
 	}
 	return nil
+}
+
+func (e *Engine) addFetchMarker(r *room, marker *pb.FetchMarker) {
+	switch {
+	case marker.IsDeleted:
+	case marker.IsServer:
+		remote := e.ensureOrigin(r, marker.Subject)
+		remote.RestoreControlOffers(append(remote.ListUnmetControlOffers(), e.decodeOffers(marker)...))
+	default:
+		e.setFetchedAdmission(r, marker.Subject, true)
+	}
+}
+
+// listFetchMarkers returns what tells a peer, which may copy the fetched part from this server, that the rest is missing.
+func (r *room) listFetchMarkers(includesUsers bool) (markers []*pb.FetchMarker) {
+	for serverName, targets := range r.writtenOffers {
+		if r.getState().HasModerator(serverName) {
+			markers = append(markers, newServerMarker("", serverName, targets))
+		}
+	}
+	for userID := range r.fetchedAdmissions {
+		if !includesUsers || len(markers) == 0 || len(markers) >= maxSharedMarkerCount {
+			break
+		}
+		markers = append(markers, &pb.FetchMarker{Subject: userID})
+	}
+	return markers
+}
+
+// adoptFetchMarkers takes the markers of a summary. False ones can delay only the users whom a backlog or the sender's own
+// answer to a bootstrap admits, and only until the named server sends a summary.
+func (e *Engine) adoptFetchMarkers(r *room, sender *replication.Origin, markers []*pb.FetchMarker) {
+	for _, marker := range markers {
+		isTrusted := sender.IsBootstrapSource() && len(r.fetchedAdmissions) < maxSharedMarkerCount
+		if marker.IsServer {
+			isTrusted = (sender.IsParticipant || sender.IsBootstrapSource()) && marker.Subject != e.options.ServerName && e.options.Directory.IsActive(marker.Subject)
+		}
+		if isTrusted {
+			e.addFetchMarker(r, marker)
+		}
+	}
+}
+
+func newServerMarker(roomID, serverName string, targets []stream.Watermark) *pb.FetchMarker {
+	marker := &pb.FetchMarker{RoomId: roomID, Subject: serverName, IsServer: true, IsDeleted: len(targets) == 0}
+	for _, target := range targets {
+		marker.Offers = append(marker.Offers, target.Encode())
+	}
+	return marker
 }
 
 // restoreFetchMarker applies marker to memory only.

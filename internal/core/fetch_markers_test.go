@@ -1,11 +1,15 @@
 package core
 
 import (
+	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -74,4 +78,51 @@ func TestModeratorsInviteOutlastsARestartDuringAnInterruptedFetch(t *testing.T) 
 			t.Errorf("the invited guest's join failed with %v, expected nil", err)
 		}
 	})
+}
+
+// Server d can get the backlog only from b, which has fetched the unban of d's guest but not the later ban.
+func TestInterruptedFetchAdmitsNobodyOnAnotherServer(t *testing.T) {
+	for _, kind := range []string{"bootstrap for the guest", "bootstrap for another user", "participant"} {
+		t.Run(kind, func(t *testing.T) {
+			runFederation(t, []string{"a", "b", "d"}, func(f *testFederation) {
+				a, b, d, roomID := f.servers["a"], f.servers["b"], f.servers["d"], f.shareRoom("a", "b")
+				if kind == "participant" {
+					must(0, d.joinRoom("u", roomID))
+				}
+				a.applyMemberAction("owner", roomID, "@guest:d", requests.ActionBan)
+				time.Sleep(time.Second)
+				b.isolate()
+				d.isolate()
+				a.applyMemberAction("owner", roomID, "@guest:d", requests.ActionUnban)
+				a.applyMemberAction("owner", roomID, "@invited:d", requests.ActionInvite)
+				for index := range 4000 {
+					must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", fmt.Sprintf("@u%d:a", index), requests.ActionBan, strings.Repeat("x", limits.MaxReasonSize)))
+				}
+				a.applyMemberAction("owner", roomID, "@guest:d", requests.ActionBan)
+				f.connect("a", "b")
+				link := f.getLink("b", "a")
+				link.configure(func() {
+					link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetHistoryRequest() != nil }
+				})
+				time.Sleep(3 * time.Second)
+				a.crash()
+				time.Sleep(time.Minute)
+				f.connect("b", "d")
+				time.Sleep(20 * time.Second)
+				if kind == "bootstrap for another user" {
+					must(0, d.joinRoom("other", roomID))
+				}
+				for range 2 {
+					expectErrorCode(f.t, d.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "")
+					d.restart()
+					time.Sleep(20 * time.Second)
+				}
+				must(0, d.joinRoom("other", roomID))
+				a.start()
+				time.Sleep(20 * time.Second)
+				expectErrorCode(f.t, d.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+				must(0, d.joinRoom("invited", roomID))
+			})
+		})
+	}
 }

@@ -41,7 +41,7 @@ func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*e
 		if received.Stream.Class != event.ClassControl || received.Body.Sequence <= r.GetWatermark(received.Stream).Complete {
 			continue
 		}
-		if userID, isAdmission := e.classifyAdmission(received.Body); isAdmission && r.Own.IsParticipant && (r.IsFetchingControlEvents() || !sender.HasSummary()) {
+		if userID, isAdmission := classifyAdmission(received.Body); isAdmission && r.Own.IsParticipant && (r.IsFetchingControlEvents() || !sender.HasSummary()) {
 			e.extendHeal(r, sender.Peer)
 			e.setFetchedAdmission(r, userID, true)
 		} else if received.Stream.Origin != sender.Peer.Name || e.now.Sub(sender.Entries.GetConfirmedAt()) > maxCurrentConfirmationAge {
@@ -54,10 +54,10 @@ func (e *Engine) observeBacklog(r *room, sender *replication.Origin, events []*e
 }
 
 // classifyAdmission returns the key of room.fetchedAdmissions for body, if it has one.
-func (e *Engine) classifyAdmission(body *pb.Event) (userID string, isAdmission bool) {
+func classifyAdmission(body *pb.Event) (userID string, isAdmission bool) {
 	if member := body.GetMember(); member != nil {
 		isAdmission = member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE || body.Intent == pb.Intent_INTENT_UNBAN
-		return member.UserId, isAdmission && event.GetServerName(member.UserId) == e.options.ServerName
+		return member.UserId, isAdmission
 	}
 	return "", body.GetJoinRules().GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC
 }
@@ -121,7 +121,7 @@ func (r *room) isAwaitingSummary() bool {
 
 // observeLiveEvent lets a moderator's new invite, unban or unlock admit without the backlog, as it does on a server that is cut off.
 func (e *Engine) observeLiveEvent(r *room, body *pb.Event) {
-	userID, isAdmission := e.classifyAdmission(body)
+	userID, isAdmission := classifyAdmission(body)
 	if !isAdmission || !r.fetchedAdmissions[userID] {
 		return
 	}
@@ -141,7 +141,8 @@ func (r *room) checkFetchedAdmission(userID string) error {
 
 // advanceFetchedAdmissions reports whether the backlog of r.fetchedAdmissions is still incomplete.
 func (r *room) advanceFetchedAdmissions() bool {
-	if r.fetchedAdmissions != nil && r.heal == nil && r.engine.recovery.HasReplayed() && !r.hasPendingReplay() && !r.lacksControlEvents() && !r.control.HasWork() {
+	isReceiving := r.heal != nil || !r.engine.recovery.HasReplayed() || r.hasPendingReplay() || r.IsBootstrapping()
+	if r.fetchedAdmissions != nil && !isReceiving && !r.lacksControlEvents() && !r.control.HasWork() {
 		for userID := range r.fetchedAdmissions {
 			r.engine.setFetchedAdmission(r, userID, false)
 		}
@@ -153,6 +154,7 @@ func (r *room) advanceFetchedAdmissions() bool {
 
 // advanceHeal reports whether the heal goes on, or its backlog is still incomplete.
 func (e *Engine) advanceHeal(r *room) bool {
+	defer e.replication.ResumeGuests(r.Room)
 	heal := r.heal
 	if heal == nil {
 		return r.advanceFetchedAdmissions()

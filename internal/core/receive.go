@@ -154,6 +154,7 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 	}
 	if r != nil && r.isCreated() {
 		e.dropProvisionalRanges(r, e.ensureOrigin(r, p.Name), summary.WatermarksByOrigin[p.Name])
+		e.adoptFetchMarkers(r, e.ensureOrigin(r, p.Name), summary.FetchMarkers)
 	}
 	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
 	if r != nil {
@@ -168,6 +169,7 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 func (e *Engine) applyOriginInput(r *room, o *replication.Origin, body any) {
 	switch body := body.(type) {
 	case inbound.SummaryChanges:
+		e.adoptFetchMarkers(r, o, body.FetchMarkers)
 		e.replication.HandleSummaryChanges(o, body.SummaryChanges, body.WatermarksByOrigin)
 	case inbound.Absences:
 		e.replication.SetAbsences(o, body.Absences)

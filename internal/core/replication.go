@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
@@ -143,9 +144,20 @@ func (h roomHistory) BuildReadFilter(serverName string) (func(*event.Event) bool
 func (h roomHistory) IsSuspended(serverName string) bool {
 	return h.room.control.Usage.IsSuspended(serverName)
 }
-func (h roomHistory) AuthorizeJoin(userID string) error { return h.room.authorizeJoin(userID) }
-func (h roomHistory) HasMissingParents() bool           { return h.room.control.HasMissingParents() }
-func (h roomHistory) IsResolving() bool                 { return h.room.control.HasWork() }
+func (h roomHistory) AuthorizeJoin(userID string) error {
+	return cmp.Or(h.room.authorizeJoin(userID), h.room.checkFetchedAdmission(userID))
+}
+
+func (h roomHistory) DeferJoin(userID string) bool {
+	return h.room.checkFetchedAdmission(userID) != nil && h.room.DeferDecision()
+}
+
+func (h roomHistory) ListFetchMarkers(includesUsers bool) []*pb.FetchMarker {
+	return h.room.listFetchMarkers(includesUsers)
+}
+
+func (h roomHistory) HasMissingParents() bool { return h.room.control.HasMissingParents() }
+func (h roomHistory) IsResolving() bool       { return h.room.control.HasWork() }
 
 func (h roomHistory) IsStateIncomplete() bool {
 	return h.room.checkIdle() != nil || h.room.hasPendingReplay() || h.room.isAwaitingControlEvents()

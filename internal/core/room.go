@@ -32,7 +32,7 @@ type room struct {
 	replay *roomReplay
 	// heal is nil unless a backlog of control events is arriving.
 	heal *roomHeal
-	// fetchedAdmissions has the local users whom a part of an incomplete backlog invites or unbans, and "" if one unlocks the room.
+	// fetchedAdmissions has the users whom a part of an incomplete backlog invites or unbans, and "" if one unlocks the room.
 	fetchedAdmissions map[string]bool
 	// writtenOffers has the offers of the stored fetch markers, by server name.
 	writtenOffers map[string][]stream.Watermark

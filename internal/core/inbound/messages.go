@@ -65,7 +65,7 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 		return r.handleSummary(body.Summary)
 	case *pb.ReplicationMessage_SummaryChanges:
 		watermarks, err := r.decodeWatermarks(body.SummaryChanges.Marks)
-		if err != nil {
+		if err = errors.Join(err, validateFetchMarkers(body.SummaryChanges.FetchMarkers)); err != nil {
 			return err
 		}
 		return r.addInput(SummaryChanges{body.SummaryChanges, watermarks})
@@ -136,7 +136,7 @@ func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 		// then expire, and the link goes on serving the other rooms.
 		return r.addInput(Refusal{})
 	}
-	if err != nil {
+	if err = errors.Join(err, validateFetchMarkers(summary.FetchMarkers)); err != nil {
 		return err
 	}
 	if summary.EnteringUserId != "" && (event.ValidateUserID(summary.EnteringUserId) != nil || event.GetServerName(summary.EnteringUserId) != r.PeerName) {
@@ -157,4 +157,22 @@ func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 		return err
 	}
 	return r.addInput(Summary{summary, watermarks})
+}
+
+func validateFetchMarkers(markers []*pb.FetchMarker) error {
+	isRepeated := make(map[string]bool)
+	for _, marker := range markers {
+		_, err := stream.DecodeWatermarks(marker.Offers)
+		if !marker.IsServer && marker.Subject != "" {
+			err = errors.Join(err, event.ValidateUserID(marker.Subject))
+		}
+		if isRepeated[marker.Subject] || slices.ContainsFunc(marker.Offers, (*pb.StreamMark).GetIsCallStream) {
+			err = errors.New("its subject is repeated, or its offers name a call stream")
+		}
+		if err != nil {
+			return fmt.Errorf("fetch marker %.80q: %w", marker.Subject, err)
+		}
+		isRepeated[marker.Subject] = true
+	}
+	return nil
 }

@@ -103,6 +103,16 @@ func (state *bootstrap) getUserFor(remote *Origin) string {
 // IsJoining reports whether a bootstrap has admitted users whose joins are not attached yet. BootstrapRoom must wait for that.
 func (r *Room) IsJoining() bool { return r.bootstrap != nil && r.bootstrap.phase == bootstrapJoining }
 
+// IsBootstrapping reports whether a bootstrap has yet to commit its joins.
+func (r *Room) IsBootstrapping() bool {
+	return r.bootstrap != nil && r.bootstrap.phase != bootstrapConfirming
+}
+
+// IsBootstrapSource reports whether such a bootstrap has asked o for the room.
+func (o *Origin) IsBootstrapSource() bool {
+	return o.Room.IsBootstrapping() && o.Room.bootstrap.getUserFor(o) != ""
+}
+
 // BootstrapRoom fetches a room of which the server is no resident, on behalf of userID. A BootstrapResult returns request.
 func (m *Machine) BootstrapRoom(r *Room, userID string, request any) {
 	if r.bootstrap != nil && r.bootstrap.phase != bootstrapFetching {
@@ -153,7 +163,8 @@ func (m *Machine) askServer(r *Room, p *Peer) {
 // admitGuest lets a bootstrapping server read the room if userID, on whose behalf it asks, may join.
 func (m *Machine) admitGuest(guest *Origin, userID string) {
 	r := guest.Room
-	if r.history.IsStateIncomplete() {
+	guest.waitingUserID = ""
+	if r.history.IsStateIncomplete() || r.history.DeferJoin(userID) {
 		guest.waitingUserID, r.hasWaitingGuest = userID, true
 		return
 	}
@@ -179,17 +190,24 @@ func (m *Machine) admitGuest(guest *Origin, userID string) {
 // HandleGraphChange must be called after each job of the room's control graph. It continues the bootstraps that
 // waited for the resolved state.
 func (m *Machine) HandleGraphChange(r *Room) {
+	m.ResumeGuests(r)
+	m.checkBootstrap(r)
+	m.MarkDirty(r)
+}
+
+// ResumeGuests decides again on the bootstrapping servers whose admission waits.
+func (m *Machine) ResumeGuests(r *Room) {
 	if r.hasWaitingGuest {
 		r.hasWaitingGuest = false
 		for _, guest := range r.ListRemoteOrigins() {
-			if userID := guest.waitingUserID; userID != "" {
-				guest.waitingUserID = ""
+			if guest.IsParticipant {
+				guest.waitingUserID = "" // Another resident has admitted it.
+			} else if userID := guest.waitingUserID; userID != "" {
 				m.admitGuest(guest, userID)
 			}
 		}
+		m.MarkDirty(r)
 	}
-	m.checkBootstrap(r)
-	m.MarkDirty(r)
 }
 
 func (m *Machine) observeBootstrapSummary(sender *Origin, watermarks map[string][]stream.Watermark, isAnswer bool) {
@@ -378,6 +396,7 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 		if !hasWaiters {
 			return false
 		}
+		state.userID = state.waiters[0].userID
 	}
 	switch {
 	case m.now < state.announceAt:

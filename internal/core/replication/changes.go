@@ -36,7 +36,7 @@ func (m *Machine) runPeriodicComparison(r *Room) {
 		m.compareRoom(r)
 		return
 	}
-	changes := &pb.SummaryChanges{MarksDigest: r.computeWatermarksDigest(), RosterDigest: r.Roster.GetDigest()}
+	changes := &pb.SummaryChanges{MarksDigest: r.computeWatermarksDigest(), RosterDigest: r.Roster.GetDigest(), FetchMarkers: r.history.ListFetchMarkers(false)}
 	for position := range changed {
 		changes.Marks = append(changes.Marks, position.GetWatermark().Encode())
 	}

@@ -55,6 +55,9 @@ func (o *Origin) RestoreControlOffers(targets []stream.Watermark) {
 	offers := slices.DeleteFunc(o.interruptedOffers, func(offer historyOffer) bool { return offer.stream.Class == event.ClassControl })
 	for _, target := range targets {
 		index := slices.IndexFunc(offers, func(offer historyOffer) bool { return offer.stream == target.Stream })
+		if index < 0 && len(offers) >= maxOfferCount {
+			continue
+		}
 		if index < 0 {
 			index, offers = len(offers), append(offers, historyOffer{stream: target.Stream, isBacklog: true})
 		}

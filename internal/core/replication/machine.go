@@ -50,6 +50,10 @@ type History interface {
 	// IsWithheld reports whether the server's release cannot decode the room's events.
 	IsWithheld(serverName string) bool
 	AuthorizeJoin(userID string) error
+	// DeferJoin reports whether a backlog that is arriving may change the result of AuthorizeJoin. ResumeGuests follows.
+	DeferJoin(userID string) bool
+	// ListFetchMarkers returns the fetch_markers of a summary.
+	ListFetchMarkers(includesUsers bool) []*pb.FetchMarker
 	HasMissingParents() bool
 	ListMissingParents(serverName string, countLimit int) [][]byte
 	// IsResolving reports whether stored events are still being attached.

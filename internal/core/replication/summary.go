@@ -42,7 +42,7 @@ func (r *Room) encodeWatermarks() (watermarks []*pb.StreamMark) {
 func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary) {
 	summary.RosterDigest, summary.ForwardedRenewals = recipient.Room.Roster.GetDigest(), m.listForwardedRenewals(recipient)
 	summary.Absences = recipient.Room.Own.Entries.GetAbsences().Encode()
-	summary.AcceptsChanges = true
+	summary.AcceptsChanges, summary.FetchMarkers = true, recipient.Room.history.ListFetchMarkers(!recipient.IsParticipant)
 	summary.RefusedOrigins, recipient.refusedOrigins = recipient.refusedOrigins, nil
 	if summary.IsAnswer {
 		summary.MemberCount = uint32(recipient.Room.Roster.Len() - recipient.Entries.CountShown())

@@ -73,6 +73,8 @@ func (*transcript) IsSuspended(string) bool                               { retu
 func (s *transcript) AuthorizeJoin(string) error                          { return s.joinError }
 func (*transcript) HasMissingParents() bool                               { return false }
 func (*transcript) ListMissingParents(string, int) [][]byte               { return nil }
+func (*transcript) DeferJoin(string) bool                                 { return false }
+func (*transcript) ListFetchMarkers(bool) []*pb.FetchMarker               { return nil }
 func (s *transcript) IsStateIncomplete() bool                             { return s.progress == GraphBusy }
 func (*transcript) IsResolving() bool                                     { return false }
 func (s *transcript) GetBootstrapProgress(string, bool) BootstrapProgress { return s.progress }

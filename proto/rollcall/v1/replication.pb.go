@@ -866,8 +866,10 @@ type RoomSummary struct {
 	// The origins whose forwarded renewals the sender refuses as too old. The receiver hides their members too,
 	// unless it hears them. Only in a room of version 3.
 	RefusedOrigins []string `protobuf:"bytes,11,rep,name=refused_origins,json=refusedOrigins,proto3" json:"refused_origins,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set while the sender has only a part of a backlog. Markers of users go only to a server outside the room.
+	FetchMarkers  []*FetchMarker `protobuf:"bytes,20,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoomSummary) Reset() {
@@ -977,14 +979,23 @@ func (x *RoomSummary) GetRefusedOrigins() []string {
 	return nil
 }
 
+func (x *RoomSummary) GetFetchMarkers() []*FetchMarker {
+	if x != nil {
+		return x.FetchMarkers
+	}
+	return nil
+}
+
 // SummaryChanges replaces a periodic RoomSummary in a room with many streams. It states nothing for renewals.
 type SummaryChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The streams of other servers that have changed since the sender's previous comparison.
 	Marks []*StreamMark `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
 	// The XOR of the SHA-256 of each encoded mark of a whole summary.
-	MarksDigest   []byte `protobuf:"bytes,2,opt,name=marks_digest,json=marksDigest,proto3" json:"marks_digest,omitempty"`
-	RosterDigest  uint64 `protobuf:"fixed64,3,opt,name=roster_digest,json=rosterDigest,proto3" json:"roster_digest,omitempty"`
+	MarksDigest  []byte `protobuf:"bytes,2,opt,name=marks_digest,json=marksDigest,proto3" json:"marks_digest,omitempty"`
+	RosterDigest uint64 `protobuf:"fixed64,3,opt,name=roster_digest,json=rosterDigest,proto3" json:"roster_digest,omitempty"`
+	// As in RoomSummary.
+	FetchMarkers  []*FetchMarker `protobuf:"bytes,20,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1049,13 @@ func (x *SummaryChanges) GetRosterDigest() uint64 {
 		return x.RosterDigest
 	}
 	return 0
+}
+
+func (x *SummaryChanges) GetFetchMarkers() []*FetchMarker {
+	if x != nil {
+		return x.FetchMarkers
+	}
+	return nil
 }
 
 // Renewal says that, in every room summarised on this link, the receiver has been sent each event
@@ -2132,7 +2150,7 @@ func (x *WriteValue) GetValue() uint64 {
 type FetchMarker struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
-	// With `is_server`, a peer that has more of the backlog. Otherwise a local user whom the fetched part invites or
+	// With `is_server`, a peer that has more of the backlog. Otherwise a user whom the fetched part invites or
 	// unbans, or empty if that part unlocks the room.
 	Subject  string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	IsServer bool   `protobuf:"varint,3,opt,name=is_server,json=isServer,proto3" json:"is_server,omitempty"`
@@ -2834,7 +2852,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0eis_call_stream\x18\x03 \x01(\bR\fisCallStream\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12/\n" +
 	"\x13checkpoint_sequence\x18\x05 \x01(\x04R\x12checkpointSequence\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xe8\x03\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\"\xa7\x04\n" +
 	"\vRoomSummary\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fneeds_answer\x18\x02 \x01(\bR\vneedsAnswer\x12(\n" +
@@ -2847,11 +2865,13 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0faccepts_changes\x18\t \x01(\bR\x0eacceptsChanges\x12!\n" +
 	"\fmember_count\x18\n" +
 	" \x01(\rR\vmemberCount\x12'\n" +
-	"\x0frefused_origins\x18\v \x03(\tR\x0erefusedOrigins\"\x87\x01\n" +
+	"\x0frefused_origins\x18\v \x03(\tR\x0erefusedOrigins\x12=\n" +
+	"\rfetch_markers\x18\x14 \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\"\xc6\x01\n" +
 	"\x0eSummaryChanges\x12-\n" +
 	"\x05marks\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\x12!\n" +
 	"\fmarks_digest\x18\x02 \x01(\fR\vmarksDigest\x12#\n" +
-	"\rroster_digest\x18\x03 \x01(\x06R\frosterDigest\"\xb5\x02\n" +
+	"\rroster_digest\x18\x03 \x01(\x06R\frosterDigest\x12=\n" +
+	"\rfetch_markers\x18\x14 \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\"\xb5\x02\n" +
 	"\aRenewal\x12\x18\n" +
 	"\bas_of_us\x18\x01 \x01(\x03R\x06asOfUs\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\fR\vincarnation\x12A\n" +
@@ -3075,36 +3095,38 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	5,  // 25: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
 	11, // 26: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
 	9,  // 27: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	5,  // 28: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	10, // 29: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	10, // 30: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	15, // 31: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	5,  // 32: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	20, // 33: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	33, // 34: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	33, // 35: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	30, // 36: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	25, // 37: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	26, // 38: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	28, // 39: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	3,  // 40: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	4,  // 41: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	24, // 42: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	23, // 43: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	5,  // 44: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	34, // 45: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	27, // 46: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	26, // 47: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	27, // 48: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	34, // 49: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	23, // 50: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	29, // 51: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	31, // 52: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	24, // 28: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	5,  // 29: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	24, // 30: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	10, // 31: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	10, // 32: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 33: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	5,  // 34: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	20, // 35: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	33, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	33, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	30, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	25, // 39: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	26, // 40: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	28, // 41: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	3,  // 42: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	4,  // 43: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	24, // 44: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	23, // 45: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	5,  // 46: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	34, // 47: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	27, // 48: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	26, // 49: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	27, // 50: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	34, // 51: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	23, // 52: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	29, // 53: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	31, // 54: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
