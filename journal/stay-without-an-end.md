@@ -1,6 +1,6 @@
 # A stay without an end after retention
 
-**Found by** a model tester, as a lead, and reproduced by a model developer on three real servers. It is not fixed.
+**Found by** a model tester, as a lead, and reproduced by a model developer on three real servers.
 
 A peer stored a join and was stopped. The user left, the clocks advanced, and the peer started again.
 
@@ -12,11 +12,9 @@ A peer stored a join and was stopped. The user left, the clocks advanced, and th
 
 **Cause.** The origin's deleted range ends the membership on the peer, but exports list only signed events.
 
-**Why it is open.** The time of the leave is gone with its last copy, so an export can at best say that the stay has ended. Neither design below was built.
+**Fix.** The time of the leave is gone with its last copy, so an export can only say that the stay has ended. A stored event in a final deleted range shows that, also in an old store.
+Both export methods now mark such a stay, and the commands give it the `leave_reason` `unknown`. Deleting the join with the range was rejected: one server's short period would delete attendance that another has chosen to keep.
 
-| Design | Obstacle |
-| --- | --- |
-| Delete the join with the range | One server's short period would delete attendance that another has chosen to keep |
-| Mark the row as ended at an unknown time | It needs a new field in both export methods, and a record of the entries that a range has ended. `history` could not verify it. This is the one to try |
+**Cost.** `history` cannot verify that mark. A program that ignores the new fields still sees a join without a leave.
 
-**Test.** `test/known-issues/stay-without-an-end`, which is expected to fail.
+**Test.** `TestExportShowsTheEndOfAStayThatItsOriginHasDeleted` in `test/`.

@@ -32,7 +32,7 @@ type attendanceRow struct {
 	hasJoined bool
 }
 
-// attendanceRecord derives attendance from a room's events, in any order. It reads only signed
+// attendanceRecord derives attendance from a room's events, in any order. Except in markEnded, it reads only signed
 // bytes, so the server that lists the events cannot alter another server's rows.
 type attendanceRecord struct {
 	roomID    string
@@ -84,6 +84,16 @@ func (r *attendanceRecord) addEvent(signed *pb.SignedEvent) error {
 	}
 	r.rows[verified.MembershipID] = row
 	return nil
+}
+
+// markEnded records the listing server's word that a membership of the added events has ended. A signed leave overrides it.
+func (r *attendanceRecord) markEnded(membershipID []byte) {
+	var id event.MembershipID
+	copy(id[:], membershipID)
+	if row, isListed := r.rows[id]; isListed && row.LeaveReason == "" {
+		row.LeaveReason = "unknown"
+		r.rows[id] = row
+	}
 }
 
 func (r *attendanceRecord) getEventCount() int { return len(r.predecessors) }

@@ -39,6 +39,9 @@ func (c *historyCommand) Run(ctx context.Context, console *Console) error {
 			if err := record.addEvent(listed.SignedEvent); err != nil {
 				return fmt.Errorf("verify against directory version %d: %w", trusted.GetVersion(), err)
 			}
+			if listed.IsDeletedByOrigin {
+				record.markEnded(listed.MembershipId)
+			}
 		}
 		request.PageToken = page.NextPageToken
 		if len(request.PageToken) == 0 {

@@ -99,6 +99,11 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console) error {
 				applicationData[id] = append(applicationData[id], text)
 			}
 		}
+		for _, id := range page.DeletedMembershipIds {
+			for _, record := range records {
+				record.markEnded(id)
+			}
+		}
 		similarUserID = cmp.Or(similarUserID, page.SimilarUserId)
 		request.PageToken = page.NextPageToken
 		if len(request.PageToken) == 0 {

@@ -81,6 +81,8 @@ func describeRoom(ctx context.Context, source *store.Store, room store.RoomHash,
 // UserEventPage is a result of ListUserEvents.
 type UserEventPage struct {
 	Events []*event.Event
+	// IsDeletedByOrigin has the memberships of Events whose stays their origin has deleted.
+	IsDeletedByOrigin map[event.MembershipID]bool
 	// NextToken is nil on the last page.
 	NextToken []byte
 	// SimilarUserID is a user with events whose ID differs only in case or encoding.
@@ -92,6 +94,7 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 	if err := validatePageToken(pageToken); err != nil {
 		return page, err
 	}
+	page.IsDeletedByOrigin = map[event.MembershipID]bool{}
 	scannedCount, foldedID := 0, event.FoldUserID(userIDs[0])
 	err = scanRooms(source, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
 		err := scanStreams(ctx, source, room, groupCallStreams(positions)[event.GetServerName(userIDs[0])], func(scanned *event.Event) bool {
@@ -99,6 +102,9 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 			switch sender := scanned.Body.Sender; {
 			case slices.Contains(userIDs, sender):
 				page.Events = append(page.Events, scanned)
+				if stream.Set(positions).HasFinalDeletion(scanned) {
+					page.IsDeletedByOrigin[scanned.MembershipID] = true
+				}
 			case event.FoldUserID(sender) == foldedID:
 				page.SimilarUserID = sender
 			}

@@ -132,6 +132,10 @@ func (s adminService) ListUserEvents(ctx context.Context, request *pb.ListUserEv
 	response := &pb.ListUserEventsResponse{NextPageToken: page.NextToken, SimilarUserId: page.SimilarUserID}
 	for _, listed := range page.Events {
 		response.Events = append(response.Events, listed.Signed)
+		if page.IsDeletedByOrigin[listed.MembershipID] {
+			delete(page.IsDeletedByOrigin, listed.MembershipID)
+			response.DeletedMembershipIds = append(response.DeletedMembershipIds, listed.MembershipID[:])
+		}
 	}
 	return response, err
 }

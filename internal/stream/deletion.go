@@ -99,6 +99,12 @@ func (s Set) FindDeletion(stream event.Stream) *Deletion {
 	return nil
 }
 
+// HasFinalDeletion reports whether a range that is not provisional contains stored. Its stay has then ended.
+func (s Set) HasFinalDeletion(stored *event.Event) bool {
+	ranges := s.FindDeletion(stored.Stream).listRangesAfter(stored.Body.Sequence - 1)
+	return len(ranges) > 0 && ranges[0].First <= stored.Body.Sequence && !ranges[0].IsProvisional
+}
+
 // skipDeleted advances Complete over deleted events.
 func (p *Position) skipDeleted() {
 	if skipped := p.Deletion.Skip(p.Complete); skipped > p.Complete {

@@ -138,11 +138,10 @@ func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsRes
 	if err != nil {
 		return response
 	}
-	if len(request.PageToken) == 0 {
-		positions, err := s.host.GetStore().ListPositions(store.HashRoomID(request.RoomId))
-		s.host.CheckStore(err)
-		response.HasDeletedEvents = slices.ContainsFunc(positions, func(position *stream.Position) bool { return position.Deletion.HasRangeAfter(0) })
-	}
+	positions, err := s.host.GetStore().ListPositions(store.HashRoomID(request.RoomId))
+	s.host.CheckStore(err)
+	deletions := stream.Set(slices.DeleteFunc(positions, func(position *stream.Position) bool { return !position.Deletion.HasRangeAfter(0) }))
+	response.HasDeletedEvents = len(request.PageToken) == 0 && len(deletions) > 0
 	storedCount := len(events)
 	events, err = retention.OmitErasedEvents(s.host.GetStore(), events)
 	s.host.CheckStore(err)
@@ -150,7 +149,7 @@ func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsRes
 	for _, listed := range events {
 		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.Signed, Event: listed.Body}
 		if listed.Stream.Class == event.ClassCall {
-			item.MembershipId = listed.MembershipID[:]
+			item.MembershipId, item.IsDeletedByOrigin = listed.MembershipID[:], deletions.HasFinalDeletion(listed)
 		}
 		response.Events = append(response.Events, item)
 	}

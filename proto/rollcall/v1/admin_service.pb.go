@@ -1393,8 +1393,10 @@ type ListUserEventsResponse struct {
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	// Another user with stays, whose ID differs only in case or encoding.
 	SimilarUserId string `protobuf:"bytes,3,opt,name=similar_user_id,json=similarUserId,proto3" json:"similar_user_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The memberships in `events` whose stays their origin has deleted. They have ended, even if no leave is listed.
+	DeletedMembershipIds [][]byte `protobuf:"bytes,4,rep,name=deleted_membership_ids,json=deletedMembershipIds,proto3" json:"deleted_membership_ids,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ListUserEventsResponse) Reset() {
@@ -1446,6 +1448,13 @@ func (x *ListUserEventsResponse) GetSimilarUserId() string {
 		return x.SimilarUserId
 	}
 	return ""
+}
+
+func (x *ListUserEventsResponse) GetDeletedMembershipIds() [][]byte {
+	if x != nil {
+		return x.DeletedMembershipIds
+	}
+	return nil
 }
 
 type EraseUserRequest struct {
@@ -2518,11 +2527,12 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x15ListUserEventsRequest\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\x9a\x01\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\"\xd0\x01\n" +
 	"\x16ListUserEventsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12&\n" +
-	"\x0fsimilar_user_id\x18\x03 \x01(\tR\rsimilarUserId\"+\n" +
+	"\x0fsimilar_user_id\x18\x03 \x01(\tR\rsimilarUserId\x124\n" +
+	"\x16deleted_membership_ids\x18\x04 \x03(\fR\x14deletedMembershipIds\"+\n" +
 	"\x10EraseUserRequest\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\"b\n" +
 	"\x11EraseUserResponse\x12.\n" +

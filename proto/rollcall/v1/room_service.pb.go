@@ -1910,9 +1910,11 @@ type HistoryEvent struct {
 	// `signed_event.body`, decoded.
 	Event *Event `protobuf:"bytes,3,opt,name=event,proto3" json:"event,omitempty"`
 	// Set for call entries and leaves.
-	MembershipId  []byte `protobuf:"bytes,4,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MembershipId []byte `protobuf:"bytes,4,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
+	// The event's origin has deleted this stay. So the stay has ended, even if no leave is listed.
+	IsDeletedByOrigin bool `protobuf:"varint,5,opt,name=is_deleted_by_origin,json=isDeletedByOrigin,proto3" json:"is_deleted_by_origin,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HistoryEvent) Reset() {
@@ -1971,6 +1973,13 @@ func (x *HistoryEvent) GetMembershipId() []byte {
 		return x.MembershipId
 	}
 	return nil
+}
+
+func (x *HistoryEvent) GetIsDeletedByOrigin() bool {
+	if x != nil {
+		return x.IsDeletedByOrigin
+	}
+	return false
 }
 
 var File_rollcall_v1_room_service_proto protoreflect.FileDescriptor
@@ -2088,12 +2097,13 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x19.rollcall.v1.HistoryEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12#\n" +
 	"\ris_restricted\x18\x03 \x01(\bR\fisRestricted\x12,\n" +
-	"\x12has_deleted_events\x18\x04 \x01(\bR\x10hasDeletedEvents\"\xb5\x01\n" +
+	"\x12has_deleted_events\x18\x04 \x01(\bR\x10hasDeletedEvents\"\xe6\x01\n" +
 	"\fHistoryEvent\x12\x19\n" +
 	"\bevent_id\x18\x01 \x01(\fR\aeventId\x12;\n" +
 	"\fsigned_event\x18\x02 \x01(\v2\x18.rollcall.v1.SignedEventR\vsignedEvent\x12(\n" +
 	"\x05event\x18\x03 \x01(\v2\x12.rollcall.v1.EventR\x05event\x12#\n" +
-	"\rmembership_id\x18\x04 \x01(\fR\fmembershipId*]\n" +
+	"\rmembership_id\x18\x04 \x01(\fR\fmembershipId\x12/\n" +
+	"\x14is_deleted_by_origin\x18\x05 \x01(\bR\x11isDeletedByOrigin*]\n" +
 	"\bRoomView\x12\x19\n" +
 	"\x15ROOM_VIEW_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ROOM_VIEW_SETTINGS\x10\x01\x12\x1e\n" +

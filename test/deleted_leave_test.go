@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package test
 
 import (
@@ -16,6 +14,7 @@ import (
 )
 
 func TestExportShowsTheEndOfAStayThatItsOriginHasDeleted(t *testing.T) {
+	t.Parallel()
 	servers, offsetFile := launchFederation(t, 3).Servers, filepath.Join(t.TempDir(), "offset")
 	for index, dayCount := range []int{2, 0, 2} {
 		restartWithConfig(t, servers[index], func(c *config.Config) { c.Retention.CallEventDays, c.Debug.WallClockOffsetFile = dayCount, offsetFile })
@@ -24,8 +23,8 @@ func TestExportShowsTheEndOfAStayThatItsOriginHasDeleted(t *testing.T) {
 	exportUser := func(server *cluster.Server, user string) string {
 		return newServerShell(t, server).runCommand("user", "export", home.FormatUserID(user), "--format", "json")
 	}
-	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
-	newServerShell(t, peer).runCommand("room", "join", roomID, "--as", "reader")
+	roomID := newServerShell(t, peer).runCommand("room", "create", "--public", "--as", "reader")
+	newServerShell(t, home).runCommand("room", "join", roomID, "--as", "owner")
 	call, err := newDevice(t, home, "alice", "phone").Join(newStepContext(t), roomID, client.JoinOptions{})
 	requireSuccess(t, err)
 	defer call.Close()
@@ -45,7 +44,16 @@ func TestExportShowsTheEndOfAStayThatItsOriginHasDeleted(t *testing.T) {
 	requireSuccess(t, peer.Restart(newStepContext(t)))
 	visitCall(t, home, "later", roomID, "")
 	waitUntil(t, stepTimeout, func() error { return checkContains(exportUser(peer, "later"), "leave_reason") })
-	if export := exportUser(peer, "alice"); strings.Contains(export, "joined_at") && !strings.Contains(export, "leave_reason") {
-		t.Errorf("the peer exports an ended stay as running: %s", export)
+	if export := exportUser(peer, "alice"); !strings.Contains(export, `"leave_reason": "unknown"`) || strings.Contains(export, "left_at") {
+		t.Errorf("the peer exports %s, expected a stay that ended at an unknown time", export)
+	}
+	running, err := newDevice(t, home, "bob", "phone").Join(newStepContext(t), roomID, client.JoinOptions{})
+	requireSuccess(t, err)
+	defer running.Close()
+	waitUntil(t, stepTimeout, func() error { return checkContains(exportUser(peer, "bob"), "joined_at") })
+	token, err := peer.IssueToken("reader")
+	requireSuccess(t, err)
+	if history := newServerShell(t, peer).runCommand("history", roomID, "--token", token); strings.Count(history, ",unknown,") != 1 {
+		t.Errorf("the peer's history is %s, expected one stay that ended at an unknown time", history)
 	}
 }
