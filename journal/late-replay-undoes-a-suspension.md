@@ -24,8 +24,18 @@ For a loss that nobody has noticed, the store remembers its last request for eac
 
 **Cost.** A stored rule grows by about 20 bytes, and by 6 for each earlier decision on its user or device, up to 1,024. Beyond that, every ID below the kept ones counts as replaced.
 
-**What remains.** All of it needs a loss that the server did not notice. If the later decision is lost too, [the suspension wins](../test/known-issues/lost-suspension-undoes-a-reinstatement), or the branch with more restores.
-Release 0.2's clock [still decides](../test/known-issues/clock-ahead-undoes-a-suspension) then. By the code, it also does if that release wrote its rule in a deeper segment, which takes two lost runs.
+**Third fix.** With both branches lost and no restore between them, a rule of release 0.2 still replaced every suspension below its revision. But a segment is one run of one release, so that rule can have known a
+suspension of this release only from a shallower segment. Any other now stays listed, below the revision, until a rule names it.
+
+**What remains.** All of it needs a loss that the server did not notice, and then the loss of the later decision. Each case has a twin with the same rules and the opposite right answer:
+
+| Case | Its twin |
+| --- | --- |
+| [A suspension outlasts a later reinstatement](../test/known-issues/lost-suspension-undoes-a-reinstatement) on another branch | The same two runs start from the snapshot in the other order, with the clock set back. Neither run heard of the other, and P4 prefers the suspension |
+| [Release 0.2's reinstatement in a deeper segment](../test/known-issues/clock-ahead-undoes-a-suspension) undoes a later suspension | The reinstatement truly follows the suspension, after a failover to a node of that release |
+
+So no fix is possible for the first. In the second, the rules are the same, but the segments' headers name different predecessors. Using those was not built: a compaction by release 0.2 discards them, and the stored rule would need the ancestry of every segment.
+The same holds for two rules of release 0.2 on different branches.
 
 **Tests.** `TestRestoreKeepsASuspensionDespiteAReinstatementUnderAWrongClock` and `TestDecisionAfterAnAcceptedLossOutlastsTheLostOnes` on real processes, `TestReplayOfTwoConcurrentRulesUndoesNoSuspension`,
-`TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule`, `TestAccessHistoryMatchesTheCausalModel`, and those in `internal/core/lost_access_rules_test.go`.
+`TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule`, `TestAccessHistoryMatchesTheCausalModel`, `TestReinstatementOfVersion02ReplacesOnlyDenialsThatItMayHaveKnown`, and those in `internal/core/lost_access_rules_test.go`.

@@ -68,3 +68,17 @@ func TestReplayedReinstatementOfVersion02UndoesOnlyAnEarlierSuspension(t *testin
 		}
 	}
 }
+
+// S5: no restore separates the two branches, so their segments have the same depth.
+func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
+	const depth = 5
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, now := f.servers["a"], f.clock.WallTime()
+		f.startCall(abc[:1])
+		lost := wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: now.Add(time.Hour).UnixMilli()}}})
+		must(0, a.engine.Replay(requests.AddLogDepth(lost, depth), requests.AddLogDepth(encodeAccessRecord(true, now.UnixMilli(), 0), depth)))
+		if !a.isAnyAccessDenied() {
+			t.Error("the lost reinstatement has undone the later suspension")
+		}
+	})
+}

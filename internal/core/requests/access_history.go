@@ -20,7 +20,7 @@ type accessHistory struct {
 }
 
 // decodeAccessHistory accepts a nil rule. A rule of version 0.2 does not say what its writer knew, so it replaces
-// every denial below its revision.
+// every denial below its revision that its writer may have known.
 func decodeAccessHistory(rule *pb.AccessRule) accessHistory {
 	switch {
 	case rule == nil:
@@ -42,12 +42,15 @@ func (h accessHistory) encodeRule(key accessKey) *pb.AccessRule {
 	}
 }
 
+// getLegacyDenialID returns the only ID that an unreplaced denial of version 0.2 can have in h.
+func (h accessHistory) getLegacyDenialID() int64 { return h.replacedThroughID + 1 }
+
 // chooseID returns the ID of the next decision. The revision is no ID: after a clock that was ahead, two concurrent writers
 // compute the same one. The milliseconds separate them if that clock has set replacedThroughID.
 func (h accessHistory) chooseID(wallTimeMs int64) int64 {
 	id := wallTimeMs
-	if id <= h.replacedThroughID {
-		id = h.replacedThroughID + 1 + max(wallTimeMs%1000, 0)
+	if id <= h.getLegacyDenialID() {
+		id = h.getLegacyDenialID() + 1 + max(wallTimeMs%1000, 0)
 	}
 	for h.isReplaced(id) || slices.Contains(h.denialIDs, id) {
 		id++
@@ -73,7 +76,7 @@ func (h accessHistory) isAfterRestore(logDepth uint64) bool {
 
 // knowsDecision reports whether a writer of h has replaced decision. Version 0.2 can have done so only in a deeper segment.
 func (h accessHistory) knowsDecision(decision *pb.AccessDecision) bool {
-	if decision.Id > h.replacedThroughID {
+	if decision.Id > h.replacedThroughID || h.isReplaced(decision.Id) || slices.Contains(h.denialIDs, decision.Id) {
 		return h.isReplaced(decision.Id)
 	}
 	return h.logDepth == 0 || h.logDepth > decision.LogDepth || len(h.replacedIDs) >= maxReplacedIDCount
@@ -92,11 +95,23 @@ func (h accessHistory) mergeHistory(other accessHistory) accessHistory {
 		revision: max(h.revision, other.revision), replacedThroughID: max(h.replacedThroughID, other.replacedThroughID), logDepth: max(h.logDepth, other.logDepth),
 	}
 	merged.replacedIDs = merged.listUnreplacedIDs(h.replacedIDs, other.replacedIDs)
-	merged.denialIDs = merged.listUnreplacedIDs(h.denialIDs, other.denialIDs)
+	merged.denialIDs = merged.listUnreplacedIDs(h.listSurvivingDenials(other), other.listSurvivingDenials(h))
 	for len(merged.replacedIDs) > maxReplacedIDCount && (len(merged.denialIDs) == 0 || merged.replacedIDs[0] < merged.denialIDs[0]) {
-		merged.replacedThroughID, merged.replacedIDs = merged.replacedIDs[0], merged.replacedIDs[1:]
+		merged.replacedThroughID, merged.replacedIDs = max(merged.replacedThroughID, merged.replacedIDs[0]), merged.replacedIDs[1:]
 	}
 	return merged
+}
+
+// listSurvivingDenials returns the denials of h that no writer of other has replaced. Two rules of version 0.2 can share a
+// segment, so depths do not order them.
+func (h accessHistory) listSurvivingDenials(other accessHistory) []int64 {
+	return slices.DeleteFunc(slices.Clone(h.denialIDs), func(id int64) bool {
+		decision := &pb.AccessDecision{Id: id, LogDepth: h.logDepth}
+		if id == h.getLegacyDenialID() {
+			decision.LogDepth = 0
+		}
+		return other.knowsDecision(decision)
+	})
 }
 
 // replaceAllExcept returns a history in which each listed ID of h is replaced, unless keptIDs has it.
@@ -112,7 +127,8 @@ func (h accessHistory) listUnreplacedIDs(first, second []int64) []int64 {
 	return slices.Compact(ids)
 }
 
+// isReplaced ignores replacedThroughID.
 func (h accessHistory) isReplaced(id int64) bool {
 	_, isListed := slices.BinarySearch(h.replacedIDs, id)
-	return isListed || id <= h.replacedThroughID
+	return isListed
 }

@@ -2,6 +2,7 @@ package requests
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -60,6 +61,35 @@ func TestRuleOfVersion02FollowsALocalDecisionOnlyInADeeperSegment(t *testing.T) 
 	for depth, expected := range map[uint64]bool{2: true, 3: true, 4: false} {
 		if actual := local.isLaterThan(decodeAccessHistory(&pb.AccessRule{Revision: 100, LogDepth: depth})); actual != expected {
 			t.Errorf("depth %d: isLaterThan is %t, expected %t", depth, actual, expected)
+		}
+	}
+}
+
+// The reinstatement of version 0.2 has the highest revision. Each rule is replayed twice, in a random order.
+func TestReinstatementOfVersion02ReplacesOnlyDenialsThatItMayHaveKnown(t *testing.T) {
+	const depth = 5
+	suspension := accessHistory{logDepth: depth}.addDecision(true, 10)
+	legacySuspension := decodeAccessHistory(&pb.AccessRule{IsDenied: true, Revision: 10, LogDepth: depth})
+	for name, test := range map[string]struct {
+		rules              []accessHistory
+		reinstatementDepth uint64
+		isDenied           bool
+	}{
+		"shallower segment":         {[]accessHistory{suspension}, depth - 1, true},
+		"equal depth":               {[]accessHistory{suspension}, depth, true},
+		"deeper segment":            {[]accessHistory{suspension}, depth + 1, false},
+		"lifted on its own branch":  {[]accessHistory{suspension, suspension.addDecision(false, 20)}, depth, false},
+		"suspension of version 0.2": {[]accessHistory{legacySuspension}, depth, false},
+	} {
+		rules := append(slices.Clone(test.rules), decodeAccessHistory(&pb.AccessRule{Revision: 1000, LogDepth: test.reinstatementDepth}))
+		for seed := range uint64(100) {
+			var merged *pb.AccessRule
+			for _, index := range rand.New(rand.NewPCG(seed, 0)).Perm(2 * len(rules)) {
+				merged = decodeAccessHistory(merged).mergeHistory(rules[index%len(rules)]).encodeRule(accessKey{})
+			}
+			if merged.IsDenied != test.isDenied {
+				t.Fatalf("%s, seed %d: is_denied is %t, expected %t", name, seed, merged.IsDenied, test.isDenied)
+			}
 		}
 	}
 }

@@ -2627,9 +2627,9 @@ type AccessRule struct {
 	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The denials in force, in ascending order.
 	DenialIds []int64 `protobuf:"varint,6,rep,packed,name=denial_ids,json=denialIds,proto3" json:"denial_ids,omitempty"`
-	// The denials above replaced_through_id that this rule or an earlier one has replaced, in ascending order.
+	// The denials that this rule or an earlier one has replaced, in ascending order.
 	ReplacedIds []int64 `protobuf:"varint,7,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
-	// Every denial up to this ID counts as replaced.
+	// A denial up to this ID counts as replaced too, unless denial_ids has it or its log_depth shows that no writer knew it.
 	ReplacedThroughId *int64 `protobuf:"varint,8,opt,name=replaced_through_id,json=replacedThroughId,proto3,oneof" json:"replaced_through_id,omitempty"`
 	// The depth of the log when the rule was decided, or 0 if that is unknown. A restore skips depths, and a rule that
 	// follows it replaces all that precede it.
