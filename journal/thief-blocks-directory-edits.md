@@ -29,7 +29,11 @@ An event now verifies under any key of its origin with its key ID, since a thief
 
 - Release 0.2 refuses a file with an archive, by its unknown field, and `replace-authority` says so. A replacement that fits has no archive, and is unchanged.
 - A thief's names stay taken, as before.
-- The file is limited to 1 GiB, which takes several hundred full directories that servers have all installed. Above that, the replacement [still fails](../test/known-issues/thief-fills-the-key-archive). Encoding such an archive took 3 GB of memory, and every server would have to load it, so a higher limit is no fix. The size is now checked first. No server was tested with an archive of more than a few MiB.
+- The file is limited to 1 GiB, which takes several hundred full directories that servers have all installed. Above that, the replacement [still fails](../test/known-issues/thief-fills-the-key-archive). The size is checked first.
+
+**Failed attempt.** A build without that limit replaced the authority with 4.6 million archived keys, in a file of 1.1 GB. A real server then needed 61 s for its first start and 52 s for a restart, on four loaded cores, and over 10 GB of memory each time.
+Every restart would outlast the leases, for as long as that authority exists, so the limit stays. An archive just below it costs about as much. A higher limit only moves the problem, because the thief chooses the number of keys.
+A fix would have to archive only the keys that signed a stored event, which needs a report from every server's store.
 
 **Tests.** `archive_test.go` in `internal/directory`, and `TestRoomSurvivesANewAuthorityAfterAThiefHasFilledTheDirectory` in `test/`. The latter failed at first, because
 `user export` verified events with a directory that `GetDirectory` had returned without the archive.
