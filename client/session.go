@@ -211,6 +211,8 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	switch body := message.Body.(type) {
 	case *pb.ServerMessage_Welcome:
 		c.applyWelcome(body.Welcome)
+	case *pb.ServerMessage_NodeList:
+		c.client.addresses.SetNodeURLs(body.NodeList.NodeUrls)
 	case *pb.ServerMessage_ResumeMark:
 		c.connector.setResumeMark(body.ResumeMark)
 	case *pb.ServerMessage_RejoinContext:

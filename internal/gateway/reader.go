@@ -52,6 +52,8 @@ type reader struct {
 	markSentAt clock.Time
 	// sourceAddress is set with markSentAt, and is the connection's key in Gateway.memberAddresses.
 	sourceAddress string
+	// nodeURLs is the last result of Nodes.ListURLs that the device was sent.
+	nodeURLs []string
 }
 
 // serve processes input until there is none or the connection has closed. It delays the other connections of a
@@ -234,8 +236,21 @@ func (r *reader) handleFrame(ctx context.Context, frame *pb.ClientFrame) error {
 			r.session.Send(NewRefusal(requestID, r.gateway.recordRefusal(err)), 0)
 		}
 	}
+	r.sendChangedNodeURLs()
 	r.session.FinishFrame()
 	return nil
+}
+
+// sendChangedNodeURLs tells the device of the nodes that were added or removed after its Welcome (P8).
+func (r *reader) sendChangedNodeURLs() {
+	if r.gateway.options.Nodes == nil {
+		return
+	}
+	// The list is empty while this node's store has failed, which is when the device needs the one that it has.
+	if urls := r.gateway.options.Nodes.ListURLs(); len(urls) > 0 && !slices.Equal(urls, r.nodeURLs) {
+		r.nodeURLs = urls
+		r.session.Send(&pb.ServerMessage{Body: &pb.ServerMessage_NodeList{NodeList: &pb.NodeList{NodeUrls: urls}}}, NoWrite)
+	}
 }
 
 func isRequest(message *pb.ClientMessage) bool {
@@ -273,7 +288,8 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true}
 	welcome.SendsFragments = hello.GetAcceptsFragments() && r.enableFragments()
 	if options.Nodes != nil {
-		welcome.NodeUrls, welcome.OwnNodeUrl = options.Nodes.ListURLs(), options.Config.Nodes.DeviceURL
+		r.nodeURLs = options.Nodes.ListURLs()
+		welcome.NodeUrls, welcome.OwnNodeUrl = r.nodeURLs, options.Config.Nodes.DeviceURL
 	}
 	var delay time.Duration
 	if len(pipelined) > 0 {

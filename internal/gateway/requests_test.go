@@ -79,13 +79,14 @@ type fakeNodes struct {
 	listener *pipeListener
 	leader   *Leader
 	others   map[string]*fakeNodes
+	urls     []string
 }
 
 func newFakeNodes() *fakeNodes {
 	return &fakeNodes{listener: &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}}
 }
 
-func (*fakeNodes) ListURLs() []string                   { return nil }
+func (n *fakeNodes) ListURLs() []string                 { return n.urls }
 func (n *fakeNodes) RouteRequest(*http.Request) *Leader { return n.leader }
 func (n *fakeNodes) Listen() net.Listener               { return n.listener }
 func (n *fakeNodes) ListOtherAddresses() []string       { return slices.Collect(maps.Keys(n.others)) }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,26 @@ func TestWelcomeDescribesTheNodeAndItsHealthCheck(t *testing.T) {
 		defer response.Body.Close()
 		if origin := response.Header.Get("Access-Control-Allow-Origin"); origin != "*" {
 			t.Errorf("/healthz allows the origin %q, expected *", origin)
+		}
+	})
+}
+
+func TestChangedNodeURLsAreSentOnceUnlessTheyAreEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		nodes := newFakeNodes()
+		d := startHarness(t, func(o *Options) { o.Nodes = nodes }).connect(binarySubprotocol, "laptop")
+		expected := []string{"https://node1.a.example", "https://node2.a.example"}
+		synctest.Wait()
+		nodes.urls = expected
+		d.send()
+		if urls := d.receiveMessage().GetNodeList().GetNodeUrls(); !slices.Equal(urls, expected) {
+			t.Errorf("node_urls is %q, expected %q", urls, expected)
+		}
+		for _, urls := range [][]string{expected, nil} {
+			synctest.Wait()
+			nodes.urls = urls
+			d.send()
+			d.checkKeepAlive()
 		}
 	})
 }

@@ -119,7 +119,7 @@ func (m *machine) start() {
 	requireNoError(t, err)
 	m.store, m.exited = opened, make(chan error, 1)
 	started, err := New(Options{
-		ServerName: m.serverName, Address: m.address, Addresses: m.group.addresses, Store: opened, Links: links,
+		ServerName: m.serverName, Address: m.address, Addresses: m.group.addresses, Store: opened, Links: links, DeviceURL: "https://" + m.name,
 		Directory: directory.NewHolder(m.group.directory, nil), RetainedEntryCount: 20,
 		Clock: pausableClock{clock.NewRuntime(), m.host}, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("at", m.name),
 	})

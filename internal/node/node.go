@@ -238,6 +238,9 @@ func (n *Node) tick() error {
 		return err
 	}
 	if n.raft != nil {
+		if err := n.saveDeviceURLs(); err != nil {
+			return err
+		}
 		if err := n.advanceGuard(); err != nil {
 			return err
 		}

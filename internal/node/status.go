@@ -39,7 +39,7 @@ type Status struct {
 	UnreadyReason string
 	// Nodes is sorted by address, and read-only.
 	Nodes []*pb.NodeStatus
-	// DeviceURLs are those of the nodes that this one has heard of, members or not yet. It is sorted and read-only.
+	// DeviceURLs are those of the members and of the nodes that are about to join. It is sorted and read-only.
 	DeviceURLs []string
 	// HasOlderNode is set if a member has reported a release without event.LatestRoomVersion, and HasUnheardNode if one
 	// has not reported since this node started.
@@ -126,15 +126,12 @@ func (n *Node) publishStatus() {
 			status.UnreadyReason = cmp.Or(status.UnreadyReason, "this node is catching up with the leader")
 		}
 	}
-	status.DeviceURLs = []string{n.options.DeviceURL}
+	status.DeviceURLs = n.listDeviceURLs()
 	for _, p := range n.peers {
-		status.DeviceURLs = append(status.DeviceURLs, p.report.GetDeviceUrl())
 		if p.writer != nil && p.accepted != nil && p.accepted.id != 0 {
 			status.noticeWriters = append(status.noticeWriters, p.writer)
 		}
 	}
-	status.DeviceURLs = slices.DeleteFunc(status.DeviceURLs, func(url string) bool { return url == "" })
-	slices.Sort(status.DeviceURLs)
 	for _, member := range n.group.Members {
 		switch p := n.peers[member.Address]; {
 		case member.Address == n.options.Address:

@@ -60,6 +60,8 @@ export class Lobby {
         if (body.case === "welcome") {
           applyWelcome(this.device, body.value);
           this.#connected.resolve(body.value.userId);
+        } else if (body.case === "nodeList") {
+          this.device.serverUrls.setNodeUrls(body.value.nodeUrls);
         } else if (body.case === "error") {
           const refusal = new ServerError(body.value);
           if (!refusal.isRetryable) throw refusal;

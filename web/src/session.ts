@@ -206,6 +206,9 @@ export class Session implements TransportListener {
       case "welcome":
         await this.#handleWelcome(connection, body.value);
         break;
+      case "nodeList":
+        this.device.serverUrls.setNodeUrls(body.value.nodeUrls);
+        break;
       case "resumeMark":
         this.transport.setResumeMark(body.value);
         break;

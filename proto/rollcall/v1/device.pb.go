@@ -1109,6 +1109,7 @@ type ServerMessage struct {
 	//	*ServerMessage_Error
 	//	*ServerMessage_ResumeMark
 	//	*ServerMessage_RejoinContext
+	//	*ServerMessage_NodeList
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1250,6 +1251,15 @@ func (x *ServerMessage) GetRejoinContext() []byte {
 	return nil
 }
 
+func (x *ServerMessage) GetNodeList() *NodeList {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_NodeList); ok {
+			return x.NodeList
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -1301,6 +1311,10 @@ type ServerMessage_RejoinContext struct {
 	RejoinContext []byte `protobuf:"bytes,11,opt,name=rejoin_context,json=rejoinContext,proto3,oneof"`
 }
 
+type ServerMessage_NodeList struct {
+	NodeList *NodeList `protobuf:"bytes,12,opt,name=node_list,json=nodeList,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Reply) isServerMessage_Body() {}
@@ -1322,6 +1336,8 @@ func (*ServerMessage_Error) isServerMessage_Body() {}
 func (*ServerMessage_ResumeMark) isServerMessage_Body() {}
 
 func (*ServerMessage_RejoinContext) isServerMessage_Body() {}
+
+func (*ServerMessage_NodeList) isServerMessage_Body() {}
 
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
 // already need not wait.
@@ -1413,6 +1429,51 @@ func (x *Welcome) GetSendsFragments() bool {
 	return false
 }
 
+// NodeList replaces `Welcome.node_urls`. After a change, it goes with the answer to the device's next keep-alive at the latest.
+type NodeList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeUrls      []string               `protobuf:"bytes,1,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeList) Reset() {
+	*x = NodeList{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeList) ProtoMessage() {}
+
+func (x *NodeList) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
+func (*NodeList) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *NodeList) GetNodeUrls() []string {
+	if x != nil {
+		return x.NodeUrls
+	}
+	return nil
+}
+
 // ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
 // server sends one when it admits or sheds a Join, and then every hour.
 type ResumeMark struct {
@@ -1427,7 +1488,7 @@ type ResumeMark struct {
 
 func (x *ResumeMark) Reset() {
 	*x = ResumeMark{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1500,7 @@ func (x *ResumeMark) String() string {
 func (*ResumeMark) ProtoMessage() {}
 
 func (x *ResumeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1513,7 @@ func (x *ResumeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
 func (*ResumeMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResumeMark) GetText() string {
@@ -1483,7 +1544,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1556,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1569,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -1578,7 +1639,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1651,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1664,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -1670,7 +1731,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1743,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1756,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -1731,7 +1792,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1804,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1817,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -1787,7 +1848,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1860,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1873,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -1864,7 +1925,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1937,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1950,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -1950,7 +2011,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2023,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2036,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -2028,7 +2089,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2101,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2114,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -2092,7 +2153,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2165,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2178,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -2150,7 +2211,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2223,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2236,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -2196,7 +2257,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2269,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2282,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -2337,7 +2398,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\x12,\n" +
 	"\x12redial_interval_ms\x18\x06 \x01(\rR\x10redialIntervalMs\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\"\xff\x04\n" +
+	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\"\xb5\x05\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -2354,7 +2415,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vresume_mark\x18\n" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
 	"resumeMark\x12'\n" +
-	"\x0erejoin_context\x18\v \x01(\fH\x00R\rrejoinContextB\x06\n" +
+	"\x0erejoin_context\x18\v \x01(\fH\x00R\rrejoinContext\x124\n" +
+	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeListB\x06\n" +
 	"\x04body\"\xed\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
@@ -2364,7 +2426,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\fown_node_url\x18\x04 \x01(\tR\n" +
 	"ownNodeUrl\x12@\n" +
 	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\x12'\n" +
-	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\"C\n" +
+	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\"'\n" +
+	"\bNodeList\x12\x1b\n" +
+	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"C\n" +
 	"\n" +
 	"ResumeMark\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
@@ -2442,7 +2506,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
@@ -2459,26 +2523,27 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ServerFrame)(nil),        // 12: rollcall.v1.ServerFrame
 	(*ServerMessage)(nil),      // 13: rollcall.v1.ServerMessage
 	(*Welcome)(nil),            // 14: rollcall.v1.Welcome
-	(*ResumeMark)(nil),         // 15: rollcall.v1.ResumeMark
-	(*Reply)(nil),              // 16: rollcall.v1.Reply
-	(*Member)(nil),             // 17: rollcall.v1.Member
-	(*Confirmation)(nil),       // 18: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),      // 19: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),     // 20: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 21: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 22: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 23: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 24: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 25: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 26: rollcall.v1.MemberIdentity
-	(*Stamp)(nil),              // 27: rollcall.v1.Stamp
-	(*Error)(nil),              // 28: rollcall.v1.Error
-	(*Receipt)(nil),            // 29: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 30: rollcall.v1.LeaveReason
-	(*Denial)(nil),             // 31: rollcall.v1.Denial
+	(*NodeList)(nil),           // 15: rollcall.v1.NodeList
+	(*ResumeMark)(nil),         // 16: rollcall.v1.ResumeMark
+	(*Reply)(nil),              // 17: rollcall.v1.Reply
+	(*Member)(nil),             // 18: rollcall.v1.Member
+	(*Confirmation)(nil),       // 19: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),      // 20: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),     // 21: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),        // 22: rollcall.v1.RosterDelta
+	(*Removal)(nil),            // 23: rollcall.v1.Removal
+	(*MembershipEnded)(nil),    // 24: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),     // 25: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),       // 26: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),     // 27: rollcall.v1.MemberIdentity
+	(*Stamp)(nil),              // 28: rollcall.v1.Stamp
+	(*Error)(nil),              // 29: rollcall.v1.Error
+	(*Receipt)(nil),            // 30: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 31: rollcall.v1.LeaveReason
+	(*Denial)(nil),             // 32: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	27, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	28, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -2489,37 +2554,38 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	9,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	10, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	11, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	19, // 11: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	20, // 11: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
 	4,  // 12: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	27, // 13: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	28, // 13: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
 	13, // 14: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
 	14, // 15: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	16, // 16: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	20, // 17: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	21, // 18: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	23, // 19: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	24, // 20: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	17, // 16: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	21, // 17: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	22, // 18: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	24, // 19: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	25, // 20: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
 	9,  // 21: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	25, // 22: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	28, // 23: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	15, // 24: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	29, // 25: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	28, // 26: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	17, // 27: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	18, // 28: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	19, // 29: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	22, // 30: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	17, // 31: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	18, // 32: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	30, // 33: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	30, // 34: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	31, // 35: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	26, // 36: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 22: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	29, // 23: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	16, // 24: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	15, // 25: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
+	30, // 26: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	29, // 27: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	18, // 28: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	19, // 29: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	20, // 30: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	23, // 31: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	18, // 32: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	19, // 33: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	31, // 34: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	31, // 35: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	32, // 36: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	27, // 37: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -2552,8 +2618,9 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_Error)(nil),
 		(*ServerMessage_ResumeMark)(nil),
 		(*ServerMessage_RejoinContext)(nil),
+		(*ServerMessage_NodeList)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[16].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[17].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -2563,7 +2630,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

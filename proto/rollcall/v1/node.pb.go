@@ -491,8 +491,10 @@ type NodeState struct {
 	LastIndex  uint64         `protobuf:"varint,10,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The log has outranked another branch, which may have continued in this node's term.
 	HasOutrankedBranch bool `protobuf:"varint,11,opt,name=has_outranked_branch,json=hasOutrankedBranch,proto3" json:"has_outranked_branch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The nodes.device_url that each other node last reported, by its nodes.address.
+	DeviceUrls    map[string]string `protobuf:"bytes,12,rep,name=device_urls,json=deviceUrls,proto3" json:"device_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -600,6 +602,13 @@ func (x *NodeState) GetHasOutrankedBranch() bool {
 		return x.HasOutrankedBranch
 	}
 	return false
+}
+
+func (x *NodeState) GetDeviceUrls() map[string]string {
+	if x != nil {
+		return x.DeviceUrls
+	}
+	return nil
 }
 
 // GroupState is the part of the replicated state that describes the group.
@@ -962,7 +971,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
 	"termStarts\x120\n" +
 	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\x12;\n" +
-	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\"\xf0\x02\n" +
+	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\"\xf8\x03\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -979,7 +988,12 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\n" +
 	" \x01(\x04R\tlastIndex\x120\n" +
-	"\x14has_outranked_branch\x18\v \x01(\bR\x12hasOutrankedBranch\"\xa5\x01\n" +
+	"\x14has_outranked_branch\x18\v \x01(\bR\x12hasOutrankedBranch\x12G\n" +
+	"\vdevice_urls\x18\f \x03(\v2&.rollcall.v1.NodeState.DeviceUrlsEntryR\n" +
+	"deviceUrls\x1a=\n" +
+	"\x0fDeviceUrlsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x01\n" +
 	"\n" +
 	"GroupState\x122\n" +
 	"\aapplied\x18\x01 \x01(\v2\x18.rollcall.v1.LogPositionR\aapplied\x122\n" +
@@ -1020,7 +1034,7 @@ func file_rollcall_v1_node_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_node_proto_rawDescData
 }
 
-var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_rollcall_v1_node_proto_goTypes = []any{
 	(*NodeMessage)(nil),     // 0: rollcall.v1.NodeMessage
 	(*LogPosition)(nil),     // 1: rollcall.v1.LogPosition
@@ -1030,33 +1044,35 @@ var file_rollcall_v1_node_proto_goTypes = []any{
 	(*GroupMember)(nil),     // 5: rollcall.v1.GroupMember
 	(*EdgeLinkMessage)(nil), // 6: rollcall.v1.EdgeLinkMessage
 	(*KeyPayload)(nil),      // 7: rollcall.v1.KeyPayload
-	(*NodeStatus)(nil),      // 8: rollcall.v1.NodeStatus
-	(*Stamp)(nil),           // 9: rollcall.v1.Stamp
-	(*EdgeBatch)(nil),       // 10: rollcall.v1.EdgeBatch
-	(*CoreBatch)(nil),       // 11: rollcall.v1.CoreBatch
-	(*RosterDigests)(nil),   // 12: rollcall.v1.RosterDigests
+	nil,                     // 8: rollcall.v1.NodeState.DeviceUrlsEntry
+	(*NodeStatus)(nil),      // 9: rollcall.v1.NodeStatus
+	(*Stamp)(nil),           // 10: rollcall.v1.Stamp
+	(*EdgeBatch)(nil),       // 11: rollcall.v1.EdgeBatch
+	(*CoreBatch)(nil),       // 12: rollcall.v1.CoreBatch
+	(*RosterDigests)(nil),   // 13: rollcall.v1.RosterDigests
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
 	1,  // 1: rollcall.v1.NodeMessage.lost:type_name -> rollcall.v1.LogPosition
 	1,  // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
 	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
-	8,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
+	9,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
 	1,  // 5: rollcall.v1.NodeReport.term_starts:type_name -> rollcall.v1.LogPosition
 	1,  // 6: rollcall.v1.NodeReport.purged_entry:type_name -> rollcall.v1.LogPosition
 	1,  // 7: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	1,  // 8: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
-	5,  // 9: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	9,  // 10: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	10, // 11: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	11, // 12: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
-	7,  // 13: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	12, // 14: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 8: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
+	1,  // 9: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
+	5,  // 10: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
+	10, // 11: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	11, // 12: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	12, // 13: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	7,  // 14: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
+	13, // 15: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
@@ -1085,7 +1101,7 @@ func file_rollcall_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_node_proto_rawDesc), len(file_rollcall_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -102,6 +102,16 @@ for (const loss of ["close", "silence"]) {
   });
 }
 
+test("a NodeList replaces the node URLs of the Welcome", async () => {
+  const { clock, sockets, socket } = await joinCall();
+  socket.deliver({ case: "welcome", value: { userId: options.userId, nodeUrls: ["https://removed.example"] } });
+  socket.deliver({ case: "nodeList", value: { nodeUrls: ["https://added.example"] } });
+  await clock.advance(0);
+  socket.dispatchEvent(new Event("close"));
+  while (sockets.length < 2) await clock.advance(0.5 * second);
+  assert.equal(sockets[1]?.url, "wss://added.example/v1/device");
+});
+
 test("a first join that hangs tries the next URL after 3 s", async () => {
   const { client, clock, sockets } = createClient({ fallbackUrls: ["https://b.example"] });
   client.startJoin("!room:a");

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsUDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIAEIGCgRib2R5IkQKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCCLlAwoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoEhYKDnJlam9pbl9jb250ZXh0GBQgASgMIi4KCldyaXRlRXBvY2gSEQoJY2xpZW50X2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIjUKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDCJACgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSEgoKbWF5X3Jlam9pbhgDIAEoCCILCglLZWVwQWxpdmUidAoJS2V5QnVuZGxlEhEKCWtleV9pbmRleBgBIAEoBBISCgpyZWNpcGllbnRzGAIgAygNEhMKC2NpcGhlcnRleHRzGAMgASgMEhEKCXJlcG9ydF9pZBgEIAEoDRIYChBjYW5fZGVmZXJfcmVwb3J0GAUgASgIIjUKCktleVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIWCg5pc19jb25kaXRpb25hbBgCIAEoCCInChJLZXlBY2tub3dsZWRnZW1lbnQSEQoJa2V5X2NvdW50GAEgASgEIiIKD0lkZW50aXR5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNIt8BCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCCKDBAoNU2VydmVyTWVzc2FnZRInCgd3ZWxjb21lGAEgASgLMhQucm9sbGNhbGwudjEuV2VsY29tZUgAEiMKBXJlcGx5GAIgASgLMhIucm9sbGNhbGwudjEuUmVwbHlIABIvCghzbmFwc2hvdBgDIAEoCzIbLnJvbGxjYWxsLnYxLlJvc3RlclNuYXBzaG90SAASKQoFZGVsdGEYBCABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJEZWx0YUgAEjgKEG1lbWJlcnNoaXBfZW5kZWQYBSABKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwRW5kZWRIABI2Cg9kZWxpdmVyeV9yZXBvcnQYBiABKAsyGy5yb2xsY2FsbC52MS5EZWxpdmVyeVJlcG9ydEgAEi4KC2tleV9yZXF1ZXN0GAcgASgLMhcucm9sbGNhbGwudjEuS2V5UmVxdWVzdEgAEi8KCmlkZW50aXRpZXMYCCABKAsyGS5yb2xsY2FsbC52MS5JZGVudGl0eUxpc3RIABIjCgVlcnJvchgJIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySAASLgoLcmVzdW1lX21hcmsYCiABKAsyFy5yb2xsY2FsbC52MS5SZXN1bWVNYXJrSAASGAoOcmVqb2luX2NvbnRleHQYCyABKAxIAEIGCgRib2R5IpgBCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgiMAoKUmVzdW1lTWFyaxIMCgR0ZXh0GAEgASgJEhQKDGlzX3N1YmRvbWFpbhgCIAEoCCJzCgVSZXBseRISCgpyZXF1ZXN0X2lkGAEgASgNEicKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0SAASIwoFZXJyb3IYAyABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAQggKBnJlc3VsdCKNAQoGTWVtYmVyEg4KBmhhbmRsZRgBIAEoDRIOCgZvcmlnaW4YAiABKA0SDwoHdXNlcl9pZBgDIAEoCRIRCglkZXZpY2VfaWQYBCABKAkSEgoKcHVibGljX2tleRgFIAEoDBIRCglpc19zZW5kZXIYBiABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgHIAEoDCJLCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEIq8BCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAyLLAQoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsUDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIAEIGCgRib2R5IkQKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCCLlAwoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoEhYKDnJlam9pbl9jb250ZXh0GBQgASgMIi4KCldyaXRlRXBvY2gSEQoJY2xpZW50X2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIjUKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDCJACgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSEgoKbWF5X3Jlam9pbhgDIAEoCCILCglLZWVwQWxpdmUidAoJS2V5QnVuZGxlEhEKCWtleV9pbmRleBgBIAEoBBISCgpyZWNpcGllbnRzGAIgAygNEhMKC2NpcGhlcnRleHRzGAMgASgMEhEKCXJlcG9ydF9pZBgEIAEoDRIYChBjYW5fZGVmZXJfcmVwb3J0GAUgASgIIjUKCktleVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIWCg5pc19jb25kaXRpb25hbBgCIAEoCCInChJLZXlBY2tub3dsZWRnZW1lbnQSEQoJa2V5X2NvdW50GAEgASgEIiIKD0lkZW50aXR5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNIt8BCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCCKvBAoNU2VydmVyTWVzc2FnZRInCgd3ZWxjb21lGAEgASgLMhQucm9sbGNhbGwudjEuV2VsY29tZUgAEiMKBXJlcGx5GAIgASgLMhIucm9sbGNhbGwudjEuUmVwbHlIABIvCghzbmFwc2hvdBgDIAEoCzIbLnJvbGxjYWxsLnYxLlJvc3RlclNuYXBzaG90SAASKQoFZGVsdGEYBCABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJEZWx0YUgAEjgKEG1lbWJlcnNoaXBfZW5kZWQYBSABKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwRW5kZWRIABI2Cg9kZWxpdmVyeV9yZXBvcnQYBiABKAsyGy5yb2xsY2FsbC52MS5EZWxpdmVyeVJlcG9ydEgAEi4KC2tleV9yZXF1ZXN0GAcgASgLMhcucm9sbGNhbGwudjEuS2V5UmVxdWVzdEgAEi8KCmlkZW50aXRpZXMYCCABKAsyGS5yb2xsY2FsbC52MS5JZGVudGl0eUxpc3RIABIjCgVlcnJvchgJIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySAASLgoLcmVzdW1lX21hcmsYCiABKAsyFy5yb2xsY2FsbC52MS5SZXN1bWVNYXJrSAASGAoOcmVqb2luX2NvbnRleHQYCyABKAxIABIqCglub2RlX2xpc3QYDCABKAsyFS5yb2xsY2FsbC52MS5Ob2RlTGlzdEgAQgYKBGJvZHkimAEKB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCRIRCglub2RlX3VybHMYAyADKAkSFAoMb3duX25vZGVfdXJsGAQgASgJEiUKHWhhc19jcm9zc19vcmlnaW5faGVhbHRoX2NoZWNrGAUgASgIEhcKD3NlbmRzX2ZyYWdtZW50cxgGIAEoCCIdCghOb2RlTGlzdBIRCglub2RlX3VybHMYASADKAkiMAoKUmVzdW1lTWFyaxIMCgR0ZXh0GAEgASgJEhQKDGlzX3N1YmRvbWFpbhgCIAEoCCJzCgVSZXBseRISCgpyZXF1ZXN0X2lkGAEgASgNEicKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0SAASIwoFZXJyb3IYAyABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAQggKBnJlc3VsdCKNAQoGTWVtYmVyEg4KBmhhbmRsZRgBIAEoDRIOCgZvcmlnaW4YAiABKA0SDwoHdXNlcl9pZBgDIAEoCRIRCglkZXZpY2VfaWQYBCABKAkSEgoKcHVibGljX2tleRgFIAEoDBIRCglpc19zZW5kZXIYBiABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgHIAEoDCJLCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEIq8BCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAyLLAQoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -646,6 +646,12 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
      */
     value: Uint8Array;
     case: "rejoinContext";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.NodeList node_list = 12;
+     */
+    value: NodeList;
+    case: "nodeList";
   } | { case: undefined; value?: undefined };
 };
 
@@ -710,6 +716,25 @@ export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 14);
 
 /**
+ * NodeList replaces `Welcome.node_urls`. After a change, it goes with the answer to the device's next keep-alive at the latest.
+ *
+ * @generated from message rollcall.v1.NodeList
+ */
+export type NodeList = Message<"rollcall.v1.NodeList"> & {
+  /**
+   * @generated from field: repeated string node_urls = 1;
+   */
+  nodeUrls: string[];
+};
+
+/**
+ * Describes the message rollcall.v1.NodeList.
+ * Use `create(NodeListSchema)` to create a new message.
+ */
+export const NodeListSchema: GenMessage<NodeList> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 15);
+
+/**
  * ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
  * server sends one when it admits or sheds a Join, and then every hour.
  *
@@ -736,7 +761,7 @@ export type ResumeMark = Message<"rollcall.v1.ResumeMark"> & {
  * Use `create(ResumeMarkSchema)` to create a new message.
  */
 export const ResumeMarkSchema: GenMessage<ResumeMark> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 15);
+  messageDesc(file_rollcall_v1_device, 16);
 
 /**
  * @generated from message rollcall.v1.Reply
@@ -770,7 +795,7 @@ export type Reply = Message<"rollcall.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 16);
+  messageDesc(file_rollcall_v1_device, 17);
 
 /**
  * Member is a roster entry. The device computes the membership ID from it.
@@ -824,7 +849,7 @@ export type Member = Message<"rollcall.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 17);
+  messageDesc(file_rollcall_v1_device, 18);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -858,7 +883,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 18);
+  messageDesc(file_rollcall_v1_device, 19);
 
 /**
  * RosterVersion names one state of a roster on one node of a server.
@@ -884,7 +909,7 @@ export type RosterVersion = Message<"rollcall.v1.RosterVersion"> & {
  * Use `create(RosterVersionSchema)` to create a new message.
  */
 export const RosterVersionSchema: GenMessage<RosterVersion> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 19);
+  messageDesc(file_rollcall_v1_device, 20);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -920,7 +945,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 20);
+  messageDesc(file_rollcall_v1_device, 21);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -974,7 +999,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 21);
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -1017,7 +1042,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -1051,7 +1076,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 24);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -1084,7 +1109,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 24);
+  messageDesc(file_rollcall_v1_device, 25);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -1101,7 +1126,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 25);
+  messageDesc(file_rollcall_v1_device, 26);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -1128,5 +1153,5 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 26);
+  messageDesc(file_rollcall_v1_device, 27);
 
