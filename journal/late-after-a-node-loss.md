@@ -15,10 +15,16 @@ restart of a whole server. It serves after 9.2 s.
 **Cost.** If one of the two disks is rolled back, a write that only the third node has applies only once that node [has returned](late-node-records.md). That used to need a
 delay of 8 s to show, and now needs 5 s.
 
-**What remains.** With both mirrors down in a larger federation, the [search for a relay](slow-mirrors-after-rollback.md) takes 5.25 s, and only a leader can run it. A model tester showed that one
-mirror down and the other at 600 ms or more is up to 1.4 s late too. Overlapping the waits for the mirror and the peer should fix that case, and was not tried.
+**A second fix.** With both mirrors down in a larger federation, the [search for a relay](slow-mirrors-after-rollback.md) took 5.25 s, and a silent peer 2 s more. A model tester showed that one
+mirror down and the other at 600 ms or more was up to 1.4 s late too. The search now ends after 4 s if every server that has responded has refused. The peers are dialled throughout it, so a peer
+that still has no link after 4 s is not awaited again, unless the disk has lost events. All these cases serve after 9.1 s in the simulation.
 
-**Tests.** `TestBareMajorityServesWithinTheAllowanceWithoutAPeer`, and `test/known-issues/bare-majority-starts-late` for the rest.
+**Cost.** A relay or a peer that returns in the fifth to seventh second of such a start is now heard only after the server serves.
+
+**What remains.** Beside a node that kept running, one silent mirror makes it 10.3 s. The attempt above shows the write that a shorter wait for the node loses. Only a leader has links,
+so overlapping that wait would need a second, read-only way to reach the mirrors, which was not built. And if no mirror answers, a device whose lease may have fired resumes 8 s after the election, at 13.2 s, because its leave may be lost. P4 wins in both.
+
+**Tests.** The three `TestBareMajorityServesWithinTheAllowanceWithout…`, and `test/known-issues/bare-majority-starts-late` for the rest.
 
 ## Keys arrive after their switch (K25)
 

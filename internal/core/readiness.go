@@ -125,8 +125,9 @@ func (e *Engine) isAwaitingPeer() bool {
 	if e.options.GetPublishedRoom != nil && !e.recovery.HasCaughtUp() {
 		return false
 	}
+	includesUnlinked := e.recovery.AwaitsUnlinkedPeers(e.now, e.getLogStatus())
 	for _, r := range e.rooms {
-		if e.replication.IsAwaitingPeer(r.Room) {
+		if e.replication.IsAwaitingPeer(r.Room, includesUnlinked) {
 			return true
 		}
 	}

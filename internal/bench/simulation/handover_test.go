@@ -256,6 +256,22 @@ func TestBareMajorityServesWithinTheAllowanceWithoutAPeer(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) { f.requireStartOfABareMajority(serverB) })
 }
 
+// P3, P5: TestBareMajorityServesWithinTheAllowance, while both mirrors are down and another server could relay.
+func TestBareMajorityServesWithinTheAllowanceWithoutMirrors(t *testing.T) {
+	simulate(t, Options{ServerCount: 4, NodeCounts: []int{3}}, func(f *fixture) {
+		(&nodeFixture{fixture: f, nodes: f.Servers[serverA].Nodes}).requireStartOfABareMajority(serverB, serverC)
+	})
+}
+
+// P3, P5: the wait for the peer overlaps that for the mirrors.
+func TestBareMajorityServesWithinTheAllowanceWithoutMirrorsAndAPeer(t *testing.T) {
+	simulate(t, Options{ServerCount: 4, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+		f.createRoom()
+		f.waitUntil(2*time.Second, f.verifyCall(f.join(serverA, "a"), f.join(serverB, "b")))
+		(&nodeFixture{fixture: f, nodes: f.Servers[serverA].Nodes}).requireStartOfABareMajority(serverB, serverC)
+	})
+}
+
 func (f *nodeFixture) requireStartOfABareMajority(stoppedServers ...int) {
 	for _, server := range stoppedServers {
 		f.Servers[server].CutPower()

@@ -9,10 +9,15 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
-// P3, P5: TestBareMajorityServesWithinTheAllowance, while both mirrors are down and another server could relay.
-func TestBareMajorityServesWithinTheAllowanceWithoutMirrors(t *testing.T) {
-	simulate(t, Options{ServerCount: 4, NodeCounts: []int{3}}, func(f *fixture) {
-		(&nodeFixture{fixture: f, nodes: f.Servers[serverA].Nodes}).requireStartOfABareMajority(serverB, serverC)
+// P3, P5: TestBareMajorityServesWithinTheAllowanceWithoutAPeer, where one of the two nodes has kept running.
+func TestBareMajorityWithARunningNodeServesWithinTheAllowance(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, stopped := range []*Server{f.Servers[serverB], f.nodes[0], f.nodes[2]} {
+			stopped.CutPower()
+		}
+		time.Sleep(16 * time.Second)
+		f.requireNoError(f.nodes[2].Start())
+		f.requireNoError(f.nodes[1].WaitUntilReady(10 * time.Second))
 	})
 }
 

@@ -12,6 +12,9 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
+// maxLinkSetupDuration is the four round trips of a link to a connected peer.
+const maxLinkSetupDuration = 4 * time.Second
+
 // Phase is the progress of recovery. A long stall goes back from Serving to CatchingUp.
 type Phase uint8
 
@@ -102,6 +105,8 @@ type Machine struct {
 	startedAt   clock.Time
 	isInherited bool
 	phase       Phase
+	// loadedAt is when this run began to dial the peers of its rooms.
+	loadedAt clock.Time
 	// catchUpDeadline is when to stop waiting for peers, or zero when the server waits for none.
 	catchUpDeadline clock.Time
 	// hasCaughtUp concerns the whole run, so no stall clears it.
@@ -155,7 +160,7 @@ func (m *Machine) GetTimeline() Timeline {
 func (m *Machine) Step(now clock.Time, input Input) {
 	switch input := input.(type) {
 	case Loaded:
-		m.phase = Replaying
+		m.phase, m.loadedAt = Replaying, now
 		// Devices get no answer during a slow load.
 		if !m.isInherited {
 			m.graceEndsAt = max(m.graceEndsAt, now.Add(limits.ResumeGrace))
@@ -206,6 +211,12 @@ func (m *Machine) checkCatchUp(now clock.Time, isAnyAwaited bool) {
 	}
 	m.ready.HasCaughtUp = m.ready.HasCaughtUp || !m.hasCaughtUp
 	m.catchUpDeadline, m.hasCaughtUp = 0, true
+}
+
+// AwaitsUnlinkedPeers reports whether the catch-up waits for a peer without a link. It does not after a long wait for
+// the mirrors, during which that peer was dialled too (P3, P5). A replay of lost events may have added peers.
+func (m *Machine) AwaitsUnlinkedPeers(now clock.Time, log LogStatus) bool {
+	return m.hasCaughtUp || log == LogTruncated || now.Sub(m.loadedAt) < maxLinkSetupDuration
 }
 
 // recordRenewal begins Serving, because only a renewal puts the server's own entries on its rosters.

@@ -151,3 +151,21 @@ func TestGraceLastsWhileResumesAreDelayedAndEndsOneLeaseAfterTheLast(t *testing.
 		t.Errorf("the grace period ends after %v, expected %v", actual.Sub(getTime(0)), expected.Sub(getTime(0)))
 	}
 }
+
+func TestUnlinkedPeersAreAwaitedUnlessTheyWereDialledThroughoutALongStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		inputs   []Input
+		seconds  float64
+		log      LogStatus
+		expected bool
+	}{
+		"short start": {nil, 3.9, LogUnverified, true},
+		"long start":  {nil, 4, LogUnverified, false},
+		"disk loss":   {nil, 4, LogTruncated, true},
+		"later stall": {[]Input{PeerStatus{}, Stalled{Duration: limits.LinkTimeout}}, 4, LogIntact, true},
+	} {
+		if actual := startMachine(test.inputs...).AwaitsUnlinkedPeers(getTime(test.seconds), test.log); actual != test.expected {
+			t.Errorf("%s: AwaitsUnlinkedPeers is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -16,12 +16,11 @@ const (
 	// dial or from a relay's offer, and at least inventoryTimeout from the start.
 	linkSetupTimeout = 5 * time.Second
 	inventoryTimeout = limits.RecoveryTimeout + linkSetupTimeout
-	// relayOfferTimeout applies while all mirrors are silent, if the directory has other servers, and while one is
-	// silent that a responding server may reach. A link to such a server, the query and its link to a mirror take
-	// linkSetupTimeout together.
+	// relayOfferTimeout applies while a mirror is silent that a responding server may reach. A link to such a server,
+	// the query and its link to the mirror take linkSetupTimeout together.
 	relayOfferTimeout = tickInterval + linkSetupTimeout
-	// restoreOfferTimeout replaces it in a restore, which waits for every mirror in any case, and only names them then.
-	restoreOfferTimeout = 2 * limits.RecoveryTimeout
+	// relayResponseTimeout is how long the other servers have to respond while all mirrors are silent. It covers their failovers.
+	relayResponseTimeout = 2 * limits.RecoveryTimeout
 	// mirrorOfferTimeout is how long after its inventory a mirror may offer to reach the other one.
 	mirrorOfferTimeout = time.Second
 )
@@ -55,10 +54,8 @@ func (m *Mirror) updateAnswerTimeout(elapsed time.Duration, times answerTimes) t
 	pending := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return m.acknowledged[name] != nil })
 	mayNeedRelay := len(pending) == len(chosen) && len(listPeers(m.chosenFrom, m.options.ServerName)) > len(chosen)
 	timeout := limits.RecoveryTimeout
-	if mayNeedRelay && m.needsRestore {
-		timeout = restoreOfferTimeout
-	} else if mayNeedRelay {
-		timeout = relayOfferTimeout
+	if mayNeedRelay {
+		timeout = relayResponseTimeout
 	}
 	// A restore waits for every mirror in any case.
 	maySearch := m.options.SearchRelay != nil && !m.needsRestore && !m.isRecovered()
