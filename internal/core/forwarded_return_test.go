@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -34,5 +37,35 @@ func TestForwardedRenewalReturnsNoMembershipThatLeftWithItsUser(t *testing.T) {
 			t.Errorf("@u:d was added %d times, expected 1", count)
 		}
 		f.expectRoster(roomID, abc, "@u:a", "@u:b", "@u:c")
+	})
+}
+
+// Server a forwards the new room join of b to c, where it overtakes the call leave and a renewal from before the kick.
+func TestEarlierRenewalReturnsNoKickedMembership(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, devices := f.startCall(abc)
+		time.Sleep(5 * time.Second)
+		link := f.getLink("b", "c")
+		var delayed []*pb.ReplicationMessage
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool {
+				delayed = append(delayed, message)
+				return true
+			}
+		})
+		time.Sleep(time.Second)
+		f.servers["a"].applyMemberAction("owner", roomID, "@u:b", requests.ActionLeave)
+		time.Sleep(time.Second / 4)
+		must(0, f.servers["b"].joinRoom("u", roomID))
+		time.Sleep(time.Second / 4)
+		link.configure(func() { link.isDropped = nil })
+		for _, message := range delayed {
+			link.Send(federation.LaneEvents, replication.EncodeFrame(message))
+			time.Sleep(time.Second / 4)
+		}
+		time.Sleep(2 * time.Second)
+		if count := devices[2].getView().additions["@u:b"]; count != 1 {
+			t.Errorf("@u:b was added %d times, expected 1", count)
+		}
 	})
 }

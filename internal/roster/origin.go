@@ -40,6 +40,9 @@ type Origin struct {
 	hasAppliedAbsences bool
 	// hasConfirmedAbsentEntry is set if the last applied renewal excepted an entry that is not unconfirmed.
 	hasConfirmedAbsentEntry bool
+	// KeepsExclusions makes Follow return no entry that was excluded. The caller sets it if the renewal precedes a control
+	// event of the origin, which may be a room join that has overtaken the entry's leave (P3).
+	KeepsExclusions bool
 }
 
 // GetConfirmedAt returns the last first-hand renewal that confirmed the origin, which keys rely on.
@@ -119,6 +122,21 @@ func (o *Origin) ListShownPrefixes() (prefixes []uint64) {
 	return prefixes
 }
 
+// HasExcludedEntry reports whether Entry.WasExcluded holds for a live entry.
+func (o *Origin) HasExcludedEntry() bool {
+	for entry := range o.hidden {
+		if entry.WasExcluded() {
+			return true
+		}
+	}
+	return false
+}
+
+// WasExcluded reports whether the entry has been hidden since the room's state excluded it.
+func (e *Entry) WasExcluded() bool {
+	return !e.isShown && e.hiddenReason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && e.hiddenReason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+}
+
 // CountEntries returns the number of live entries.
 func (o *Origin) CountEntries() int { return len(o.entries) }
 
@@ -189,7 +207,9 @@ func (o *Origin) Follow(now clock.Time) bool {
 		o.isCovered, o.coveredAt = true, o.Source.ConfirmedAt
 	}
 	o.applyAbsences(previousRenewalAt)
-	o.admit(func(entry *Entry) bool { return !o.IsAbsent(entry) || o.absences.Audience > AudienceNone })
+	o.admit(func(entry *Entry) bool {
+		return (!o.IsAbsent(entry) || o.absences.Audience > AudienceNone) && (!o.KeepsExclusions || !entry.WasExcluded())
+	})
 	return true
 }
 

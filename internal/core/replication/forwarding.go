@@ -65,7 +65,7 @@ func (m *Machine) expireEarly(o *Origin) {
 
 // hasUnservableEntries reports whether this server shows entries of o that it got by a checkpoint, and can get the
 // history below it neither from o nor from another server. No peer can fetch those entries from here, so the rosters
-// agree only if this server hides them too.
+// agree only if this server hides them too, and refuses the older ones that a peer forwards.
 func (m *Machine) hasUnservableEntries(o *Origin) bool {
 	isSilent := m.now.Sub(max(o.Entries.GetRenewedAt(), o.Peer.ConfirmedAt)) > limits.RosterFreshness
 	return isSilent && !o.Streams.IsComplete() && !slices.ContainsFunc(o.Room.ListRemoteOrigins(), func(source *Origin) bool {
@@ -150,7 +150,7 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 		return
 	}
 	o.forwarded = nil
-	if m.isStale(o, forwarded) {
+	if m.isStale(o, forwarded) || m.hasUnservableEntries(o) {
 		m.refuseForwardedRenewal(o, forwarded.forwarder)
 	} else if m.lacksRenewals(o.Peer) && (!o.Entries.IsCovered() || o.Entries.HasHiddenAbsentEntry()) {
 		m.detachOrigin(o)
@@ -164,19 +164,19 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 // omitExcludedEntries keeps forwarded from returning an entry that the room's state has excluded, if the forwarder may lack
 // its leave (P3). Control events arrive before call events, so the entry's user can be joined again before that leave is here.
 func (o *Origin) omitExcludedEntries(forwarded *forwardedRenewal) {
-	isBehind := o.Room.hasBacklogOf(o.Peer.Name) || slices.ContainsFunc(o.Streams, func(position *stream.Position) bool {
-		ours := position.GetWatermark()
-		return ours.Stream.Class == event.ClassControl && ours.Applied > 0 &&
-			!slices.ContainsFunc(forwarded.watermarks, func(theirs stream.Watermark) bool {
-				return theirs.Stream == ours.Stream && theirs.Applied >= ours.Applied
-			})
-	})
-	if !isBehind {
+	if !o.Room.hasBacklogOf(o.Peer.Name) && !o.hasControlEventsBeyond(forwarded.watermarks) {
 		return
 	}
 	for entry := range o.Entries.ListEntries() {
-		if reason := entry.GetHiddenReason(); !entry.IsShown() && reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED {
+		if entry.WasExcluded() {
 			delete(forwarded.entryRenewedAt, entry.ID.GetPrefix())
 		}
 	}
+}
+
+// hasControlEventsBeyond reports whether this server has a control event of o that watermarks lack.
+func (o *Origin) hasControlEventsBeyond(watermarks []stream.Watermark) bool {
+	return slices.ContainsFunc(o.Streams, func(position *stream.Position) bool {
+		return position.Stream.Class == event.ClassControl && position.Applied > stream.FindWatermark(watermarks, position.Stream).Applied
+	})
 }

@@ -156,6 +156,10 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 	p.awaitingRenewal, p.detachedAt = make(map[*Origin]struct{}), 0
 	for o := range awaiting {
 		previous := o.Entries.GetConfirmedAt()
+		o.Entries.KeepsExclusions = o != o.Room.Own && o.Entries.HasExcludedEntry() && o.hasControlEventsBeyond(o.stated)
+		if o.Entries.KeepsExclusions {
+			m.awaitRenewal(o)
+		}
 		isRenewed := o.isCovered() && o.Entries.Follow(m.now)
 		if !isRenewed {
 			m.scheduleAudit(o)

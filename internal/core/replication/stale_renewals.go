@@ -17,7 +17,8 @@ const refusalDelay = 6 * time.Second
 
 // isStale reports whether forwarded, and each renewal of o that has been applied, precedes the server's start or a peer's refusal.
 func (m *Machine) isStale(o *Origin, forwarded *forwardedRenewal) bool {
-	return o.Room.Roster.HasNoLegacyServer && max(forwarded.latestAt, o.Entries.GetLatestRenewalTime()) < max(m.options.ServerStartedAt, o.refusedAt)
+	latestAt := max(forwarded.latestAt, o.Entries.GetLatestRenewalTime())
+	return latestAt < o.refusedAt || o.Room.Roster.HasNoLegacyServer && latestAt < m.options.ServerStartedAt
 }
 
 // refuseForwardedRenewal tells forwarder that this server shows no entry of o. A forwarder repeats its renewal each second.
@@ -31,7 +32,7 @@ func (m *Machine) refuseForwardedRenewal(o, forwarder *Origin) {
 // handleRefusedOrigins hides the entries of each named origin that this server does not hear either.
 func (m *Machine) handleRefusedOrigins(sender *Origin, names []string) {
 	r := sender.Room
-	if !sender.IsParticipant || !r.Roster.HasNoLegacyServer {
+	if !sender.IsParticipant {
 		return
 	}
 	for _, name := range names[:min(len(names), limits.MaxServerCount)] {
