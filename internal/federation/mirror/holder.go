@@ -47,6 +47,8 @@ type holderState struct {
 	isRefusalSent                   bool
 	// announced is the is_complete of the latest inventory, or nil before the first.
 	announced *bool
+	// isInventoryStale is set if that inventory was not sent, because one of its segments has been deleted.
+	isInventoryStale bool
 	// wasComplete and wasConfirmed are the flags that the copy had at this link's first inventory. Later values
 	// are not announced: if the owner has refilled the copy from its own disk, the copy cannot show whether that
 	// disk lost records.
@@ -209,10 +211,10 @@ func (m *Mirror) runSyncs(ctx context.Context) error {
 			}
 		}
 		for _, next := range statements {
-			if err := m.addHeaders(next.session.name, next.message.GetInventory()); err != nil {
-				next.session.link.Close(err)
-			} else {
+			if err := m.addHeaders(next.session.name, next.message.GetInventory()); err == nil {
 				next.session.send(federation.LaneMirror, next.message)
+			} else if !m.rescheduleStaleInventory(next.session, next.message.GetInventory()) {
+				next.session.link.Close(err)
 			}
 		}
 	}
@@ -227,8 +229,8 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 			state.wasComplete, state.wasConfirmed = held.isComplete, held.isConfirmed
 		}
 		isComplete := state.wasConfirmed || state.wasComplete && m.hasCheckedDisk()
-		if state.announced == nil || *state.announced != isComplete {
-			state.announced = &isComplete
+		if state.announced == nil || *state.announced != isComplete || state.isInventoryStale {
+			state.announced, state.isInventoryStale = &isComplete, false
 			inventory := &pb.MirrorInventory{IsComplete: isComplete, ConfirmsPurges: m.options.WaitForPurge != nil}
 			if held != nil {
 				needsSync, inventory.DirectoryVersion = true, held.directoryVersion
@@ -258,6 +260,24 @@ func (m *Mirror) addHeaders(owner string, inventory *pb.MirrorInventory) (err er
 		}
 	}
 	return nil
+}
+
+// rescheduleStaleInventory reports whether the owner has deleted a segment of inventory since it was composed, and then
+// schedules another one.
+func (m *Mirror) rescheduleStaleInventory(s *session, inventory *pb.MirrorInventory) bool {
+	s.holder.writeMutex.Lock()
+	defer s.holder.writeMutex.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	held := m.held[s.name]
+	for _, segment := range inventory.GetSegments() {
+		if held == nil || held.segments[event.Incarnation(segment.GetIncarnation())].RecordCount == 0 {
+			s.holder.isInventoryStale = true
+			m.syncSignal.raise()
+			return true
+		}
+	}
+	return false
 }
 
 // markHeldLogsIncomplete clears isComplete of each copy that its owner has not completed since this server
