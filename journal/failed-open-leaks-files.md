@@ -8,5 +8,7 @@
 
 **Not changed.** After that marker, nothing is removed, because either manifest may be the durable one. A disk that accepts a whole manifest in every attempt, and fails just after it,
 still collects a manifest and a log each time. A full disk cannot go on doing so. Those files, and the output of a compaction that the first error interrupted, stay until an attempt succeeds.
+Thirty attempts that failed at the options file left 37 files, and the next success left 8, with no record lost. Deleting earlier would risk data on a disk whose syncs fail.
 
 **Test.** `TestFailedOpenLosesNoRecordAndLeavesNoFileWithoutANewManifest` fails each write in turn.
+`TestSuccessfulOpenRemovesTheFilesOfAttemptsThatFailedAfterTheirManifest` has the thirty attempts.

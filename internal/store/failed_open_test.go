@@ -72,3 +72,30 @@ func TestFailedOpenLosesNoRecordAndLeavesNoFileWithoutANewManifest(t *testing.T)
 		})
 	}
 }
+
+func TestSuccessfulOpenRemovesTheFilesOfAttemptsThatFailedAfterTheirManifest(t *testing.T) {
+	const recordSize, attemptCount = 1 << 10, 30
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		s := openTestStore(t, disk)
+		requireNoError(t, errors.Join(appendTestRecord(s, &LogSegment{}, recordSize), s.Sync(), s.Close()))
+		failingDisk := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".dbtmp") {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		for range attemptCount {
+			if _, err := Open(Options{Directory: testDirectory, FS: failingDisk}); !errors.Is(err, syscall.EIO) {
+				t.Fatalf("Open returned %v, expected EIO", err)
+			}
+		}
+		if count := verifyTestRecords(t, openTestStore(t, disk), recordSize).RecordCount; count != 1 {
+			t.Fatalf("%d records survived, expected 1", count)
+		}
+		synctest.Wait()
+		if names, _ := disk.List(testDirectory); len(names) >= attemptCount {
+			t.Errorf("the directory has %d files, expected fewer than %d: %v", len(names), attemptCount, names)
+		}
+	})
+}
