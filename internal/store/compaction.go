@@ -12,6 +12,7 @@ import (
 // the running compaction.
 type compactionScheduler struct {
 	failure   *failure
+	space     *spaceGuard
 	isRunning atomic.Bool
 
 	// mutex guards db, which is nil unless it is registered. It is taken before Pebble's locks.
@@ -36,7 +37,7 @@ func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle)
 }
 
 func (s *compactionScheduler) tryAcquire() bool {
-	return s.failure.getError() == nil && s.isRunning.CompareAndSwap(false, true)
+	return s.failure.getError() == nil && !s.space.isExhausted.Load() && s.isRunning.CompareAndSwap(false, true)
 }
 
 // Done starts the compaction that TrySchedule refused, because Pebble does not ask again. Every

@@ -63,6 +63,7 @@ type failStopFS struct {
 	failure        *failure
 	checkpointRoot string
 	recycling      *logRecycling
+	space          *spaceGuard
 }
 
 func (fs failStopFS) runMutation(path string, mutate func() error) error {
@@ -91,7 +92,11 @@ func (fs failStopFS) openForWrite(path string, open func() (vfs.File, error)) (v
 }
 
 func (fs failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	file, err := fs.openForWrite(name, func() (vfs.File, error) { return fs.FS.Create(name, category) })
+	if err == nil && category == compactionCategory {
+		file = &compactionFile{File: file, space: fs.space}
+	}
+	return file, err
 }
 
 func (fs failStopFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

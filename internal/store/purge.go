@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -78,7 +79,10 @@ func (c PurgeCheck) Wait(ctx context.Context, timer clock.Clock) error {
 }
 
 // purgeProgress numbers the polls of RunPurges, and has the number of the last one that led to a complete purge.
-type purgeProgress struct{ lastPoll, lastServedPoll atomic.Uint64 }
+type purgeProgress struct {
+	lastPoll, lastServedPoll atomic.Uint64
+	space                    spaceGuard
+}
 
 // NewPurgeCheck returns the check of this node's files. If s is the result of NewOverlay, the requests must be synced.
 func (s *Store) NewPurgeCheck() PurgeCheck {
@@ -90,14 +94,22 @@ func (s *Store) NewPurgeCheck() PurgeCheck {
 }
 
 // RunPurges serves requests until ctx ends, and then returns nil, or until the store fails. s must not be the result of
-// NewOverlay. prepare, which may be nil, runs before each purge; an error postpones it.
+// NewOverlay. prepare, which may be nil, runs before each purge; an error postpones it, as does a lack of disk space.
 func (s *Store) RunPurges(ctx context.Context, timer clock.Clock, prepare func() error) error {
+	space := &s.purges.space
+	defer space.resetState()
 	for timer.Sleep(ctx, PurgePollInterval) == nil {
+		space.isExhausted.Store(false)
 		poll := s.purges.lastPoll.Add(1)
 		request, err := s.FindPurgeRequest()
-		if request != nil && (prepare == nil || prepare() == nil) {
+		if request != nil && !space.isPurgePostponed(timer.Now()) && (prepare == nil || prepare() == nil) {
 			if err = s.purge(ctx, timer, request); err == nil {
 				s.purges.lastServedPoll.Store(poll)
+				space.resetState()
+			} else if errors.Is(err, errNoPurgeSpace) {
+				err = timer.Sleep(ctx, PurgePollInterval) // Pebble deletes the aborted output in the background.
+				space.postponePurge(timer.Now())
+				s.options.Logger.Warn("the purge is postponed", "error", s.CheckPurge())
 			}
 		}
 		if err != nil && ctx.Err() == nil {
@@ -110,15 +122,30 @@ func (s *Store) RunPurges(ctx context.Context, timer clock.Clock, prepare func()
 
 func (s *Store) purge(ctx context.Context, timer clock.Clock, request []byte) error {
 	// Pebble does not wake a flush or a compaction that waits on a failed store.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	go func() {
 		select {
 		case <-s.Failed():
-			cancel()
+			cancel(s.GetError())
 		case <-ctx.Done():
 		}
 	}()
+	space := &s.purges.space
+	space.cancelPurge.Store(&cancel)
+	space.isExhausted.Store(false)
+	if err := space.checkSpace(); err != nil {
+		return err
+	}
+	if err := s.rewriteFiles(ctx, timer); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	batch := s.NewBatch()
+	batch.putRow([]byte(purgeDoneKey), request)
+	return s.Apply(batch)
+}
+
+func (s *Store) rewriteFiles(ctx context.Context, timer clock.Clock) error {
 	if err := s.replaceLogs(ctx); err != nil {
 		return fmt.Errorf("replace the write-ahead logs: %w", err)
 	}
@@ -130,12 +157,7 @@ func (s *Store) purge(ctx context.Context, timer clock.Clock, request []byte) er
 	if err := s.waitForTableRemoval(ctx, timer); err != nil {
 		return err
 	}
-	if err := s.purgeTemporaryDirectories(ctx, timer); err != nil {
-		return err
-	}
-	batch := s.NewBatch()
-	batch.putRow([]byte(purgeDoneKey), request)
-	return s.Apply(batch)
+	return s.purgeTemporaryDirectories(ctx, timer)
 }
 
 // logRecycling lets a purge remove the write-ahead logs that Pebble keeps for reuse.

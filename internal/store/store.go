@@ -117,6 +117,7 @@ func openStore(options Options) (*Store, error) {
 func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}, purges: &purgeProgress{}}
 	s.temporary = &temporaryDirectories{byName: map[string]*temporaryDirectory{}}
+	s.purges.space.getFreeSize = s.GetFreeSize
 	s.pages.store, s.pages.writerProgress.L = s, &s.pages.mutex
 	if err := makeDirectory(options.FS, options.Directory); err != nil {
 		return nil, fmt.Errorf("create the store directory: %w", err)
@@ -136,7 +137,7 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 	}
 	pebbleOptions := &pebble.Options{
 		Lock:                        s.lock,
-		FS:                          failStopFS{FS: options.FS, failure: s.failure, recycling: s.recycling, checkpointRoot: options.FS.PathJoin(options.Directory, checkpointDirectory)},
+		FS:                          failStopFS{FS: options.FS, failure: s.failure, recycling: s.recycling, space: &s.purges.space, checkpointRoot: options.FS.PathJoin(options.Directory, checkpointDirectory)},
 		Logger:                      pebbleLogger{options.Logger},
 		ErrorIfExists:               mustBeNew,
 		FormatMajorVersion:          pebble.FormatTableFormatV6,
@@ -148,13 +149,17 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 		// No compaction succeeds on a failed store, so a writer that waited for one would never return.
 		L0StopWritesThreshold: 1 << 30,
 		EventListener: &pebble.EventListener{
-			BackgroundError: s.failure.record,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.failure.record(info.Details) },
+			BackgroundError: func(err error) {
+				if !errors.Is(err, errNoPurgeSpace) {
+					s.failure.record(err)
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.failure.record(info.Details) },
 		},
 	}
 	// No compaction starts before Open has succeeded: a failing Open closes the file cache without
 	// waiting for one, which then panics.
-	scheduler := &compactionScheduler{failure: s.failure}
+	scheduler := &compactionScheduler{failure: s.failure, space: &s.purges.space}
 	scheduler.isRunning.Store(true)
 	pebbleOptions.Experimental.CompactionScheduler = scheduler
 	for level := range pebbleOptions.Levels {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -14,7 +15,7 @@ import (
 
 const (
 	// minFreeSize is the disk space that a compaction leaves to the server's other writes.
-	minFreeSize = 8 << 20
+	minFreeSize = store.MinFreeSize
 	// maxRewriteSize is how much of a new snapshot the store rewrites at once, and so holds twice.
 	maxRewriteSize    = 32 << 20
 	spacePollInterval = time.Second
