@@ -213,6 +213,10 @@ func (r roomState) ListPrecedingEvents(userID string) [][]byte {
 	return r.getState().ListPrecedingEvents(userID)
 }
 
+func (r roomState) PrecedesEntry(id event.ID, parentIDs [][]byte) bool {
+	return r.getState().PrecedesEntry(id, parentIDs)
+}
+
 func (r roomState) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
 	return r.getState().HasRoomExitAfter(userID, parentIDs)
 }

@@ -217,3 +217,9 @@ func (g *Graph) FindOwnMemberEvent(userID string, beforeMs int64) []byte {
 	}
 	return nil
 }
+
+// PrecedesEntry reports whether the graph has the accepted event id, as one of parentIDs or an ancestor of one.
+func (g *Graph) PrecedesEntry(id event.ID, parentIDs [][]byte) bool {
+	index, isPresent := g.findNode(id)
+	return isPresent && g.precedesEntry(index, parentIDs)
+}

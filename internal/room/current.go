@@ -7,10 +7,10 @@ import (
 
 // HasTakenEffect reports whether the resolved state has the event id, or a member event that was written to replace
 // it, directly or through others. A kick or ban also counts if it has lost, as long as its sender may ban its target: it
-// can lose together with the invite or unban that replaced it.
+// can lose together with the invite or unban that replaced it. A removal from the call counts unless it is revoked.
 func (g *Graph) HasTakenEffect(id event.ID) bool {
 	index, isPresent := g.findNode(id)
-	return isPresent && (g.hasTakenEffect(index) || g.isAuthorizedExclusion(index))
+	return isPresent && (g.hasTakenEffect(index) || g.isAuthorizedExclusion(index) || g.nodes.At(index).kind == kindCallRemoval && g.isKeptRemoval(index))
 }
 
 func (g *Graph) isAuthorizedExclusion(index nodeIndex) bool {

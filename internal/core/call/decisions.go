@@ -175,7 +175,7 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	if len(j.message.PreviousPublicKey) > 0 {
 		reason = cmp.Or(reason, m.findLaterDecision(r, j, j.previousID))
 	} else if r != nil {
-		reason = cmp.Or(reason, m.findRemovalDuring(r, j.session.userID, j.getDelay(m.now)))
+		reason = cmp.Or(reason, m.findRemovalDuring(r, j.session, j.getDelay(m.now)))
 	}
 	if live != nil && j.decidedAt.isBefore(live.decidedAt) {
 		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
@@ -219,7 +219,7 @@ func (m *Machine) findLaterDecision(r *Room, j *Join, id event.MembershipID) pb.
 		expiry = &pb.Expiry{MembershipId: id[:]}
 		if j.decidedAt != unknownDecisionTime && m.findDeviceMembership(r, userID, j.session.deviceID) == nil {
 			// No record orders the membership, so the rejoin counts as a first Join that was delayed since the user's decision.
-			reason = cmp.Or(reason, m.findRemovalDuring(r, userID, j.newDelay(m.now)))
+			reason = cmp.Or(reason, m.findRemovalDuring(r, j.session, j.newDelay(m.now)))
 		}
 	}
 	reason = cmp.Or(reason, m.findReportedRemoval(r, expiry))

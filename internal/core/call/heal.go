@@ -16,7 +16,7 @@ import (
 func (m *Machine) isRemovalProvisional(ended *membership) bool {
 	state := ended.room.state
 	return state.GetExclusion(ended.entry) == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM &&
-		ended.getLateRemoval() == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && m.findReportedLeave(ended) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED &&
+		ended.lateRemovalReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && m.findReportedLeave(ended) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED &&
 		state.DeferDecision()
 }
 

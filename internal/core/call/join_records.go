@@ -48,6 +48,7 @@ func (m *Machine) recordJoin(j *Join) {
 	}
 	if record.Predecessor == nil && !j.message.IsRejoin && !j.message.IsResume {
 		record.FirstJoin = &pb.FirstJoin{DecidedAtMs: m.convertToWallTime(j.decidedAt.earliest) / 1000, PrecedingEventIds: j.room.state.ListPrecedingEvents(j.session.userID)}
+		record.FirstJoin.AdmittedAtUnixUs, record.FirstJoin.DelayUs = m.convertToWallTime(m.now), m.now.Sub(j.decidedBy).Microseconds()
 	}
 	m.addEffect(Record{decisions})
 }
@@ -92,7 +93,7 @@ func (m *Machine) ApplyJoinRecord(record *pb.JoinRecord) bool {
 // restoreJoin accepts a nil record. The restored decision has no lower bound, so another Join precedes it only by
 // both the server's and the device's wall clock.
 func (m *Machine) restoreJoin(member *membership, record *pb.JoinRecord) {
-	member.firstJoin = record.GetFirstJoin()
+	m.restoreFirstJoin(member, record.GetFirstJoin())
 	member.predecessor, member.usedGrace = record.GetPredecessor(), time.Duration(record.GetUsedGraceMs())*time.Millisecond
 	if member.decidedAt == unknownDecisionTime && record.GetDecidedAtUs() != 0 {
 		if latest, isPast := m.convertFromWallTime(record.DecidedByUnixUs); isPast {

@@ -45,8 +45,9 @@ type membership struct {
 	loadedHeadIDs [][]byte
 	// usedGrace is zero unless the device has missed a part of a grace period since its last keep-alive (silence.go).
 	usedGrace time.Duration
-	// joinDelay is empty unless a first Join created the membership in this run.
-	joinDelay joinDelay
+	// joinDelay is empty unless a first Join created the membership. lateRemovalReason is that of a removal during it.
+	joinDelay         joinDelay
+	lateRemovalReason pb.LeaveReason
 	// countedGraceStart is the start of the last grace period that a resume of this membership extended, so that
 	// it extends each only once.
 	countedGraceStart clock.Time
@@ -204,7 +205,7 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	if !member.isNew && m.mayAttachLostJoin(member.room) {
 		reason = omitRoomRemoval(member.room.state.GetModeration(member.entry.UserID, member.entry.ID))
 	}
-	reason = cmp.Or(reason, member.getLateRemoval())
+	reason = cmp.Or(reason, member.lateRemovalReason)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
 		reason = m.findRejoinExclusion(member)
 	}

@@ -69,7 +69,7 @@ func (m *Machine) restoreSeries(member *membership, j *Join) {
 	switch {
 	case member.firstJoin != nil || member.predecessor != nil || len(j.message.RejoinContext) == 0:
 	case len(j.message.PreviousPublicKey) == 0:
-		member.firstJoin = j.decodeRejoinContext(j.id).GetFirstJoin()
+		m.restoreFirstJoin(member, j.decodeRejoinContext(j.id).GetFirstJoin())
 	default:
 		member.predecessor = j.decodeRejoinContext(j.previousID)
 		m.RecheckRoom(member.room)

@@ -2,8 +2,10 @@ package call
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -21,10 +23,12 @@ const maxPendingRemovalCount = 1024
 
 // removal is a control event that ends the pending joins of one user, or of all if userID is empty.
 type removal struct {
-	eventID   event.ID
-	userID    string
-	reason    pb.LeaveReason
-	decidedAt clock.Time
+	eventID event.ID
+	userID  string
+	// deviceMarker is the prefix of the device key if only one device of userID is removed, and otherwise 0.
+	deviceMarker uint64
+	reason       pb.LeaveReason
+	decidedAt    clock.Time
 	// writeEpoch and previous are those of pb.LastRemoval, and may be nil.
 	writeEpoch *pb.WriteValue
 	previous   *removal
@@ -44,7 +48,7 @@ func (r *Room) SetRemovalEpoch(eventID event.ID, writeEpoch *pb.WriteValue) {
 // bound of when it was signed, or zero. The event's wall time counts only if it lies between that bound and now.
 func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore clock.Time) {
 	m.markLoadedHeadsOutdated(r)
-	userID, reason := r.classifyRemoval(observed.Body)
+	userID, deviceMarker, reason := r.classifyRemoval(observed.Body)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || (userID != "" && event.GetServerName(userID) != m.options.ServerName) {
 		return
 	}
@@ -55,23 +59,25 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore 
 		return
 	}
 	r.pendingRemovals = r.pendingRemovals[max(len(r.pendingRemovals)+1-maxPendingRemovalCount, 0):]
-	r.pendingRemovals = append(r.pendingRemovals, removal{eventID: observed.ID, userID: userID, reason: reason, decidedAt: decidedAt})
+	r.pendingRemovals = append(r.pendingRemovals, removal{eventID: observed.ID, userID: userID, deviceMarker: deviceMarker, reason: reason, decidedAt: decidedAt})
 }
 
-// classifyRemoval returns the userID and the reason of a removal, or UNSPECIFIED for any other event.
-func (r *Room) classifyRemoval(body *pb.Event) (userID string, reason pb.LeaveReason) {
+// classifyRemoval returns the userID, the deviceMarker and the reason of a removal, or UNSPECIFIED for any other event.
+func (r *Room) classifyRemoval(body *pb.Event) (userID string, deviceMarker uint64, reason pb.LeaveReason) {
 	member, callRemoval := body.GetMember(), body.GetCallRemoval()
 	switch prefixes := callRemoval.GetMembershipPrefixes(); {
 	case member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && body.Intent != pb.Intent_INTENT_UNBAN:
-		return member.UserId, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+		return member.UserId, 0, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	case callRemoval == nil:
 	case callRemoval.UserId == "":
-		return "", pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+		return "", 0, pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case len(prefixes) > 0 && prefixes[len(prefixes)-1] == ComputeDeviceKey(r.ID, callRemoval.UserId, "").GetPrefix(),
 		slices.Contains(prefixes, computeRemovalMarker(r.ID, callRemoval.UserId, r.countUserRemovals(callRemoval.UserId)).GetPrefix()):
-		return callRemoval.UserId, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+		return callRemoval.UserId, 0, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	case len(prefixes) > 0:
+		return callRemoval.UserId, prefixes[len(prefixes)-1], pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	}
-	return "", pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	return "", 0, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 }
 
 // settleRemovals records the pending removals that have taken effect, even if an invite or an unban has followed, and
@@ -87,13 +93,15 @@ func (m *Machine) settleRemovals(r *Room) {
 		if !hasTakenEffect {
 			return isAttached
 		}
-		if last := m.findRemoval(r, pending.userID); pending.decidedAt > last.decidedAt {
+		m.markDelayedMemberships(r, pending)
+		key := r.computeRemovalKey(pending.userID, pending.deviceMarker)
+		if last := m.findRemoval(r, key); pending.decidedAt > last.decidedAt {
 			pending.previous = pending.selectPrevious(last)
 			if r.removals == nil {
-				r.removals = make(map[string]removal)
+				r.removals = make(map[event.MembershipID]removal)
 			}
-			r.removals[pending.userID] = pending
-			m.addEffect(StoreRemoval{ComputeDeviceKey(r.ID, pending.userID, ""), m.encodeRemoval(&pending)})
+			r.removals[key] = pending
+			m.addEffect(StoreRemoval{key, m.encodeRemoval(&pending)})
 		}
 		return isAttached
 	})
@@ -111,12 +119,20 @@ func (next removal) selectPrevious(last removal) *removal {
 	}
 }
 
-// findRemoval returns the last removal of userID. Its time precedes every other if there is none.
-func (m *Machine) findRemoval(r *Room, userID string) removal {
-	if found, isKnown := r.removals[userID]; isKnown {
+// computeRemovalKey returns the key of the last removal with userID and deviceMarker.
+func (r *Room) computeRemovalKey(userID string, deviceMarker uint64) event.MembershipID {
+	if deviceMarker == 0 {
+		return ComputeDeviceKey(r.ID, userID, "")
+	}
+	return event.ComputeMembershipID(r.ID, userID, "", binary.BigEndian.AppendUint64(nil, deviceMarker))
+}
+
+// findRemoval returns the last removal with key. Its time precedes every other if there is none.
+func (m *Machine) findRemoval(r *Room, key event.MembershipID) removal {
+	if found, isKnown := r.removals[key]; isKnown {
 		return found
 	}
-	if stored := m.decodeRemoval(m.host.FindLastRemoval(ComputeDeviceKey(r.ID, userID, ""))); stored != nil {
+	if stored := m.decodeRemoval(m.host.FindLastRemoval(key)); stored != nil {
 		return *stored
 	}
 	return removal{decidedAt: math.MinInt64}
@@ -172,14 +188,43 @@ func (j *Join) getDelay(now clock.Time) joinDelay {
 	return j.newDelay(now)
 }
 
-// findRemovalDuring returns why a removal during delay ends a join of userID before its admission, or UNSPECIFIED.
-func (m *Machine) findRemovalDuring(r *Room, userID string, delay joinDelay) pb.LeaveReason {
+// findRemovalDuring returns why a removal during delay ends a join of s before its admission, or UNSPECIFIED.
+func (m *Machine) findRemovalDuring(r *Room, s *session, delay joinDelay) (reason pb.LeaveReason) {
 	m.settleRemovals(r)
-	return cmp.Or(delay.getReason(m.findRemoval(r, userID)), delay.getReason(m.findRemoval(r, "")))
+	deviceMarker := ComputeDeviceKey(r.ID, s.userID, s.deviceID).GetPrefix()
+	for _, key := range []event.MembershipID{r.computeRemovalKey(s.userID, 0), r.computeRemovalKey("", 0), r.computeRemovalKey(s.userID, deviceMarker)} {
+		reason = cmp.Or(reason, delay.getReason(m.findRemoval(r, key)))
+	}
+	return reason
 }
 
-// getLateRemoval returns why a removal that arrived after the admission of member ends it, or UNSPECIFIED.
-func (member *membership) getLateRemoval() pb.LeaveReason {
-	removals := member.room.removals
-	return cmp.Or(member.joinDelay.getReason(removals[member.entry.UserID]), member.joinDelay.getReason(removals[""]))
+// markDelayedMemberships sets lateRemovalReason for the memberships that were pending at the date of settled, and were admitted without it.
+func (m *Machine) markDelayedMemberships(r *Room, settled removal) {
+	markMembership := func(member *membership) {
+		reason, entry := member.joinDelay.getReason(settled), member.entry
+		if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.room == r &&
+			(settled.deviceMarker == 0 || settled.deviceMarker == ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId).GetPrefix()) &&
+			!r.state.PrecedesEntry(settled.eventID, member.firstJoin.GetPrecedingEventIds()) {
+			member.lateRemovalReason = cmp.Or(member.lateRemovalReason, reason)
+		}
+	}
+	if settled.userID == "" {
+		for entry := range r.own.ListEntries() {
+			markMembership(m.memberships[entry.ID])
+		}
+	}
+	for _, member := range m.membershipsOf[settled.userID] {
+		markMembership(member)
+	}
+}
+
+// restoreFirstJoin sets member.firstJoin to firstJoin, which may be nil, and restores the delay of a membership of an earlier run.
+func (m *Machine) restoreFirstJoin(member *membership, firstJoin *pb.FirstJoin) {
+	member.firstJoin = firstJoin
+	if member.isNew || firstJoin.GetDelayUs() <= 0 {
+		return
+	}
+	if admittedAt, isPast := m.convertFromWallTime(firstJoin.AdmittedAtUnixUs); isPast {
+		member.joinDelay = joinDelay{start: admittedAt.Add(-time.Duration(firstJoin.DelayUs) * time.Microsecond), end: admittedAt}
+	}
 }

@@ -21,6 +21,7 @@ type RoomState interface {
 	ListEntryParents(event.MembershipID) [][]byte
 	// These order decisions against such parents; see the methods of room.Graph.
 	HasAllEvents(eventIDs [][]byte) bool
+	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
 	ListPrecedingEvents(userID string) [][]byte
 	HasRoomExitAfter(userID string, parentIDs [][]byte) bool
 	HasReplacedExitAfter(userID string, parentIDs [][]byte) bool
@@ -83,9 +84,9 @@ type Room struct {
 	// hasLoadedHeads is set while the room's heads are the loadedHeadIDs of a membership.
 	hasLoadedHeads bool
 	// pendingRemovals have arrived, but the resolved state has yet to accept them. removals has the last accepted
-	// one since the room was loaded, by removal.userID.
+	// one since the room was loaded, by computeRemovalKey.
 	pendingRemovals []removal
-	removals        map[string]removal
+	removals        map[event.MembershipID]removal
 }
 
 // AddRoom registers a loaded room. The owner then calls AddMembership for each entry of own.

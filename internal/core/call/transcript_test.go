@@ -103,6 +103,7 @@ func (*transcript) GetAttachedModeration(string, event.MembershipID) pb.LeaveRea
 
 func (*transcript) ListEntryParents(event.MembershipID) [][]byte { return nil }
 func (*transcript) HasAllEvents([][]byte) bool                   { return true }
+func (*transcript) PrecedesEntry(event.ID, [][]byte) bool        { return false }
 func (*transcript) HasRoomExitAfter(string, [][]byte) bool       { return false }
 func (*transcript) HasCallEndAfter([][]byte) bool                { return true }
 func (*transcript) ListPrecedingEvents(string) [][]byte          { return nil }

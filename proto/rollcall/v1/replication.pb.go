@@ -2405,8 +2405,11 @@ type FirstJoin struct {
 	DecidedAtMs int64 `protobuf:"varint,3,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
 	// The room's heads at the admission, and its last decisions about the user.
 	PrecedingEventIds [][]byte `protobuf:"bytes,4,rep,name=preceding_event_ids,json=precedingEventIds,proto3" json:"preceding_event_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The admission, on the server's wall clock, and a lower bound of the time for which the Join had been pending by then.
+	AdmittedAtUnixUs int64 `protobuf:"varint,5,opt,name=admitted_at_unix_us,json=admittedAtUnixUs,proto3" json:"admitted_at_unix_us,omitempty"`
+	DelayUs          int64 `protobuf:"zigzag64,6,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FirstJoin) Reset() {
@@ -2451,6 +2454,20 @@ func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
 		return x.PrecedingEventIds
 	}
 	return nil
+}
+
+func (x *FirstJoin) GetAdmittedAtUnixUs() int64 {
+	if x != nil {
+		return x.AdmittedAtUnixUs
+	}
+	return 0
+}
+
+func (x *FirstJoin) GetDelayUs() int64 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
 }
 
 // JoinRecord is what a home server keeps of a live membership besides its entry.
@@ -2978,10 +2995,12 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
 	"\x0eobserved_heads\x18\n" +
-	" \x03(\fR\robservedHeadsJ\x04\b\b\x10\t\"k\n" +
+	" \x03(\fR\robservedHeadsJ\x04\b\b\x10\t\"\xb5\x01\n" +
 	"\tFirstJoin\x12\"\n" +
 	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\x12.\n" +
-	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIdsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
+	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIds\x12-\n" +
+	"\x13admitted_at_unix_us\x18\x05 \x01(\x03R\x10admittedAtUnixUs\x12\x19\n" +
+	"\bdelay_us\x18\x06 \x01(\x12R\adelayUsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
