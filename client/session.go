@@ -96,9 +96,13 @@ func (c *Call) startMembership(userID string) {
 	publicKey := keyring.ComputePublicKey(options.PrivateKey)
 	options.ID = event.ComputeMembershipID(c.roomID, userID, c.client.options.DeviceID, publicKey[:])
 	signature := ed25519.Sign(c.client.options.IdentityKey, event.EncodeIdentityStatement(options.ID))
+	ring := keyring.New(options)
+	if c.membership != nil {
+		ring.InheritWindows(&c.membership.ring)
+	}
 	c.membership = &c.membershipStorage
 	*c.membership = membership{
-		id: options.ID, publicKey: publicKey[:], signature: signature, ring: *keyring.New(options),
+		id: options.ID, publicKey: publicKey[:], signature: signature, ring: *ring,
 		serverName: event.GetServerName(userID),
 	}
 }

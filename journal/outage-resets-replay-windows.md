@@ -10,6 +10,4 @@
 
 **Cost.** Memory for the windows of the last 20,000 departed senders, or up to twice as many in Go, which keeps only those whose frames it has decrypted.
 
-**Not covered.** A receiver that rejoins has a new ring, and so no windows for the at most 2 s of earlier frames that P7 lets it decrypt. This was read from the code.
-
 **Tests.** The scenario `replay-after-a-return`, whose transcript both SDKs run. The tester's script passes.

@@ -52,3 +52,11 @@ func (r *Ring) archiveWindows(source *member) {
 	}
 	r.archive.setState(source.ID, state)
 }
+
+// InheritWindows makes a new ring reject the frames that previous has decrypted. previous must not be used afterwards.
+func (r *Ring) InheritWindows(previous *Ring) {
+	for slot := range previous.members {
+		previous.archiveWindows(&previous.members[slot])
+	}
+	r.archive, r.idleWindows = previous.archive, map[keyReference]trackTable[replayWindow]{}
+}

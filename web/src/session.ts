@@ -284,6 +284,7 @@ export class Session implements TransportListener {
     this.joined = new Deferred();
     this.joined.promise.then(previous.resolve, previous.reject);
     this.listener.handleExpiry(membership);
+    (await this.#ensureMembership()).ring.receiver.inheritWindows(membership.ring.receiver);
     await this.#startConnection(connection);
   }
 

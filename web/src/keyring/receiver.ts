@@ -47,8 +47,17 @@ export class Receiver {
   handleRemoval(now: number, peer: Peer, isModerated: boolean): void {
     peer.keptUntil = isModerated ? now : now + departedRetention;
     if (!isModerated) this.#departedPeers.set(peer.id, peer);
-    this.#replayStates.set(peer.id, peer.keys.replayState);
-    const [oldestId] = this.#replayStates.keys();
+    this.#keepReplayState(peer.id, peer.keys.replayState);
+  }
+
+  /** Makes a new receiver reject the frames that `previous` has decrypted. */
+  inheritWindows(previous: Receiver): void {
+    for (const [id, state] of previous.#replayStates) this.#replayStates.set(id, state);
+    for (const { id, keys } of previous.table.peersById.values()) this.#keepReplayState(id, keys.replayState);
+  }
+
+  #keepReplayState(id: MembershipId, state: ReplayState): void {
+    const [oldestId] = this.#replayStates.set(id, state).keys();
     if (oldestId && this.#replayStates.size > maxReplayStateCount) this.#replayStates.delete(oldestId);
   }
 
