@@ -13,6 +13,8 @@ import (
 
 var errNotInCall = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "the connection has no membership; send Join and wait for the snapshot")
 
+var errJoinPending = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server has not decided the join or resume of this connection yet")
+
 // Edge is the state of the streams to one edge.
 type Edge struct {
 	sessions map[uint64]*session
@@ -152,6 +154,10 @@ func (m *Machine) recordKeepAlive(s *session, writtenAt clock.Time) {
 // handleUpdate commits new content for a membership, unless it has that content already.
 func (m *Machine) handleUpdate(s *session, requestID uint32, update *pb.Update) error {
 	if s.membership == nil {
+		// The device does not know of a resume by its edge or by parkRemovedSession, so it cannot wait for the answer.
+		if j := s.join; j != nil && j.state != joinEnded && j.state != joinRetained {
+			return errJoinPending
+		}
 		return errNotInCall
 	}
 	if err := cmp.Or(m.host.CheckReady(), m.host.CheckLoad()); err != nil {
