@@ -13,4 +13,7 @@ been processed, so the Go SDK needs no number. Returning the first response was 
 
 **Second fix.** A copy that reached another process, after a failover or restart, still ran. The numbers are now [committed with each write](failed-write-runs-at-the-heal.md), like the epochs.
 
-**Tests.** `TestWriteThatABrowserResendsIsExecutedOnce` and `TestAbandonedAndResentWritesAreRefusedAfterAFailover`.
+**Third fix.** A model tester saw in the code that the gateway refuses a stale epoch from its memory, before the core reads the store. If a write of a later epoch reached the new process first, the copy
+of an executed write thus got `Rollcall-Stale-Epoch`, after which the SDK repeats it under a new number. The core now decides that refusal too, which costs it one turn.
+
+**Tests.** `TestExecutedWriteIsNotReportedAsStaleAfterARestart`, `TestWriteThatABrowserResendsIsExecutedOnce` and `TestAbandonedAndResentWritesAreRefusedAfterAFailover`.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -15,6 +16,13 @@ import (
 func (e *Engine) admitWrite(ctx context.Context) error {
 	err := writeepoch.AdmitAttempt(ctx, e.raiseWriteValue)
 	return cmp.Or(e.err, err)
+}
+
+// RefuseSupersededWrite returns the refusal of the API write of ctx, whose epoch is stale. That is
+// writeepoch.ErrSuperseded, after which a client repeats the write, only if the store lacks its request ID.
+func (e *Engine) RefuseSupersededWrite(ctx context.Context) error {
+	_, err := requestHost{e}.Write(ctx, func(finish func(*event.Event, error)) { finish(nil, writeepoch.ErrSuperseded) })
+	return err
 }
 
 // raiseWriteValue is a writeepoch.RaiseFunc. It logs a change, so a mirror that has a write also has its epoch.

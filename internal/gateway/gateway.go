@@ -45,6 +45,8 @@ type Options struct {
 	CheckReady func() error
 	// LacksMembership reports whether a device is in no call. It fails if this node cannot know, which only a leader can. Nil means always.
 	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
+	// RefuseSupersededWrite returns writeepoch.ErrSuperseded only if no earlier process or leader has executed the write of ctx. Nil means that none has.
+	RefuseSupersededWrite func(ctx context.Context) error
 	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader. Nil means never.
 	IsDeviceListed func(userID, deviceID string) bool
 	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume. It may be nil.

@@ -94,9 +94,11 @@ func (g *Gateway) newEpochInterceptor(query url.Values, responseHeader http.Head
 			if err != nil {
 				return nil, newInvalidError("%v", err)
 			}
-			err = g.writeEpochs.AdmitWrite(write)
+			ctx, err = writeepoch.WithWrite(ctx, write), g.writeEpochs.AdmitWrite(write)
 			if err == nil {
-				response, err = next(writeepoch.WithWrite(ctx, write), request)
+				response, err = next(ctx, request)
+			} else if errors.Is(err, writeepoch.ErrSuperseded) && g.options.RefuseSupersededWrite != nil {
+				err = g.options.RefuseSupersededWrite(ctx)
 			}
 			if errors.Is(err, writeepoch.ErrSuperseded) {
 				responseHeader.Set(writeepoch.StaleHeader, "1")

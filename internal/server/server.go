@@ -153,6 +153,13 @@ func Run(ctx context.Context, options Options) error {
 			}
 			return current.engine.LacksMembership(ctx, userID, deviceID)
 		},
+		RefuseSupersededWrite: func(ctx context.Context) error {
+			current, err := s.getRun()
+			if err != nil {
+				return err
+			}
+			return current.engine.RefuseSupersededWrite(ctx)
+		},
 	})
 	if err != nil {
 		return err

@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -52,4 +54,26 @@ func TestAbandonedAndResentWritesAreRefusedAfterADiskLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An SDK repeats a write after writeepoch.StaleHeader, so only a write that was never executed may get it.
+func TestExecutedWriteIsNotReportedAsStaleAfterARestart(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		sendWrite := func(query string) error {
+			ctx, call := connect.NewClientContext(f.Context())
+			call.RequestHeader().Set("Rollcall-Write-Epoch", "client=page&"+query)
+			_, err := f.newRoomClient(serverA, creatorName).SetRoomName(ctx, &pb.SetRoomNameRequest{RoomId: f.roomID, Name: query})
+			return err
+		}
+		f.requireNoError(sendWrite("epoch=0&request=1"))
+		f.restartServer(serverA, func(*Server) error { return nil })
+		time.Sleep(10 * time.Second)
+		f.requireNoError(sendWrite("epoch=1&request=3"))
+		for query, isStale := range map[string]bool{"epoch=0&request=1": false, "epoch=0&request=2": true} {
+			err := sendWrite(query)
+			if refusal, isRefused := errors.AsType[*connect.Error](err); !isRefused || (refusal.Meta().Get(writeepoch.StaleHeader) != "") != isStale {
+				f.Errorf("the write with %s returned %v, expected a refusal with %s set: %t", query, err, writeepoch.StaleHeader, isStale)
+			}
+		}
+	})
 }
