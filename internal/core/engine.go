@@ -344,5 +344,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
 	isRepeating, isHealing := e.repeatRevertedEvents(r), e.advanceHeal(r)
-	return e.advanceRosterCatchUp(r) || isCatchingUp || isBehind || isRepeating || isHealing
+	isEntering := e.advanceEntryMarker(r)
+	return e.advanceRosterCatchUp(r) || isEntering || isCatchingUp || isBehind || isRepeating || isHealing
 }

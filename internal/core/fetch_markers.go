@@ -84,6 +84,9 @@ func (e *Engine) replayFetchMarkers(markers []*pb.FetchMarker) error {
 		case !e.recovery.HasReplayed():
 			e.restoreFetchMarker(r, marker)
 			e.writeFetchMarker(marker)
+		case marker.EnteringUserId != "":
+			e.setEntryMarker(r, marker.EnteringUserId)
+			r.entry.isRestored = true
 		default:
 			e.addFetchMarker(r, marker)
 			e.writeUnmetOffers(r)
@@ -145,6 +148,8 @@ func newServerMarker(roomID, serverName string, targets []stream.Watermark) *pb.
 func (e *Engine) restoreFetchMarker(r *room, marker *pb.FetchMarker) {
 	e.markTimed(r)
 	switch {
+	case marker.IsServer && marker.Subject == r.Own.Peer.Name:
+		r.entry = entryMarker{userID: marker.EnteringUserId, isRestored: true}
 	case marker.IsServer:
 		targets := e.decodeOffers(marker)
 		r.setWrittenOffers(marker.Subject, targets)

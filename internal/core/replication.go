@@ -36,6 +36,7 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 		r := e.rooms[result.Room.ID]
 		if result.Err == nil {
 			e.joiningRooms[r] = struct{}{}
+			e.setEntryMarker(r, result.UserID)
 			e.startRosterCatchUp(r)
 		}
 		for _, request := range result.Requests {

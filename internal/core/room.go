@@ -36,6 +36,7 @@ type room struct {
 	fetchedAdmissions map[string]bool
 	// writtenOffers has the offers of the stored fetch markers, by server name.
 	writtenOffers map[string][]stream.Watermark
+	entry         entryMarker
 	// rosterCatchUpStartedAt is zero unless the room has just been loaded or entered, and its roster may be incomplete.
 	rosterCatchUpStartedAt clock.Time
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
@@ -120,7 +121,7 @@ func (e *Engine) unloadReplayedRooms() {
 		return
 	}
 	for _, r := range e.rooms {
-		if r.Own.Entries.CountEntries() == 0 && r.catchUp == nil && len(r.fetchedAdmissions)+len(r.writtenOffers) == 0 && !r.IsExchanging() && r.control.CanClose() {
+		if r.Own.Entries.CountEntries() == 0 && r.catchUp == nil && r.entry.userID == "" && len(r.fetchedAdmissions)+len(r.writtenOffers) == 0 && !r.IsExchanging() && r.control.CanClose() {
 			e.unloadRoom(r)
 		}
 	}

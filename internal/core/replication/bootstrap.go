@@ -55,7 +55,9 @@ const (
 
 // BootstrapResult answers calls of BootstrapRoom. Without Err, the owner commits their joins and then calls ConfirmBootstrap.
 type BootstrapResult struct {
-	Room     *Room
+	Room *Room
+	// UserID is the user on whose behalf servers were asked.
+	UserID   string
 	Requests []any
 	Err      error
 }
@@ -323,8 +325,22 @@ func (m *Machine) ConfirmBootstrap(r *Room) {
 	}
 }
 
+// HasBootstrap is true from BootstrapRoom until a participant has confirmed the join, or the bootstrap has failed.
+func (r *Room) HasBootstrap() bool { return r.bootstrap != nil }
+
+// ResumeBootstrap awaits the confirmation of a join by which an earlier run entered r. HasBootstrap must be false.
+func (m *Machine) ResumeBootstrap(r *Room, userID string) {
+	if !r.Own.IsParticipant {
+		return
+	}
+	r.bootstrap = &bootstrap{phase: bootstrapJoining, userID: userID, servers: make(map[*Peer]*bootstrapServer)}
+	m.askKnownServers(r)
+	m.scheduleTick(r)
+	m.ConfirmBootstrap(r)
+}
+
 func (m *Machine) answerWaiters(r *Room, err error, isSelected func(bootstrapWaiter) bool) {
-	result, effects := BootstrapResult{Room: r, Err: err}, m.getEffects()
+	result, effects := BootstrapResult{Room: r, UserID: r.bootstrap.userID, Err: err}, m.getEffects()
 	r.bootstrap.waiters = slices.DeleteFunc(r.bootstrap.waiters, func(waiter bootstrapWaiter) bool {
 		if !isSelected(waiter) {
 			return false

@@ -2155,10 +2155,12 @@ type FetchMarker struct {
 	Subject  string `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"`
 	IsServer bool   `protobuf:"varint,3,opt,name=is_server,json=isServer,proto3" json:"is_server,omitempty"`
 	// The peer's positions that the server has yet to reach.
-	Offers        []*StreamMark `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
-	IsDeleted     bool          `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Offers    []*StreamMark `protobuf:"bytes,4,rep,name=offers,proto3" json:"offers,omitempty"`
+	IsDeleted bool          `protobuf:"varint,5,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// If `subject` is the server itself: the user for whom it entered the room. No participant has confirmed that join yet.
+	EnteringUserId string `protobuf:"bytes,6,opt,name=entering_user_id,json=enteringUserId,proto3" json:"entering_user_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FetchMarker) Reset() {
@@ -2224,6 +2226,13 @@ func (x *FetchMarker) GetIsDeleted() bool {
 		return x.IsDeleted
 	}
 	return false
+}
+
+func (x *FetchMarker) GetEnteringUserId() string {
+	if x != nil {
+		return x.EnteringUserId
+	}
+	return ""
 }
 
 // LocalTombstone ends a local membership without an event: it never joined, or its lease had fired.
@@ -2972,14 +2981,15 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"WriteValue\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value\"\xad\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\"\xd7\x01\n" +
 	"\vFetchMarker\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x18\n" +
 	"\asubject\x18\x02 \x01(\tR\asubject\x12\x1b\n" +
 	"\tis_server\x18\x03 \x01(\bR\bisServer\x12/\n" +
 	"\x06offers\x18\x04 \x03(\v2\x17.rollcall.v1.StreamMarkR\x06offers\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x05 \x01(\bR\tisDeleted\"g\n" +
+	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x12(\n" +
+	"\x10entering_user_id\x18\x06 \x01(\tR\x0eenteringUserId\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x8f\x03\n" +
