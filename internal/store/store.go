@@ -60,6 +60,7 @@ func (o Options) withDefaults() Options {
 // Store is an open database. Its methods are safe for concurrent use, but reads must end before
 // Close begins.
 type Store struct {
+	syncs     syncGroup
 	db        *pebble.DB
 	lock      *pebble.Lock
 	options   Options
@@ -209,7 +210,9 @@ func (s *Store) Sync() error {
 	if s.overlay != nil {
 		return s.overlay.log.Commit()
 	}
-	return s.runWrite(func() error { return s.db.LogData(nil, pebble.Sync) })
+	return s.syncs.runShared(func() error {
+		return s.runWrite(func() error { return s.db.LogData(nil, pebble.Sync) })
+	})
 }
 
 // Confirm returns nil if no other node had replaced this one as the writer of the store when the call began.
