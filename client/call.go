@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -132,7 +133,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	defer call.mutex.Unlock()
 	now := call.readClock()
 	call.roomID, call.entry, call.startedAt, call.decidedAtUs = roomID, entry, now, call.clock.WallTime().UnixMicro()
-	call.writeEpoch = writeEpoch.GetJoinEpoch()
+	call.writeEpoch = writeepoch.ProcessCounter.GetJoinEpoch(c.options.ServerURL)
 	if options.Observer != nil {
 		call.observer = *options.Observer
 		call.connector.observer.Store(&call.observer)

@@ -26,9 +26,6 @@ const (
 	pingInterval, pingTimeout = 3 * time.Second, 5 * time.Second
 )
 
-// writeEpoch is shared, because a program may create new Services for a retry.
-var writeEpoch = writeepoch.NewCounter()
-
 // Services are the Connect clients of one server, which share a connection pool. Admin needs the
 // server's admin token, and Rooms a user's token.
 type Services struct {
@@ -85,14 +82,14 @@ func (a *authorizedClient) newPool() *http.Transport {
 	return pool
 }
 
-// Do adds the token to request, and the epoch if it is a write.
+// Do adds the token to request, and the epoch if it is a write that states none.
 func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 	token, err := a.options.Token(request.Context())
 	if err != nil {
 		return nil, fmt.Errorf("get token: %w", err)
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	if !writeepoch.IsWrite(request.URL.Path) {
+	if !writeepoch.IsWrite(request.URL.Path) || request.Header.Get(writeepoch.QueryHeader) != "" {
 		return a.sendToAnyURL(request)
 	}
 	request = request.Clone(request.Context())
@@ -104,16 +101,20 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 		}
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	}
-	for {
-		query, abandon := writeEpoch.BeginWrite()
-		request.URL.RawQuery = query
+	for hasReplacedID := false; ; {
+		attempt := writeepoch.ProcessCounter.BeginWrite(a.options.ServerURL)
+		request.URL.RawQuery = attempt.EncodeQuery()
 		response, err := a.sendToAnyURL(request)
-		if current, _ := writeEpoch.BeginWrite(); err == nil && current != query && response.Header.Get(writeepoch.StaleHeader) != "" {
-			response.Body.Close()
-			continue
+		if err == nil && response.Header.Get(writeepoch.StaleHeader) != "" {
+			// One replacement suffices, because only the server has seen the new ID.
+			if isReplaced := attempt.HandleStaleEpoch(); !isReplaced || !hasReplacedID {
+				hasReplacedID = hasReplacedID || isReplaced
+				response.Body.Close()
+				continue
+			}
 		}
 		if err != nil || response.StatusCode >= http.StatusInternalServerError {
-			abandon()
+			attempt.Abandon()
 		}
 		return response, err
 	}

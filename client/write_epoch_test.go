@@ -3,8 +3,11 @@ package client_test
 import (
 	"bufio"
 	"context"
+	"math"
 	"net"
 	"net/http"
+	"net/url"
+	"strconv"
 	"testing"
 	"time"
 
@@ -50,5 +53,22 @@ func TestAbandonedLeaveRoomEndsNoLaterCall(t *testing.T) {
 		requireValue(services.Rooms.LeaveRoom(t.Context(), request))
 		time.Sleep(time.Second)
 		requireEqual(t, "phase after a new LeaveRoom", bob.GetState().Phase, client.Ended)
+	})
+}
+
+func TestAnotherUserWithTheClientIDBlocksNoWrite(t *testing.T) {
+	runWithFederation(t, func(t *testing.T, f *testFederation) {
+		options := f.newOptions(1, "bob") // The replacement applies to the whole process, and the test above uses server 0.
+		bob, mallory := requireValue(client.NewServices(options)), requireValue(client.NewServices(f.newOptions(1, "mallory")))
+		defer bob.Close()
+		defer mallory.Close()
+		query := requireValue(url.ParseQuery(abandonLeave(t)))
+		query.Set("epoch", strconv.FormatUint(math.MaxUint64, 10))
+		ctx, blocking := connect.NewClientContext(t.Context())
+		blocking.RequestHeader().Set("Rollcall-Write-Epoch", query.Encode())
+		requireValue(mallory.Rooms.CreateRoom(ctx, &pb.CreateRoomRequest{}))
+		if _, err := bob.Rooms.CreateRoom(t.Context(), &pb.CreateRoomRequest{}); err != nil {
+			t.Errorf("the write after another user's epoch returned %v", err)
+		}
 	})
 }

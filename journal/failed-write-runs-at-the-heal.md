@@ -24,7 +24,7 @@ executed the first unban, and the user joined (P8, R1). With the whole machine c
 failure, and is then overtaken by a third, is sent twice. The first version failed it instead, and a model tester saw that in 7 of 1,600 writes to a healthy server while another was down.
 
 **Not covered.** A request that got no answer is concurrent with every later request of other programs, and of its own unless it states an epoch.
-Each run of the CLI is another program.
+The runs of the CLI [count as one program](abandoned-command-undoes-the-next.md).
 
 **Second fix.** The epochs were only in the leader's memory, so a restart or failover forgot them. The core now stores a raised epoch in the turn that executes its write, so it is durable whenever
 that write is. A ring bounds the rows to the latest 131,072 changes, and release 0.2 does not read them. That costs one read of the store for each write, and three small rows for each raised epoch or request number, in the write's own sync.

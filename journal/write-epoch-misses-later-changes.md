@@ -8,7 +8,7 @@
 
 **Fix.** A client ID of 16 or more bytes, such as the SDKs', has one epoch for all users. A shorter one could be guessed, and keeps one for each.
 
-**Cost.** A user who learns a program's client ID, for example as the operator of another server that it calls, can raise its epoch. That program's writes to the user's server then fail as `UNAVAILABLE` until the program restarts.
+**Cost.** A user who learns a program's client ID, for example as the operator of another server that it calls, can raise its epoch. That program's writes to the user's server then failed as `UNAVAILABLE`, until [a later fix](known-client-id-blocks-writes.md).
 
 **Second fix.** The tester also showed that an abandoned `LeaveRoom` ended a call that the program joined later, because a `Join` stated no epoch. Both SDKs now send `write_epoch`, and the core stores it
 before the join's bootstrap, so it is durable whenever the membership is. It is the epoch at the application's request, so an automatic rejoin supersedes no later `LeaveRoom`. No `Join` is refused for its epoch.

@@ -95,6 +95,8 @@ type shell struct {
 	directory string
 	// executable defaults to the one under test.
 	executable string
+	// environment has further variables, each as NAME=value.
+	environment []string
 }
 
 func newServerShell(t *testing.T, server *cluster.Server) shell {
@@ -109,6 +111,7 @@ func (s shell) tryCommand(arguments ...string) (string, error) {
 	var stderr bytes.Buffer
 	command.Dir, command.Stderr = s.directory, &stderr
 	command.Env = slices.DeleteFunc(os.Environ(), func(pair string) bool { return strings.HasPrefix(pair, "ROLLCALL_") })
+	command.Env = append(command.Env, s.environment...)
 	stdout, err := command.Output()
 	if err != nil {
 		err = fmt.Errorf("rollcall %s: %w\n%s%s", strings.Join(arguments, " "), err, stdout, &stderr)

@@ -31,7 +31,7 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	// Any origin may call the API, because the credential is a token and never a cookie.
 	crossOrigin := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodPost},
-		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent", writeEpochHeader},
+		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent", writeepoch.QueryHeader},
 		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin", limits.WatchKeepAliveHeader, writeepoch.StaleHeader},
 		MaxAge:         int(2 * time.Hour / time.Second),
 	})

@@ -29,8 +29,6 @@ const (
 	fenceTimeout = 2 * time.Second
 	// fenceHeader marks such a request. A follower of release 0.2 passes a body on as slowly as its client sends it.
 	fenceHeader = "Rollcall-Fenced"
-	// writeEpochHeader replaces the URL's query, which a generated gRPC client cannot set.
-	writeEpochHeader = "Rollcall-Write-Epoch"
 )
 
 var errLateBody = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request was not executed, because it reached the server's leader too late")
@@ -81,7 +79,7 @@ type writeEpochKey struct{}
 // attachWriteEpoch sets writeEpochKey. connect.Peer has no query in gRPC and gRPC-Web.
 func (g *Gateway) attachWriteEpoch(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		query := (&url.URL{RawQuery: cmp.Or(request.Header.Get(writeEpochHeader), request.URL.RawQuery)}).Query()
+		query := (&url.URL{RawQuery: cmp.Or(request.Header.Get(writeepoch.QueryHeader), request.URL.RawQuery)}).Query()
 		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), writeEpochKey{}, g.newEpochInterceptor(query, writer.Header()))))
 	})
 }

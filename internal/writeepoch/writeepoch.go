@@ -8,7 +8,6 @@ package writeepoch
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
-	"sync/atomic"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -24,6 +22,8 @@ import (
 const (
 	// StaleHeader marks the refusal of a write for its epoch. A client that still awaits the write repeats it with the current one.
 	StaleHeader = "Rollcall-Stale-Epoch"
+	// QueryHeader replaces the URL's query, which a generated gRPC client cannot set.
+	QueryHeader = "Rollcall-Write-Epoch"
 	// MaxJoinClientIDLength bounds the client ID in a Join, which an edge keeps in memory.
 	MaxJoinClientIDLength = 256
 
@@ -38,30 +38,6 @@ var readProcedurePattern = regexp.MustCompile(`/(Get|List|Watch|Compare|Diagnose
 
 // IsWrite reports whether the procedure at path can change anything.
 func IsWrite(path string) bool { return !readProcedurePattern.MatchString(path) }
-
-// Counter is the epoch of one client. It is safe for concurrent use.
-type Counter struct {
-	clientID string
-	epoch    atomic.Uint64
-}
-
-// NewCounter returns the Counter of a new client.
-func NewCounter() *Counter { return &Counter{clientID: rand.Text()} }
-
-// BeginWrite returns the query of a write, and the function to call if its result is unknown.
-func (c *Counter) BeginWrite() (query string, abandon func()) {
-	epoch := c.epoch.Load()
-	values := url.Values{clientParameter: {c.clientID}, epochParameter: {strconv.FormatUint(epoch, 10)}}
-	return values.Encode(), func() { c.epoch.CompareAndSwap(epoch, epoch+1) }
-}
-
-// GetJoinEpoch returns the write_epoch of a Join that the application requests now. It is nil for epoch 0, which supersedes no write.
-func (c *Counter) GetJoinEpoch() *pb.WriteEpoch {
-	if epoch := c.epoch.Load(); epoch > 0 {
-		return &pb.WriteEpoch{ClientId: c.clientID, Epoch: epoch}
-	}
-	return nil
-}
 
 // ErrSuperseded marks a write from before the latest epoch of its client.
 var ErrSuperseded = errors.New("the request was not executed, because it arrived after a later request of the same client that followed a failure")

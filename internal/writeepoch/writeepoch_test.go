@@ -22,10 +22,9 @@ func admitQuery(t *testing.T, table *Table, userID, query string) error {
 func TestOnlyAnEarlierEpochOfTheSameClientIsRefused(t *testing.T) {
 	var table Table
 	counter := NewCounter()
-	abandoned, abandon := counter.BeginWrite()
-	abandon()
-	later, _ := counter.BeginWrite()
-	otherClient, _ := NewCounter().BeginWrite()
+	attempt := counter.BeginWrite("")
+	attempt.Abandon()
+	abandoned, later, otherClient := attempt.EncodeQuery(), counter.BeginWrite("").EncodeQuery(), NewCounter().BeginWrite("").EncodeQuery()
 	for index, step := range []struct {
 		userID, query string
 		expected      error

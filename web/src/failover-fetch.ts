@@ -27,7 +27,11 @@ const earlyRefusalStatuses = [401, 408, 429];
  * say whether a failed request was sent, so only the next one goes to another URL.
  */
 export function createFailoverFetch(urls: ServerUrls): typeof fetch {
-  const sendRequest: typeof fetch = async (input, init = {}) => {
+  const sendRequest = async (
+    input: RequestInfo | URL,
+    init: RequestInit,
+    hasReplacedId: boolean,
+  ): Promise<Response> => {
     const serverUrl = urls.getFirst();
     const { pathname } = new URL(input instanceof Request ? input.url : input);
     const avoidUrl = () => urls.avoid(serverUrl);
@@ -41,13 +45,19 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
       detectSilence = createProbingDetector(serverUrl, timeoutMs);
     }
     const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
-    const write = beginWrite(pathname);
+    const write = new Headers(init.headers).has("Rollcall-Write-Epoch")
+      ? undefined
+      : beginWrite(urls.primaryUrl, pathname);
     const url = serverUrl + pathname + (write?.query ?? "");
     try {
       const response = await fetchUntilSilent(url, init, avoidUrl, detectSilence);
-      if (write?.hasStaleEpoch(response)) {
-        await response.body?.cancel();
-        return await sendRequest(input, init);
+      if (write && response.headers.has("Rollcall-Stale-Epoch")) {
+        const isReplaced = write.handleStaleEpoch();
+        // One replacement suffices, because only the server has seen the new ID.
+        if (!isReplaced || !hasReplacedId) {
+          await response.body?.cancel();
+          return await sendRequest(input, init, hasReplacedId || isReplaced);
+        }
       }
       if (response.status >= 500 || earlyRefusalStatuses.includes(response.status)) write?.abandon();
       if (unavailableStatuses.includes(response.status)) avoidUrl();
@@ -62,7 +72,7 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
       clearTimeout(failoverTimer);
     }
   };
-  return sendRequest;
+  return (input, init = {}) => sendRequest(input, init, false);
 }
 
 /**

@@ -4,13 +4,16 @@ const maxNodeCount = 32;
 
 /** The URLs of one server, in the order in which to try them. */
 export class ServerUrls {
+  /** The configured `serverUrl`. */
+  readonly primaryUrl: string;
   readonly #configured: readonly string[];
   #urls: string[];
   /** For each URL, what the node that last answered there has stated. */
   readonly #nodes = new Map<string, { nodeUrl: string | undefined; hasCrossOriginHealthCheck: boolean }>();
 
   constructor(serverUrl: string, fallbackUrls: readonly string[] = []) {
-    this.#configured = [parseServerUrl(serverUrl), ...shuffle(fallbackUrls).map(parseServerUrl)];
+    this.primaryUrl = parseServerUrl(serverUrl);
+    this.#configured = [this.primaryUrl, ...shuffle(fallbackUrls).map(parseServerUrl)];
     this.#urls = [...new Set(this.#configured)];
   }
 

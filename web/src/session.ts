@@ -94,7 +94,7 @@ export class Session implements TransportListener {
   /** `#startedAt` in active time, which no step of the wall clock advances. */
   readonly #startedAtActiveTime: number;
   readonly #decidedAtUs = BigInt(Math.floor(Date.now() * millisecond));
-  readonly #writeEpoch = getJoinEpoch();
+  readonly #writeEpoch: ReturnType<typeof getJoinEpoch>;
   /** The server's last refusal of a token since it last accepted one, and how long it has been refusing them. */
   #tokenRefusal: { readonly refusedAt: number; readonly duration: number } | undefined;
   /** Resolves once every key record received so far is installed. */
@@ -115,6 +115,7 @@ export class Session implements TransportListener {
     this.#leaveTimer = new Timer(device.clock, () =>
       this.#end(new Error("the server did not acknowledge the hang-up")),
     );
+    this.#writeEpoch = getJoinEpoch(device.serverUrls.primaryUrl);
     this.#startedAt = device.clock.getTime();
     this.#startedAtActiveTime = device.clock.getActiveTime();
     // The key pair is made while the transport dials.

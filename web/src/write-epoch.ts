@@ -4,30 +4,48 @@ const readProcedurePattern = /\/(Get|List|Watch|Compare|Diagnose)\w+$/;
 
 let clientId: string | undefined;
 let currentEpoch = 0;
-let requestCount = 0;
+/** Replaces `clientId` at the server URLs where another party has raised its epoch. */
+const replacementIds = new Map<string, string>();
+
+function createRandomId(): string {
+  return crypto.getRandomValues(new BigUint64Array(2)).join("-");
+}
+
+function getClientId(serverUrl: string): string {
+  clientId ??= createRandomId();
+  return replacementIds.get(serverUrl) ?? clientId;
+}
 
 export interface Write {
   /** The query of the request's URL, with its question mark. */
   readonly query: string;
   /** Must be called if the result is unknown. */
   readonly abandon: () => void;
-  /** Whether `response` refuses the write only because the epoch has risen since, so that it can be repeated. */
-  readonly hasStaleEpoch: (response: Response) => boolean;
+  /**
+   * Must be called after a refusal for a stale epoch, before the next attempt. If the program has stated no later epoch,
+   * another party has, which supersedes every write under that ID. It then replaces the ID, and returns true.
+   */
+  readonly handleStaleEpoch: () => boolean;
 }
 
-/** Returns undefined if the procedure at `pathname` changes nothing. */
-export function beginWrite(pathname: string): Write | undefined {
+/** Returns undefined if the procedure at `pathname` changes nothing. `serverUrl` is the configured one. */
+export function beginWrite(serverUrl: string, pathname: string): Write | undefined {
   if (readProcedurePattern.test(pathname)) return undefined;
-  clientId ??= crypto.getRandomValues(new BigUint64Array(2)).join("-");
+  const id = getClientId(serverUrl);
   const epoch = currentEpoch;
   const abandon = (): void => {
     currentEpoch = Math.max(currentEpoch, epoch + 1);
   };
-  const hasStaleEpoch = ({ headers }: Response): boolean => epoch < currentEpoch && headers.has("Rollcall-Stale-Epoch");
-  return { query: `?client=${clientId}&epoch=${epoch}&request=${++requestCount}`, abandon, hasStaleEpoch };
+  const handleStaleEpoch = (): boolean => {
+    const isForeign = epoch === currentEpoch && id === getClientId(serverUrl);
+    if (isForeign) replacementIds.set(serverUrl, createRandomId());
+    return isForeign;
+  };
+  // Whoever knows the client ID could use up a predictable request ID.
+  return { query: `?client=${id}&epoch=${epoch}&request=${createRandomId()}`, abandon, handleStaleEpoch };
 }
 
 /** Returns the `write_epoch` of a Join that the application requests now. Epoch 0 supersedes no write, and is omitted. */
-export function getJoinEpoch(): { clientId: string; epoch: bigint } | undefined {
-  return clientId !== undefined && currentEpoch > 0 ? { clientId, epoch: BigInt(currentEpoch) } : undefined;
+export function getJoinEpoch(serverUrl: string): { clientId: string; epoch: bigint } | undefined {
+  return currentEpoch > 0 ? { clientId: getClientId(serverUrl), epoch: BigInt(currentEpoch) } : undefined;
 }

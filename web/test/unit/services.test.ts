@@ -189,6 +189,26 @@ test("raises the epoch of later writes after one with an unknown result", async 
   assert.equal(new Set(queries.map((query) => query.get("request"))).size, queries.length);
 });
 
+test("replaces its client ID at a server where another party has raised its epoch, once for each write", async (context) => {
+  const clientIds: (string | null)[] = [];
+  let refusalCount = 0;
+  const handleWrite: Handler = (response) => {
+    clientIds.push(new URLSearchParams(response.req.url?.split("?")[1]).get("client"));
+    if (refusalCount-- > 0) response.writeHead(503, { "Rollcall-Stale-Epoch": "1" }).end();
+    else answer(response);
+  };
+  const blocked = createServices({ serverUrl: await startNode(context, handleWrite), token: "token" });
+  const other = createServices({ serverUrl: await startNode(context, handleWrite), token: "token" });
+  refusalCount = 1;
+  for (const services of [blocked, blocked, other]) await services.rooms.banUser({});
+  const [originalId, replacementId] = clientIds;
+  assert.notEqual(originalId, replacementId);
+  assert.deepEqual(clientIds, [originalId, replacementId, replacementId, originalId]);
+  refusalCount = 3;
+  await assert.rejects(blocked.rooms.banUser({}));
+  assert.equal(refusalCount, 1);
+});
+
 test("repeats a write that it still awaits if another's failure has made its epoch stale", async (context) => {
   const failing = createServices({
     serverUrl: await startNode(context, (response) => response.destroy()),

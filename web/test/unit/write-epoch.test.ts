@@ -6,6 +6,7 @@ import { beginWrite } from "../../src/write-epoch.js";
 import { joinCall, type ScriptedSocket } from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
 
+const serverUrl = "https://a.example";
 const leavePath = "/rollcall.v1.RoomService/LeaveRoom";
 
 async function readJoinEpoch(socket: ScriptedSocket, index: number): Promise<WriteEpoch | undefined> {
@@ -19,13 +20,13 @@ test("a Join supersedes only the writes that were abandoned before the applicati
   assert.equal(await readJoinEpoch(earlier.socket, 0), undefined);
   earlier.call.close();
 
-  const write = beginWrite(leavePath);
+  const write = beginWrite(serverUrl, leavePath);
   write?.abandon();
   const { call, socket, publicKey } = await joinCall();
   const stated = await readJoinEpoch(socket, 0);
   assert.deepEqual([stated?.clientId, stated?.epoch], [new URLSearchParams(write?.query).get("client"), 1n]);
 
-  beginWrite(leavePath)?.abandon();
+  beginWrite(serverUrl, leavePath)?.abandon();
   socket.deliver({ case: "membershipEnded", value: { reason: LeaveReason.LEASE_EXPIRED, publicKey } });
   assert.deepEqual(await readJoinEpoch(socket, 1), stated);
   call.close();

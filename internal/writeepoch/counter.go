@@ -1,0 +1,92 @@
+package writeepoch
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net/url"
+	"os"
+	"strconv"
+	"sync"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// ProcessCounter is shared, because a program may create a new API client for a retry.
+var ProcessCounter = NewCounter()
+
+// Counter is the epoch of one client. It is safe for concurrent use.
+type Counter struct {
+	mutex    sync.Mutex // guards the fields below
+	clientID string
+	epoch    uint64
+	// replacementIDs replaces clientID at the server URLs where another party has raised its epoch.
+	replacementIDs map[string]string
+	// path is the argument of ShareFile, or empty after an error of that file.
+	path string
+	// hasRaisedFile is set once this Counter has raised the epoch in that file.
+	hasRaisedFile bool
+}
+
+// NewCounter returns the Counter of a new client.
+func NewCounter() *Counter {
+	return &Counter{clientID: rand.Text(), replacementIDs: map[string]string{}}
+}
+
+// Attempt is one transmission of a write.
+type Attempt struct {
+	counter             *Counter
+	serverURL, clientID string
+	epoch               uint64
+}
+
+// BeginWrite returns an attempt to write to the server whose configured URL is serverURL.
+func (c *Counter) BeginWrite(serverURL string) Attempt {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.newAttempt(serverURL)
+}
+
+func (c *Counter) newAttempt(serverURL string) Attempt {
+	// An earlier run may have been killed during a write.
+	c.syncFile(!c.hasRaisedFile)
+	return Attempt{c, serverURL, cmp.Or(c.replacementIDs[serverURL], c.clientID), c.epoch}
+}
+
+// GetJoinEpoch returns the write_epoch of a Join that the application requests now. It is nil for epoch 0, which supersedes no write.
+func (c *Counter) GetJoinEpoch(serverURL string) *pb.WriteEpoch {
+	if current := c.BeginWrite(serverURL); current.epoch > 0 {
+		return &pb.WriteEpoch{ClientId: current.clientID, Epoch: current.epoch}
+	}
+	return nil
+}
+
+// EncodeQuery returns the query of the request's URL.
+func (a Attempt) EncodeQuery() string {
+	return url.Values{clientParameter: {a.clientID}, epochParameter: {strconv.FormatUint(a.epoch, 10)}}.Encode()
+}
+
+// Abandon must be called if the result is unknown.
+func (a Attempt) Abandon() {
+	c := a.counter
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.epoch == a.epoch {
+		c.epoch++
+		c.syncFile(true)
+	}
+}
+
+// HandleStaleEpoch must be called after a refusal with StaleHeader, before the next attempt. If the client has stated no later
+// epoch, another party has, which supersedes every write under that ID. It then replaces the ID, and returns true.
+func (a Attempt) HandleStaleEpoch() (hasReplacedID bool) {
+	c := a.counter
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.newAttempt(a.serverURL) != a {
+		return false
+	}
+	if c.path == "" || os.Remove(c.path) != nil {
+		c.replacementIDs[a.serverURL] = rand.Text()
+	}
+	return true
+}

@@ -1,0 +1,54 @@
+package writeepoch
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// fileIDSize is the length of the client ID that begins a shared file. The file's size is the epoch, so an append raises it
+// atomically, and processes need no lock.
+const fileIDSize = 16
+
+// ShareFile makes the processes that name the same path one client, each of which supersedes the writes of the earlier ones.
+// It must precede the first write, which creates the file. While the file cannot be written, the process is a client of its own.
+func (c *Counter) ShareFile(path string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.path = path
+}
+
+// syncFile loads the client ID and the epoch of the shared file, if there is one.
+func (c *Counter) syncFile(mustRaise bool) {
+	if c.path == "" {
+		return
+	}
+	if clientID, epoch, err := updateFile(c.path, mustRaise); err == nil {
+		c.clientID, c.epoch, c.hasRaisedFile = clientID, epoch, true
+	} else {
+		c.path = ""
+	}
+}
+
+func updateFile(path string, mustRaise bool) (clientID string, epoch uint64, err error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return "", 0, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return "", 0, err
+	}
+	id := make([]byte, fileIDSize)
+	if _, readErr := file.ReadAt(id, 0); errors.Is(readErr, io.EOF) {
+		rand.Read(id)
+		_, err = file.Write(id) // The first of several concurrent IDs wins.
+	} else if mustRaise {
+		_, err = file.WriteString("\n")
+	}
+	_, readErr := file.ReadAt(id, 0)
+	size, seekErr := file.Seek(0, io.SeekEnd)
+	return hex.EncodeToString(id), uint64(size), errors.Join(err, readErr, seekErr, file.Close())
+}
