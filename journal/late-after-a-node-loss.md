@@ -31,11 +31,26 @@ so overlapping that wait would need a second, read-only way to reach the mirrors
 It shows on one machine with 150 senders, if the leader pauses 8 s after a leave and the takeover takes 5 s. With a takeover of 3.5 s, or a round trip of 980 ms,
 the simulation missed no frame. Its computation takes no time, so it lacks the cost of the resend that `big-city` had.
 
-No fix was built. The sender cannot keep its old key (P4), and a longer lead only moves the limit. A fix needs a path for keys between the edges, and to the peers, that does not pass through the leader.
-A model reviewer agreed, and built nothing either. Rotating earlier moves the window without closing it, and costs a large call more rotations.
+The sender cannot keep its old key (P4), and a longer lead only moves the limit. A fix needs a path for keys between the edges, and to the peers, that does not pass through the leader.
+A model reviewer agreed. That path was not built.
+
+**Failed attempt.** A model developer let a call of any size rotate at once after a leave, at the rate that bounds small calls. The test still failed in 2 of 3 runs, with 252 and 285 missing keys.
+It has three leaves, and only those before the early rotation gain from it. A fault at any time is covered only if every leave starts a rotation, which [a large call cannot afford](key-rotation.md).
 
 **Test.** `test/known-issues/keys-late-after-a-slow-failover`.
 
 ## Devices need 16 s under a shared packet budget (K27)
 
-No new attempt was made. The [audit](promise-audit.md) has the earlier one, which put resumes ahead of keys.
+The [audit](promise-audit.md) has the first attempt, which put resumes ahead of keys. A model developer made two more in the simulation, with 450 devices and three runs each.
+
+| Packets a second for each remaining node | Change | Devices not resumed 10 s after the loss |
+| --- | --- | --- |
+| 345, 460 and 700 | None | 0 in all nine |
+| 230, which is one for each device | None | 81, 233 and 403 |
+| 230 | The budget is 200 from the start, instead of being learned from losses | 0, 64 and 70 |
+| 230 | The budget's floor is halved | 96, 123 and 292 |
+
+Neither was kept. At 230 the failure is worse than a delay: it spreads to the other nodes' devices, and in 2 of 3 runs most were still not resumed after 60 s. The nodes then send about twice their limit.
+The budget cannot hold back retransmissions or the kernel's answers to dials, and each device that hears nothing dials again.
+
+**Test.** `test/known-issues/node-loss-under-a-packet-limit`.

@@ -9,6 +9,9 @@ The developers had listed both as known limits. A model developer tried a fix fo
 **Attempt.** With rotations from 0 to 9 s after the leave, that receiver missed no frame in 5 of 5 runs. But early senders rotate before a leave storm is recognised. The modelled storm
 took 718,500 deliveries, where `TestLeaveStormIsBatched` allows 500,000, and churn exceeded the bandwidth that the manual states. Late keys on real machines came from overload, which more keys make worse.
 
+**A second attempt.** A call of any size rotated at once after a leave, if its last rotation was older than the spacing of small calls, which is 8.6 s for this one. The storm and the churn stayed within their limits, and the test passed in 3 of 3 runs.
+With a second hang-up 1 s after the first, it failed in 3 of 3. The spacing is 2 minutes at 500 senders, so it would help only lone leaves in calls just above 128 members. It was not kept.
+
 No policy removes the limit. P4 ends a key 15 s after a leave, and under constant churn each generation has to be delivered within about half of that.
 
 **Test.** `test/known-issues/key-arrives-after-its-switch`.

@@ -19,7 +19,7 @@ Its keep-alives go to a dead node, and it cannot complete another handshake. The
 its removal within 30 s. The reproduction blocks the device for 32 s. A longer credit for a lost node could gain at most 1.5 s, since replication has 5 s.
 
 **Review.** The argument holds only for a device with one connection. One that kept a standby connection to a second node, opened while it could still receive, could send its
-keep-alives there. So a fix exists. It was not built: it doubles every server's connections, and needs sessions that extend a lease without owning its outbox.
+keep-alives there. So a fix exists for one loss. It doubles every server's connections, and needs sessions that extend a lease without owning its outbox.
 A second model reviewer found no cheaper way. Each new TCP connection needs the node's answer, and a browser has no other transport that works without one.
 
 **Three seeds of `TestNodeSchedules`** are this issue. Each passes without the loss of that node, and with stalls of at most 15 s. The second failed 3 of 4 runs, and the others 4 of 4.
@@ -41,6 +41,11 @@ A longer credit saves none of them. The leases lasted 23.5 s, P2 leaves at most 
 
 So standby connections would cover a single loss, as in the three seeds, and not the issue. Only keep-alives in authenticated datagrams escape step 2. They would need a new port and protocol,
 and a WebSocket client cannot send them. The server keeps P2, which also bounds how long a dead device gets keys.
+
+**A prototype.** A model developer built standby connections for the Go SDK. Each call opened one to another node, and sent keep-alives there while its own connection was silent. The core let a session without a join extend its device's lease.
+The known issue's test then passed in 3 of 3 runs. With a restart of each node in turn, the device lost its membership in 3 of 3, as argued above. A node loss under a packet limit cost about 15% more packets.
+
+It was not finished or kept. A real version must name the membership, count a third connection against each account, avoid nodes of release 0.2, and exist in both SDKs. Behind a load balancer, which is the documented setup, a device cannot choose another node.
 
 ## Seed 52700159 of the multi-disk schedules
 

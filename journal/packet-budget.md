@@ -109,7 +109,7 @@ Every run on separate machines, in order. Each row adds to the one above.
 | Those are listed, and late resumes go ahead of keys | 495 | Connections that stalled in TCP's backoff after the crash. |
 | Smaller steps while probing; seeds 431, 432, 434 and 435 | 0 | The result of one load host of seed 431 was lost, when it waited for the next run's hosts. Its log had no violation. |
 
-The last three runs had 830 to 1,690 reconnections that no fault explains, against 1 and 165 before. I did not find out why. In the runs that I traced, the joins that stay incomplete
+The last three runs had 830 to 1,690 reconnections that no fault explains, against 1 and 165 before. They were [probably silence timeouts](unplanned-reconnections.md). In the runs that I traced, the joins that stay incomplete
 are those of devices that came and left while their server was paused for 45 s, and one that left after being shed for 13 s.
 
 ## The resulting rules
