@@ -45,8 +45,27 @@ In the last run, new joins took about 100 ms again 18 s after the lift, when the
 - **A queue of handshakes is free.** The budget polled it 500 times a second, and each waiting joiner's accept, notice and close cost 150 to 250 µs every 18 s. Together that was most of the quota.
 - **Closing a shed join's connection is the cure.** A new handshake costs as much as 40 s of its keep-alives and retries. Closing only bounds the connected joiners.
 
+## Other processes on the same cores
+
+**Found by** a model developer, on real processes with default settings. Server 0 shared one core with a busy loop, and got a tenth of it. It shed joins, and with the churn of `busy-hour-small` lost no frame between settled members.
+But it admitted a few more whenever its backlog was gone, until it had 2,500 devices and could make 1,100 writes a second. Heavier churn then made keys late (P5).
+
+**Fix.** A shortage of CPU time at a rate below one packet a second for each device is a deficit. Once deficits have recurred for 10 s, each stops joins for 8 s (`budget/deficit.go`). So one restart or failover stops none.
+
+| Build, with a mean stay of 60 s from 120 s on | Frames lost between settled members | Slowest replication |
+| --- | --- | --- |
+| Before, two runs | 45,167 and 38,135 | 2.4 and 2.1 s |
+| After, two runs | 0 and 0 | 1.2 and 1.5 s |
+
+When the loop ended at 60 s, every joiner was in by 100 s, and the run had no violation. The machine was shared, and no run had a server of more than 3,500 devices.
+
+**Cost.** Joins wait for up to 8 s after such an overload has ended. Two failovers within 30 s that each exhaust the CPU count as such an overload. A server of up to 200 devices is exempt.
+
+**Test.** `TestJoinsWaitBetweenRecurringShortagesOfCPUTime`.
+
 ## What remains
 
-The reserve follows the present load. After the churn ended, the server of 0.18 cores went on to 4,300 quiet devices, which it could neither rotate nor restart in time. Other processes on its cores are seen only as a backlog.
+The reserve follows the present load. After the churn ended, the server of 0.18 cores went on to 4,300 quiet devices, which it could neither rotate nor restart in time.
+A server that fills slowly has no deficit until its calls become busy. Its usage does not predict that cost, as the first wrong guess shows, and no admission foresees a capacity that falls later. The test is `test/known-issues/quiet-calls-exceed-the-cpu`.
 
 Holding a joiner's one connection for minutes would remove the accepts and the SDK's backoff. A browser cannot tell that from a dead path, so it was not built.

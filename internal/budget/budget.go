@@ -198,7 +198,7 @@ func (b *Budget) refill(now clock.Time) {
 // takeTurn reports whether first, the first task of class, may run now, and if so charges its cost.
 func (b *Budget) takeTurn(class Class, first queuedTask, now clock.Time) (isTurn bool) {
 	if class == Join {
-		isTurn = now < b.busyAt && b.cpu.hasBalance(0) && b.estimateResumeBacklog() < maxJoinPace && b.getLongestWait(now) < maxJoinWait &&
+		isTurn = now < b.busyAt && b.hasSpareCPU(0) && b.estimateResumeBacklog() < maxJoinPace && b.getLongestWait(now) < maxJoinWait &&
 			(b.hasCapacityForJoin(first.cost, now) || b.takeGuaranteedTurn(class, first, now))
 		if isTurn {
 			b.admittedCost += first.cost

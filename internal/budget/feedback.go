@@ -84,6 +84,7 @@ type controller struct {
 	busyCount      int
 	decreaseCounts map[Shortage]int
 	shortage       Shortage
+	deficits       deficitSeries
 }
 
 func newController(ceiling float64) controller {
@@ -92,6 +93,7 @@ func newController(ceiling float64) controller {
 }
 
 func (c *controller) observeMeasurement(measured measurement) {
+	c.deficits.countMeasurement()
 	c.countSinceDecrease++
 	c.recentRates[c.countSinceDecrease%settlingCount] = measured.spentRate
 	c.busyCount++
@@ -142,6 +144,10 @@ func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 	c.rate, c.countSinceDecrease, c.ignoredCount, c.shortage = min(max(deliveredRate*decreaseFactor, c.floor), c.ceiling), 0, 0, shortage
 	if shortage == PacketShortage && (c.hasGrown || c.knownRate == 0) {
 		c.knownRate, c.hasGrown = c.rate, false
+	}
+	// A floor above minRate is the device count.
+	if shortage == CPUShortage && c.floor > max(deliveredRate, minRate) {
+		c.deficits.recordDeficit()
 	}
 	c.decreaseCounts[shortage]++
 }

@@ -71,5 +71,10 @@ func (b *Budget) IsCPUExhausted() bool {
 // isCPUExhausted implements IsCPUExhausted. It is false while many devices have yet to resume, because some of
 // them have no resume mark and must not be delayed (P6).
 func (b *Budget) isCPUExhausted() bool {
-	return !b.cpu.hasBalance(handshakeCPUMargin) && b.estimateResumeDuration(b.absentCount) < maxJoinPace
+	return !b.hasSpareCPU(handshakeCPUMargin) && b.estimateResumeDuration(b.absentCount) < maxJoinPace
+}
+
+// hasSpareCPU takes the margin of cpuAccount.hasBalance.
+func (b *Budget) hasSpareCPU(margin float64) bool {
+	return b.cpu.hasBalance(margin) && !b.controller.deficits.isBlockingJoins()
 }
