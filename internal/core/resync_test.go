@@ -152,3 +152,38 @@ func TestRoomListNamesOnlyTheRoomsOfItsReader(t *testing.T) {
 		}
 	})
 }
+
+// A peer ignores a request while it replays its mirrors, and an offer may answer the probe of a job that has been replaced.
+func TestOfferWithoutAPageDoesNotMakeACurrentPeerOutdated(t *testing.T) {
+	for _, repeatsOffer := range []bool{false, true} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			a, roomID := f.servers["a"], f.shareRoom("b", "a")
+			a.leaveRoom("u", roomID)
+			f.waitForUnloading("a", "b")
+			a.restart()
+			link, probes, isReplaying := f.getLink("a", "b"), make(chan []byte, 100), true
+			link.configure(func() {
+				link.extraDelay = 500 * time.Millisecond // Ticks then run between the repeated offer and the page.
+				link.isDropped = func(message *pb.ReplicationMessage) bool {
+					if hash := message.GetAnnouncement(); hash != nil {
+						isReplaying = false
+						probes <- hash
+					}
+					return isReplaying && message.GetRoomListRequest() != nil
+				}
+			})
+			firstHash := <-probes
+			select {
+			case <-probes:
+			case <-time.After(5 * time.Second):
+			}
+			if repeatsOffer {
+				must(0, f.inject("b", "a", &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: &pb.RoomOffer{RoomHash: firstHash}}}))
+			}
+			time.Sleep(time.Minute)
+			if err := a.engine.WaitForResync(context.Background()); err != nil {
+				f.t.Errorf("repeatsOffer=%t: %v", repeatsOffer, err)
+			}
+		})
+	}
+}

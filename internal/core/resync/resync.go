@@ -10,6 +10,7 @@ package resync
 
 import (
 	"bytes"
+	"crypto/rand"
 	"maps"
 	"slices"
 	"time"
@@ -79,6 +80,11 @@ type job struct {
 	// cursor is the first room hash of the next page, and requestedAt when that was asked for, or zero.
 	cursor      []byte
 	requestedAt clock.Time
+	// probeHash is the hash of no room, and is drawn for each new request. A release without room lists ignores the request, but
+	// answers an announcement of probeHash that follows it.
+	probeHash store.RoomHash
+	// hasAnsweredProbe shows that the peer has replayed its mirrors, and so ignores no later request for that reason.
+	hasAnsweredProbe bool
 	// hasSentPage is set once the peer has shown that it lists its rooms, and lacksLists once it has shown the opposite.
 	hasSentPage, lacksLists, hasListEnded bool
 	// queue has the IDs of the rooms that differ, and running when the exchange of each room began.
@@ -237,7 +243,7 @@ func (t *Table) advanceJob(j *job, now clock.Time) {
 	}
 	if epoch := j.peer.GetLinkEpoch(); epoch != j.linkEpoch {
 		// The requests were lost with the previous link, and the peer may run another release now.
-		j.linkEpoch, j.requestedAt, j.hasSentPage, j.lacksLists = epoch, 0, false, false
+		j.linkEpoch, j.requestedAt, j.hasSentPage, j.lacksLists, j.hasAnsweredProbe = epoch, 0, false, false, false
 		j.queue = slices.AppendSeq(j.queue, maps.Keys(j.running))
 		clear(j.running)
 		if j.hasRefusedRoom || len(j.withheldRoomIDs) > 0 {
@@ -279,10 +285,6 @@ func (t *Table) setRetained(j *job, isRetained bool) {
 	j.isRetained = isRetained
 }
 
-// probeHash is the hash of no room. A release without room lists ignores the request for one, but answers an
-// announcement that follows it.
-var probeHash store.RoomHash
-
 func (t *Table) requestPage(j *job, now clock.Time) {
 	switch {
 	case j.lacksLists && j.isAfterLoss:
@@ -292,18 +294,24 @@ func (t *Table) requestPage(j *job, now clock.Time) {
 	case j.lacksLists:
 		j.hasListEnded = true
 	case j.requestedAt == 0 || !j.hasSentPage && now.Sub(j.requestedAt) >= listRetryInterval:
+		if j.requestedAt == 0 {
+			rand.Read(j.probeHash[:])
+		}
 		j.requestedAt = now
 		t.options.Replication.SendToPeer(j.peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_RoomListRequest{RoomListRequest: &pb.RoomListRequest{FirstRoomHash: j.cursor}}})
 		if !j.hasSentPage {
-			t.options.Replication.SendToPeer(j.peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Announcement{Announcement: probeHash[:]}})
+			t.options.Replication.SendToPeer(j.peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Announcement{Announcement: bytes.Clone(j.probeHash[:])}})
 		}
 	}
 }
 
 // HandleOffer handles any answer of p to an announcement.
 func (t *Table) HandleOffer(p *replication.Peer, offer *pb.RoomOffer) {
-	if j := t.jobs[p.Name]; j != nil && j.requestedAt != 0 && !j.hasSentPage && bytes.Equal(offer.RoomHash, probeHash[:]) {
-		j.lacksLists = true
+	if j := t.jobs[p.Name]; j != nil && j.requestedAt != 0 && !j.hasSentPage && bytes.Equal(offer.RoomHash, j.probeHash[:]) {
+		// The peer's replay may have ended between the request and the probe, so the first answer only repeats the request.
+		if j.lacksLists = j.hasAnsweredProbe; !j.lacksLists {
+			j.hasAnsweredProbe, j.requestedAt = true, 0
+		}
 	}
 }
 
