@@ -43,3 +43,22 @@ func TestExportsOmitTheStaysOfAPendingErasure(t *testing.T) {
 		}
 	})
 }
+
+func TestFutureDatedStayDelaysNoLaterStaysExpiry(t *testing.T) {
+	const period = 8 * time.Minute
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
+		a.retentionPeriod, b.clock = new(period), wallClock
+		a.restart()
+		b.restart()
+		time.Sleep(3 * time.Second)
+		roomID := f.shareRoom("b", "a")
+		wallClock.offsetNs.Store(int64(period * 3 / 4))
+		b.visitCall("future", roomID)
+		wallClock.offsetNs.Store(0)
+		b.visitCall("later", roomID)
+		time.Sleep(period + period/8)
+		f.expectCallEventCounts(roomID, b.getUserID("later"), map[string]int{"a": 0})
+		f.expectCallEventCounts(roomID, b.getUserID("future"), map[string]int{"a": 2})
+	})
+}

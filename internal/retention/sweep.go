@@ -112,9 +112,8 @@ func groupCallStreams(positions []*stream.Position) map[string][]event.Stream {
 // scanStreams visits the stored events of each stream in order. A false from visit ends that stream.
 func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, streams []event.Stream, visit func(*event.Event) bool) error {
 	for _, scanned := range streams {
-		// The first page has one event, because most scans stop at a stream's first event.
-		for after, sizeLimit, hasMore := uint64(0), 1, true; hasMore; sizeLimit = pageSize {
-			page, _, err := source.ReadStream(room, scanned, after, sizeLimit)
+		for after, hasMore := uint64(0), true; hasMore; {
+			page, _, err := source.ReadStream(room, scanned, after, pageSize)
 			hasMore = len(page) > 0
 			for index := 0; index < len(page) && hasMore && err == nil; index++ {
 				var decoded *event.Event
@@ -197,10 +196,8 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 			staysByID[scanned.MembershipID] = &Stay{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
 			template.Stays = append(template.Stays, staysByID[scanned.MembershipID])
 		}
-		// The scan stops at the first unexpired event. An event dated in the future comes from a wrong clock, so
-		// expired ones may still follow it.
-		mayPrecedeMatch := s.erasures[origin] != nil || s.isExpired(scanned) || s.getPeriodStartMs(scanned) > s.now.UnixMilli()
-		return mayPrecedeMatch && len(staysByID) < maxPlanSize
+		// An expired event may follow any other, because a clock can be set back, and a copy keeps its original's date.
+		return len(staysByID) < maxPlanSize
 	})
 	if err != nil || len(staysByID) == 0 {
 		return false, err
