@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -179,9 +180,13 @@ func (s adminService) GetErasure(ctx context.Context, request *pb.GetErasureRequ
 	if err != nil {
 		return nil, err
 	}
+	// A late replay makes the erasure pending again, and its compaction makes the mirrors stale, so they are read before and after it.
+	staleMirrors := current.mirror.ListStaleMirrors()
 	response, err := current.engine.GetErasure(ctx, userIDs)
 	if err == nil {
-		response.StaleMirrors = current.mirror.ListStaleMirrors()
+		staleMirrors = append(staleMirrors, current.mirror.ListStaleMirrors()...)
+		slices.Sort(staleMirrors)
+		response.StaleMirrors = slices.Compact(staleMirrors)
 	}
 	return response, err
 }

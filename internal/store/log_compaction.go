@@ -11,11 +11,16 @@ import (
 // overwrites the token, and so outlives that compaction.
 const compactedKey = "v/log-compacted"
 
-// BeginLogCompaction returns the argument for FinishLogCompaction, or nil if no request is pending.
-func (s *Store) BeginLogCompaction() (token []byte, err error) {
+// NeedsLogCompaction reports whether a request of SetLogNeedsCompaction is pending.
+func (s *Store) NeedsLogCompaction() (bool, error) {
 	request, requestError := s.getRow([]byte(needsCompactionKey))
 	finished, finishedError := s.getRow([]byte(compactedKey))
-	if err := errors.Join(requestError, finishedError); err != nil || request == nil || finished != nil && bytes.Equal(request, finished) {
+	return request != nil && (finished == nil || !bytes.Equal(request, finished)), errors.Join(requestError, finishedError)
+}
+
+// BeginLogCompaction returns the argument for FinishLogCompaction, or nil if no request is pending.
+func (s *Store) BeginLogCompaction() (token []byte, err error) {
+	if isNeeded, err := s.NeedsLogCompaction(); err != nil || !isNeeded {
 		return nil, err
 	}
 	token = []byte(rand.Text())

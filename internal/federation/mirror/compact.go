@@ -398,14 +398,35 @@ func (l *ownLog) getSize() uint64 {
 	return size
 }
 
-// ListStaleMirrors returns the peers whose files may hold a superseded segment, and the mirrors that have not said in this run what they hold.
-// It omits revoked peers, which can never be told to delete their copies.
-func (m *Mirror) ListStaleMirrors() (names []string) {
+// hasUnfilteredRecords reports whether the peer holds lost records that may have deleted events: those that are not replayed
+// yet, and those whose replay may have requested the pending compaction. The caller must hold m.mutex.
+func (m *Mirror) hasUnfilteredRecords(name string, needsCompaction bool) bool {
+	return slices.ContainsFunc(m.lostSegments[name], func(listed listedSegment) bool {
+		listed.recordCount = m.acknowledged[name][listed.header.incarnation]
+		return !m.log.hasSegment(listed) || needsCompaction && listed.recordCount > 0
+	})
+}
+
+// ListStaleMirrors returns the peers whose files may hold a superseded segment or a deleted event, and the mirrors that have not said in
+// this run what they hold. It omits revoked peers, which can never be told to delete their copies.
+func (m *Mirror) ListStaleMirrors() []string {
+	// A replay requests its compaction before it stores the records, so the request must be read after them.
+	names, needsCompaction := m.selectStaleMirrors(false), false
+	err := m.options.Store.RunRead(func() (err error) { needsCompaction, err = m.options.Store.NeedsLogCompaction(); return err })
+	if needsCompaction || err != nil {
+		return m.selectStaleMirrors(true)
+	}
+	return names
+}
+
+func (m *Mirror) selectStaleMirrors(needsCompaction bool) (names []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, name := range slices.Concat(m.chosen, slices.Collect(maps.Keys(m.acknowledged)), slices.Collect(maps.Keys(m.purges.unpurged))) {
 		_, inactiveError := m.chosenFrom.GetActiveServer(name)
-		if counts := m.acknowledged[name]; inactiveError == nil && (counts == nil || m.purges.unpurged[name] || len(m.log.listSuperseded(counts)) > 0) {
+		counts := m.acknowledged[name]
+		isStale := counts == nil || m.purges.unpurged[name] || len(m.log.listSuperseded(counts)) > 0 || m.hasUnfilteredRecords(name, needsCompaction)
+		if inactiveError == nil && isStale {
 			names = append(names, name)
 		}
 	}

@@ -80,3 +80,39 @@ func TestLostRecordIsReplayedWithADepthFromBeforeTheRestore(t *testing.T) {
 		}
 	})
 }
+
+func TestLateMirrorIsStaleUntilItsRecordsAreReplayedAndFiltered(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		a := f.servers["a"]
+		f.commitMirrored("a", "first")
+		time.Sleep(time.Second)
+		f.crash("c")
+		f.commitMirrored("a", "lost")
+		f.crash("b")
+		f.wipe("a")
+		f.start("c", "a")
+		requireNoError(f.t, a.AcceptLoss([]string{"b"}, false))
+		f.waitRecovered("a")
+		expectStale := func(phase string, expected ...string) {
+			time.Sleep(5 * time.Second)
+			if actual := a.ListStaleMirrors(); !slices.Equal(actual, expected) {
+				f.t.Errorf("%s, the stale mirrors are %v, expected %v", phase, actual, expected)
+			}
+		}
+		var isServing atomic.Bool
+		f.interceptMessages(func(_, _ string, _ federation.Lane, message *pb.MirrorMessage) bool {
+			return message.GetFetchResult() == nil || isServing.Load()
+		})
+		f.start("b")
+		expectStale("during the fetch", "b")
+		f.crash("b")
+		expectStale("after the loss of the link", "b")
+		isServing.Store(true)
+		f.start("b")
+		expectStale("after a replay without deleted events")
+		batch := a.store.NewBatch()
+		batch.SetLogNeedsCompaction(true)
+		requireNoError(f.t, a.store.Apply(batch))
+		expectStale("before a requested compaction", "b", "c")
+	})
+}

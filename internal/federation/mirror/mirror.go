@@ -123,6 +123,8 @@ type Mirror struct {
 	held map[string]*heldLog
 	// acknowledged is what each peer last said that it has of the log. It outlives the link.
 	acknowledged map[string]recordCounts
+	// lostSegments has, by peer, the authentic segments of which it listed records that the store lacked. It outlives the link.
+	lostSegments map[string][]listedSegment
 	purges       purgeRecords
 	// dueCount is the number of records of the current segment that must be pushed without delay. Later records,
 	// for which no acknowledgement waits, are pushed at the next tick, because most of the cost of a push does not
@@ -195,6 +197,7 @@ func New(options Options) (*Mirror, error) {
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
 		purgeSignal:  newSignal(),
 		orphanDepths: map[event.Incarnation]uint64{},
+		lostSegments: map[string][]listedSegment{},
 		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
 		sessions: map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},

@@ -85,6 +85,9 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 		m.startPurgeQueries(s, inventory)
 		s.source.hasAnswered, s.source.isUnreadable, s.source.segments = isReadable, !isReadable, segments
 		m.countUnreadableInventories()
+		if lost := slices.DeleteFunc(slices.Clone(segments), m.log.hasSegment); len(lost) > 0 {
+			m.lostSegments[s.name] = lost
+		}
 	}
 	s.source.isComplete, s.source.directoryVersion = inventory.GetIsComplete(), inventory.GetDirectoryVersion()
 	m.hasLostRecords = m.hasLostRecords || !m.isDrained(s)
