@@ -145,3 +145,18 @@ func TestOldCopyOfAMovedServerStopsServing(t *testing.T) {
 	call.monitorFor(limits.ResumeGrace + 3*time.Second)
 	call.addDevice(moved, "latecomer", "phone")
 }
+
+func TestStatusFailsWhileTheKeyFileLacksTheCurrentKey(t *testing.T) {
+	t.Parallel()
+	north, _ := startTwoOperators(t, executable)
+	keyPath := north.resolvePath("rollcall.key")
+	outdatedKeys := readFile(t, keyPath)
+	north.forwardToAuthority(north.runCommand("key", "rotate"))
+	currentKeys := readFile(t, keyPath)
+	requireSuccess(t, os.WriteFile(keyPath, []byte(outdatedKeys), 0o600))
+	north.restartServer()
+	north.publishDirectory()
+	north.expectFailure("the check signing_key failed: key is not current", "status")
+	requireSuccess(t, os.WriteFile(keyPath, []byte(currentKeys), 0o600))
+	north.waitForOutput("signing_key ok", "status")
+}

@@ -32,12 +32,13 @@ type healthState struct {
 	isDuplicate atomic.Bool
 }
 
-// runHealthChecks does no I/O. current is nil between runs.
+// runHealthChecks does no I/O but that of checkSigningKey. current is nil between runs.
 func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	checks := []*pb.HealthCheck{
 		newHealthCheck("directory", s.Directory.GetSaveError(), "saved"),
 		newHealthCheck("directory_conflict", s.Directory.GetOmission(), "it omits nothing of an earlier version"),
 		s.checkRetention(),
+		newHealthCheck("signing_key", s.checkSigningKey(), "the directory names it as current"),
 		newHealthCheck("single_instance", s.checkSingleInstance(current), "no other copy of this server has been seen"),
 	}
 	if s.nodes != nil {
@@ -94,6 +95,19 @@ func checkQuotas(name string, usages []mirror.Usage, subjectFormat, remedy strin
 		check.Detail = strings.Join(append(details, remedy), "; ")
 	}
 	return check
+}
+
+// checkSigningKey returns why peers would refuse this server's key. It reads the key file only if no loaded key is current.
+func (s *server) checkSigningKey() error {
+	current := s.Directory.Get()
+	_, err := current.SelectSigningKey(s.Config.ServerName, s.secrets.Load().SigningKeys)
+	if err != nil {
+		_, err = current.SelectSigningKey(s.Config.ServerName, s.listSigningKeys())
+	}
+	if err == nil {
+		_, err = current.GetActiveServer(s.Config.ServerName)
+	}
+	return err
 }
 
 func (s *server) checkSingleInstance(current *run) error {

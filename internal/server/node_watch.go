@@ -39,12 +39,8 @@ func (s *server) probeCore(ctx context.Context) {
 // watchSigningKey keeps keyProblem current until ctx ends. A newer directory can arrive from another node at any time.
 func (s *server) watchSigningKey(ctx context.Context) {
 	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
-		current, problem := s.Directory.Get(), ""
-		_, err := current.SelectSigningKey(s.Config.ServerName, s.secrets.Load().SigningKeys)
-		if err != nil {
-			_, err = current.SelectSigningKey(s.Config.ServerName, s.listSigningKeys())
-		}
-		if errors.Is(err, directory.ErrKeyNotCurrent) {
+		var problem string
+		if err := s.checkSigningKey(); errors.Is(err, directory.ErrKeyNotCurrent) {
 			problem = "its key file is out of date: " + err.Error()
 		}
 		s.nodes.keyProblem.Store(&problem)
