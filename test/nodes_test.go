@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -161,4 +162,22 @@ func runNodeRecipes(t *testing.T, firstExecutable string) {
 	first.restartServer()
 	first.waitForOutput("Before the nodes", "room", "show", privateRoomID, "--as", "alice")
 	first.addMember(call, "dave")
+}
+
+func TestServerWithoutPeersRefusesToDetachAFormerLeader(t *testing.T) {
+	t.Parallel()
+	authority := shell{t: t, directory: t.TempDir(), executable: executable}
+	first := newOperator(t, "north.test", authority, authority.runCommand("directory", "create"))
+	first.startNewServer()
+	first.waitUntilReady()
+	nodes, addresses := growToThreeNodes(t, first)
+	first.waitForOutput("3 nodes vote", "status")
+	listed := strings.Join(strings.Fields(first.runCommand("node", "list")), " ")
+	index := slices.IndexFunc(addresses, func(address string) bool { return strings.Contains(listed, address+" leader") })
+	if index < 0 {
+		t.Fatalf("node list shows no leader: %s", listed)
+	}
+	requireSuccess(t, nodes[index].process.Stop())
+	nodes[index].expectFailure("writes that no mirror has", "node", "detach")
+	nodes[index].runCommand("node", "detach", "--accept-loss")
 }

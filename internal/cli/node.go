@@ -71,7 +71,10 @@ func (c *nodeRemoveCommand) Run(ctx context.Context, console *Console) error {
 	return err
 }
 
-type nodeDetachCommand struct{ configFlag }
+type nodeDetachCommand struct {
+	configFlag
+	AcceptLoss bool `help:"Detach a former leader although the nodes that ran longer may have writes that no mirror has."`
+}
 
 func (c *nodeDetachCommand) Run(console *Console) error {
 	loaded, err := config.Load(c.Config)
@@ -85,7 +88,7 @@ func (c *nodeDetachCommand) Run(console *Console) error {
 	if err != nil {
 		return fmt.Errorf("%w; the node must be stopped", err)
 	}
-	if err := errors.Join(node.Detach(opened), opened.Close()); err != nil {
+	if err := errors.Join(node.Detach(opened, c.AcceptLoss), opened.Close()); err != nil {
 		return err
 	}
 	console.printLine("Detached %s. Empty the data_directory of every other node before it starts again. The server will be ready once its mirrors have answered.", loaded.DataDirectory)

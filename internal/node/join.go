@@ -215,14 +215,18 @@ func CheckDetached(source *store.Store) error {
 
 // Detach makes the store of a stopped node that of a server with one node. It applies the whole log, since the other nodes
 // may have committed it. They may also have committed more, even if this node last knew itself as the leader, so the
-// server then restores the rest from its mirrors.
-func Detach(target *store.Store) error {
+// server then restores the rest from its mirrors. Without acceptsLoss, it refuses a store if that is known not to be enough.
+func Detach(target *store.Store, acceptsLoss bool) error {
 	state, group, err := readState(target)
 	if err != nil {
 		return err
 	}
 	if group.Applied.Index == 0 {
 		return errors.New("the database does not belong to a node of a cluster")
+	}
+	if state.MayLackUnmirroredWrites && !acceptsLoss {
+		return fmt.Errorf("node %s passed on its leadership when it stopped, so the other nodes may have acknowledged writes that no mirror has; "+
+			"start all nodes, then stop the leader last and detach it, or pass --accept-loss if the other disks are lost", state.Address)
 	}
 	batch, log := target.NewBatch(), &raftLog{store: target, state: state}
 	var entries []*raftpb.Entry

@@ -244,6 +244,9 @@ func (n *Node) tick() error {
 		if err := n.advanceGuard(); err != nil {
 			return err
 		}
+		if err := n.clearHandOver(); err != nil {
+			return err
+		}
 		if err := n.completeResignation(); err != nil {
 			return err
 		}

@@ -204,7 +204,7 @@ func TestLeaderReplacesFollowerThatLostItsDisk(t *testing.T) {
 func TestHandOverNeedsNoElectionTimeout(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
 		startedAt := time.Now()
-		leader.node.HandOver(g.t.Context())
+		leader.node.HandOver(g.t.Context(), true)
 		if successor := findLeader(followers...); successor == nil || !successor.getLeadership().IsIntact || time.Since(startedAt) > tickInterval {
 			g.t.Errorf("the successor is %v after %v", successor, time.Since(startedAt))
 		}
@@ -260,7 +260,7 @@ func TestDetachedNodeFoundsNewGroup(t *testing.T) {
 		if err := CheckDetached(opened); !errors.Is(err, ErrMisconfigured) {
 			g.t.Errorf("got %v for a node's store, expected ErrMisconfigured", err)
 		}
-		requireNoError(g.t, errors.Join(Detach(opened), CheckDetached(opened)))
+		requireNoError(g.t, errors.Join(Detach(opened, false), CheckDetached(opened)))
 		if needsRestore, err := opened.NeedsRestore(); !needsRestore {
 			g.t.Errorf("NeedsRestore is false with the error %v, expected true for a store that may lack committed entries", err)
 		}

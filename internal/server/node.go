@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -226,7 +227,8 @@ func (s *server) drainNode(ctx context.Context) {
 	}
 	s.Logger.Info("handing over to the other nodes")
 	s.nodes.isDraining.Store(true)
-	local.HandOver(ctx)
+	current, _ := s.peekRun() // A node without a run has no mirror.
+	local.HandOver(ctx, current != nil && slices.ContainsFunc(current.mirror.ListMirrors(), (*pb.MirrorStatus).GetIsConnected))
 	// A device that moves before the new leader has loaded would wait for it.
 	deadline := s.Clock.Now().Add(drainDuration)
 	for local.GetStatus().IsLeaderUnready && s.Clock.Now() < deadline && s.Clock.Sleep(ctx, relinkDelay) == nil {

@@ -492,9 +492,11 @@ type NodeState struct {
 	// The log has outranked another branch, which may have continued in this node's term.
 	HasOutrankedBranch bool `protobuf:"varint,11,opt,name=has_outranked_branch,json=hasOutrankedBranch,proto3" json:"has_outranked_branch,omitempty"`
 	// The nodes.device_url that each other node last reported, by its nodes.address.
-	DeviceUrls    map[string]string `protobuf:"bytes,12,rep,name=device_urls,json=deviceUrls,proto3" json:"device_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeviceUrls map[string]string `protobuf:"bytes,12,rep,name=device_urls,json=deviceUrls,proto3" json:"device_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node stopped as the leader while no mirror was connected, and the others could go on. It has not caught up since.
+	MayLackUnmirroredWrites bool `protobuf:"varint,13,opt,name=may_lack_unmirrored_writes,json=mayLackUnmirroredWrites,proto3" json:"may_lack_unmirrored_writes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -609,6 +611,13 @@ func (x *NodeState) GetDeviceUrls() map[string]string {
 		return x.DeviceUrls
 	}
 	return nil
+}
+
+func (x *NodeState) GetMayLackUnmirroredWrites() bool {
+	if x != nil {
+		return x.MayLackUnmirroredWrites
+	}
+	return false
 }
 
 // GroupState is the part of the replicated state that describes the group.
@@ -971,7 +980,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
 	"termStarts\x120\n" +
 	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\x12;\n" +
-	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\"\xf8\x03\n" +
+	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\"\xb5\x04\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -990,7 +999,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	" \x01(\x04R\tlastIndex\x120\n" +
 	"\x14has_outranked_branch\x18\v \x01(\bR\x12hasOutrankedBranch\x12G\n" +
 	"\vdevice_urls\x18\f \x03(\v2&.rollcall.v1.NodeState.DeviceUrlsEntryR\n" +
-	"deviceUrls\x1a=\n" +
+	"deviceUrls\x12;\n" +
+	"\x1amay_lack_unmirrored_writes\x18\r \x01(\bR\x17mayLackUnmirroredWrites\x1a=\n" +
 	"\x0fDeviceUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x01\n" +
