@@ -17,7 +17,7 @@ release could refuse such a join by the erasure, but the previous one cannot. Gi
 Each server deletes the range once it has those copies. The leave is always copied first, so no server shows the membership again, and a stay that has not ended is waited for.
 Exports already merge the events of one membership.
 
-**Cost.** The erasure is confirmed only after the other stay has ended. The copies have new event IDs, and the sweep reaches them only once the events before them have expired.
+**Cost.** The erasure is confirmed only after the other stay has ended. The copies have new event IDs.
 A server of the previous release that has both stays still keeps them, and does not confirm.
 
 **Tests.** `TestStayThatSharesItsSequenceNumbersIsErasedAlone` and `TestErasureOfAForkedStayWaitsForTheEndOfTheOther` in `internal/core`. Both check the roster of a server that enters later.
