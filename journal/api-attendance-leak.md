@@ -24,4 +24,6 @@ The expected failure `invite-reveals-a-member` makes that request too.
 **Second review.** A model developer considered a room version in which the invite of a joined user is a valid event without effect, and did not build it. The receipts and `ListEvents` would then agree, but
 `GetRoom` would still have to omit that invite or list a joined user as invited, and existing rooms would keep their rules. Refusing both invites contradicts release 0.2's documented level 0 for an invite.
 
+**Third review,** by reasoning. The argument holds. Letting the target's server withdraw a pointless invite would only delay the answer, since a stranger's invite stays listed.
+
 **Test.** `TestAnswersToANonModeratorRevealNoAttendance` in `internal/core`.

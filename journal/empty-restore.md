@@ -25,4 +25,7 @@ record, so a prototype started empty once both had answered under directory vers
 same answers. On real processes, such a server suspended a user, wrote a backup and lost its disk. The prototype then served that user, although a copy of the suspension survived (P1).
 The present code waits, and refuses the user after `restore`. The prototype was dropped.
 
+**Review,** by reasoning. That case is no proof: a restore from an incomplete log also serves without what only a backup has. But it loses a suffix, and an empty start loses everything. The two starts differ only if a server acknowledges
+nothing before its first copy, and P1 lets it serve without a mirror. So the wait stays.
+
 **Tests.** `TestRestoreWaitsForAFormerMirror`, `TestRestoreWaitsForNoServerThatTheMirrorsCover` and `TestWipedFederationStartsEmptyOnlyOnRequest`.

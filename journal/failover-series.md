@@ -30,6 +30,9 @@ pending resume too (`TestLongSeriesOfFailoversEndsNoMembershipOfAMovedDevice`).
 
 **Not fixed.** A device whose 30 s end within the series. A leave needs a commit, and by assumption no leader lives to make one. Such a device then gets the whole grace period, since an earlier leave could only break P6.
 
+**Failed attempt.** A build fired such a lease as soon as the edges had passed on their keep-alives. In the simulation the silent device then stayed for 33 to 34 s instead of 41 to 42 s, which still breaks P2. With the fetch of keep-alives
+disabled, as beside nodes of release 0.2, nine series of 26 to 28 s ended 72 live memberships instead of 56. It was dropped. Hiding the device without a commit fails too: only a leader talks to peers, and each can be lost before its first message.
+
 **Tests.** `TestSeriesOfFailoversExtendsNoLease`, `TestSeriesOfFailoversLongerThanALeaseEndsOnlyASilentMembership` and `TestLeaderWhoseEdgeNeverLinkedTakesTheLeasesOfAnotherNode`.
 Pausing the leaders, as on real nodes, did not show the fault in the simulation: a leader that woke
 applied its own last seal, which refreshed its replica. The test isolates them instead.

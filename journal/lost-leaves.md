@@ -68,6 +68,9 @@ always hold for the *membership*, in which P4 is stated:
 
 The review found one case in which a copy survives and the device got back in all the same. That is [fixed](reported-removal-undone-by-a-rejoin.md).
 
+A second review, by reasoning, found one more witness of the short outage's removal: the moderator's program, whose receipt has `is_mirrored` false. An SDK could repeat the request until it is mirrored. That was not built, because
+the program may have exited, the device has keys until the repetition, and that would also end a later join.
+
 ## Wrong guesses
 
 | Guess | Counterexample |

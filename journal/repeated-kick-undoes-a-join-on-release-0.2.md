@@ -16,4 +16,7 @@ and for [a ban with its unban](reverted-unban-is-not-repeated.md). They stay, be
 
 Only that server can sign the missing join, and release 0.2 cannot be changed.
 
+**Failed attempt.** A prototype delayed each repeated kick by 2 s, and skipped it if the target had such an event. The test passed, but its event is also that of a kicked device's automatic rejoin. And a third server still
+treated the kick as awaiting its repetition, which never comes, so its baseline could not advance. The prototype was dropped.
+
 **Test.** `TestRepeatedKickUndoesNoLaterJoinOnAnEarlierRelease`, which is expected to fail.

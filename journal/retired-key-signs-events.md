@@ -31,3 +31,6 @@ server writes nothing at all.
 
 So only a person can decide that a key was stolen, and that late events under it are to be lost. A moderator does that by a demotion, which in version 3 revokes whatever is signed in that user's name at older parents. A
 retirement that an operator requests after a theft would also cover the creator, and could start from that commit. It needs a new room version.
+
+**Review,** by reasoning. The argument holds for a revoked server too, because an honest `m` may have acknowledged a join that depends on the event. It does not cover an event under the old key that *descends* from one under
+the new key, which no server that uses only its newest key writes. Rejecting those would protect each ban that follows such an event, since an unban must descend from its ban. It was not built: it changes which events are valid, and so needs a new room version too.

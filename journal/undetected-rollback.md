@@ -22,4 +22,6 @@ restarts, which the [audit](promise-audit.md) had already reverted. A record eve
 A model reviewer found no further input. The peers see a cut as they see a power loss, and the device's silence is as long in both. A marker outside the data directory would show only
 a rollback of that volume alone, and one in memory would not survive the reboot.
 
+A second review, by reasoning, agrees. Only a counter that the snapshot does not restore, such as a TPM's, tells the two starts apart, and a server cannot require one.
+
 **Tests.** `TestOnlyTheFirstStartFromACopyNeedsARestore` and `TestRollbackPastTheSilenceOfADeviceRevivesNoMembership`.

@@ -11,7 +11,9 @@
 **Rejoins.** The server at first refused every automatic rejoin of such a user. It now applies the same rule to [the control parents in the `Expiry`](expiry-before-a-restored-join.md), and writes no join, which would undo the kick for good.
 A real server that was upgraded from release 0.2 refused the rejoin without this, and admitted it with it. An `Expiry` that release 0.2 wrote has no parents, and is refused.
 
-**What remains.** The server [enforces the kick once the room is locked](../test/known-issues/lock-enforces-an-old-kick). Sparing an entry that does not descend from the lock was rejected, by reasoning: a lock names no call event,
-so a join before it looks like one on the other side of a cut, which the lock must drop.
+**Locks.** Any lock then ended the device. A lock of the entry's own server has a known order, so the entry now stays if the room was public at the kick, and each later lock is that server's and follows the entry. A new kick still ends it.
 
-**Tests.** `TestRevertedKickForbidsNoRejoinAfterAnUnrecordedJoin`, `TestStoredRevertedKickForbidsTheRejoinOfAnEarlierMembership`, `TestRevertedKickSparesAJoinThatRelease02DidNotRecord`, `TestRevertedBanEndsAJoinThatRelease02DidNotRecord` and `TestStoredRevertedKickEndsAnEarlierMembership`.
+**What remains.** [Another server's lock enforces the kick](../test/known-issues/lock-enforces-an-old-kick). It names no call event, so a join before it looks like one on the other side of a cut, which the lock must drop.
+After any lock, the user's requests and rejoins are refused. An entry that was updated after a lock ends at the next start, because it then looks like a join that release 0.2 admitted to the locked room.
+
+**Tests.** `TestOwnLockEnforcesNoKickThatPrecedesAnUnrecordedJoin`, `TestRevertedKickEndsAnUnrecordedJoinOfALockedRoom`, `TestRevertedKickForbidsNoRejoinAfterAnUnrecordedJoin`, `TestStoredRevertedKickForbidsTheRejoinOfAnEarlierMembership`, `TestRevertedKickSparesAJoinThatRelease02DidNotRecord`, `TestRevertedBanEndsAJoinThatRelease02DidNotRecord` and `TestStoredRevertedKickEndsAnEarlierMembership`.

@@ -39,9 +39,8 @@ func TestRepeatedKickUndoesNoLaterJoinOnAnEarlierRelease(t *testing.T) {
 // P6: the user joined the public room after the kick, and a lock removes no member.
 func TestLockEnforcesNoKickThatPrecedesAnUnrecordedJoin(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		device := f.startUnrecordedJoin(requests.ActionLeave)
-		must(device.server.engine.SetJoinRule(f.t.Context(), device.roomID, "@u:b", pb.JoinRule_JOIN_RULE_INVITE))
-		time.Sleep(5 * time.Second)
+		device := f.upgradeAfterUnrecordedJoin()
+		f.servers["c"].lockRoom(device.roomID)
 		if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 			t.Errorf("the membership ended with %v after the lock, expected no end", reason)
 		}

@@ -12,9 +12,13 @@ import (
 
 // createPromotionRoom returns a public room of version 2, in which @guest:b has level 50 and @moderator:a has level 0.
 func (f *testFederation) createPromotionRoom() string {
-	a, ctx := f.servers["a"], context.Background()
 	f.keepRoomVersion2()
-	roomID := f.shareRoom(abc...)
+	return f.addPromotionUsers(f.shareRoom(abc...))
+}
+
+// addPromotionUsers returns roomID.
+func (f *testFederation) addPromotionUsers(roomID string) string {
+	a, ctx := f.servers["a"], context.Background()
 	must(0, a.joinRoom("moderator", roomID))
 	must(0, f.servers["b"].joinRoom("guest", roomID))
 	time.Sleep(time.Second)

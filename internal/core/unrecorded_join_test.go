@@ -36,7 +36,11 @@ func (s *testServer) commitUnrecordedJoin(roomID string, ended *roster.Entry, pu
 
 // startUnrecordedJoin returns a device of b whose entry follows the reverted actions, which b has loaded from its store.
 func (f *testFederation) startUnrecordedJoin(actions ...requests.MemberAction) *testDevice {
-	b, roomID := f.servers["b"], f.createRoomWithoutBaseline()
+	return f.startUnrecordedJoinInRoom(f.createRoomWithoutBaseline(), actions...)
+}
+
+func (f *testFederation) startUnrecordedJoinInRoom(roomID string, actions ...requests.MemberAction) *testDevice {
+	b := f.servers["b"]
 	first := b.join("guest", roomID)
 	entry := inspectRoom(b, roomID, func(r *room) *roster.Entry { return slices.Collect(r.Own.Entries.ListEntries())[0] })
 	first.leave()
@@ -128,5 +132,81 @@ func TestStoredRevertedKickForbidsTheRejoinOfAnEarlierMembership(t *testing.T) {
 		if refusal := device.rejoinAfterEnd().getView().lastReply.GetError(); refusal.GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
 			t.Errorf("the rejoin returned %v, expected FORBIDDEN", refusal)
 		}
+	})
+}
+
+// upgradeAfterUnrecordedJoin is startUnrecordedJoin for a kick, but no event of b is a baseline, so that b can end disableOwnBaseline.
+func (f *testFederation) upgradeAfterUnrecordedJoin() *testDevice {
+	f.keepRoomVersion2()
+	b, roomID, results := f.servers["b"], f.shareRoom("a", "c"), make(chan error, 1)
+	must(f.servers["a"].engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@u:c", 100))
+	must(0, b.engine.update(func() error {
+		b.engine.withResidentRoom(roomID, "@u:b", func(r *room, err error) {
+			if err == nil {
+				r.getState().LocalServer = ""
+				_, err = b.engine.joinRoom(r, "@u:b", false)
+			}
+			results <- err
+		})
+		return nil
+	}))
+	must(0, <-results)
+	time.Sleep(5 * time.Second)
+	device := f.startUnrecordedJoinInRoom(f.addPromotionUsers(roomID), requests.ActionLeave)
+	inspectRoom(b, roomID, func(r *room) bool { r.getState().LocalServer = "b"; return true })
+	return device
+}
+
+func (s *testServer) lockRoom(roomID string) {
+	must(s.engine.SetJoinRule(s.federation.t.Context(), roomID, s.getUserID("u"), pb.JoinRule_JOIN_RULE_INVITE))
+	time.Sleep(5 * time.Second)
+}
+
+// P6: the user joined the public room after the kick, and a lock removes no member.
+func TestOwnLockEnforcesNoKickThatPrecedesAnUnrecordedJoin(t *testing.T) {
+	for name, afterLock := range map[string]func(*testDevice){
+		"update": func(device *testDevice) {
+			device.send(&pb.ClientMessage{RequestId: 2, Body: &pb.ClientMessage_Update{Update: &pb.Update{ApplicationData: []byte("muted")}}})
+		},
+		"restart": func(device *testDevice) {
+			device.server.restart()
+			time.Sleep(100 * time.Millisecond)
+			device.connect(true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				device := f.upgradeAfterUnrecordedJoin()
+				b := device.server
+				b.lockRoom(device.roomID)
+				afterLock(device)
+				time.Sleep(15 * time.Second)
+				f.expectRoster(device.roomID, abc[1:2], device.userID)
+				f.expectRevertedRefusal(nil, b.joinRoom("guest", device.roomID))
+				b.applyMemberAction("u", device.roomID, device.userID, requests.ActionLeave)
+				time.Sleep(time.Second)
+				f.expectRoomRemoval(device)
+			})
+		})
+	}
+}
+
+func TestRevertedKickEndsAnUnrecordedJoinOfALockedRoom(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		device := f.upgradeAfterUnrecordedJoin()
+		b := device.server
+		entry := inspectRoom(b, device.roomID, func(r *room) *roster.Entry { return slices.Collect(r.Own.Entries.ListEntries())[0] })
+		device.leave()
+		b.lockRoom(device.roomID)
+		later := &testDevice{server: b, userID: device.userID, roomID: device.roomID, publicKey: slices.Repeat([]byte{1}, 32), additions: make(map[string]int)}
+		b.restart() // Its grace period keeps the new entry.
+		time.Sleep(100 * time.Millisecond)
+		b.commitUnrecordedJoin(device.roomID, entry, later.publicKey)
+		time.Sleep(time.Second)
+		b.restart()
+		time.Sleep(100 * time.Millisecond)
+		later.connect(true)
+		time.Sleep(15 * time.Second)
+		f.expectRoomRemoval(later)
 	})
 }

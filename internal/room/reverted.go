@@ -138,15 +138,39 @@ func (g *Graph) MarkStoredEvents() { g.reverted.storedCount = g.nodes.Len() }
 // MayHaveUnrecordedJoin reports whether release 0.2 may have acknowledged a join of userID that replaces the result of
 // GetRevertedExclusion. That release writes no event for a user who is joined in the resolved state.
 func (g *Graph) MayHaveUnrecordedJoin(userID string) bool {
-	exclusion := g.findRevertedRestriction(g.findKey(userID))
-	_, hasOwnBaseline := g.findBaseline()
-	return exclusion != noNode && exclusion < g.reverted.storedCount && !hasOwnBaseline && g.CheckRevertedRestrictions(userID) == nil
+	return g.findStoredExclusion(userID) != noNode && g.CheckRevertedRestrictions(userID) == nil
 }
 
-// MayFollowUnrecordedJoin reports whether MayHaveUnrecordedJoin holds, and an entry of userID with parentIDs descends from
-// the result of GetRevertedExclusion.
+// findStoredExclusion returns the result of GetRevertedExclusion if release 0.2 may have attached it, or else noNode.
+func (g *Graph) findStoredExclusion(userID string) nodeIndex {
+	exclusion := g.findRevertedRestriction(g.findKey(userID))
+	if _, hasOwnBaseline := g.findBaseline(); hasOwnBaseline || exclusion >= g.reverted.storedCount {
+		return noNode
+	}
+	return exclusion
+}
+
+// MayFollowUnrecordedJoin reports whether a local entry of userID with parentIDs descends from the result of
+// GetRevertedExclusion, and MayHaveUnrecordedJoin holds, or held until a lock that is known to follow the entry.
 func (g *Graph) MayFollowUnrecordedJoin(userID string, parentIDs [][]byte) bool {
-	return g.MayHaveUnrecordedJoin(userID) && g.precedesEntry(g.findRevertedRestriction(g.findKey(userID)), parentIDs)
+	exclusion := g.findStoredExclusion(userID)
+	return exclusion != noNode && g.precedesEntry(exclusion, parentIDs) &&
+		(g.CheckRevertedRestrictions(userID) == nil || g.nodes.At(exclusion).getMembership() == membershipLeave && g.wasPublicUntilEntry(exclusion, parentIDs))
+}
+
+// wasPublicUntilEntry reports whether the room was public from kick to the join of a local entry with parentIDs. A lock
+// names no call event, so only one of LocalServer has a known order. After one that is not from the store, the server
+// admits no kicked user, so an entry that descends from it is an update.
+func (g *Graph) wasPublicUntilEntry(kick nodeIndex, parentIDs [][]byte) bool {
+	source := *g.nodes.At(kick)
+	for index := g.keys.At(joinRulesKey).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
+		g.countStep()
+		isLaterLock := g.isRestriction(index) && !g.precedesEntry(index, [][]byte{source.id[:]})
+		if isLaterLock && (g.getOrigin(index) != g.LocalServer || index < g.reverted.storedCount && g.precedesEntry(index, parentIDs)) {
+			return false
+		}
+	}
+	return g.readJoinRule(g.lookup(source.state, joinRulesKey)) == pb.JoinRule_JOIN_RULE_PUBLIC && g.findRevertedRestriction(joinRulesKey) == noNode
 }
 
 // CheckRevertedDemotion fails if the level that a reverted demotion gives the sender of body does not permit body.
