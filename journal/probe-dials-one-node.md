@@ -8,6 +8,9 @@
 
 **Fix.** It dials the next address after a failure or about 1 s, and takes the first answer.
 
-**Not changed.** The probe for a duplicate instance still dials one address, because a new leader's messages wait for it. A relay does too, since its client redials.
+**Second fix.** The probe for a duplicate instance still dialled one address. If that node was down, the peer took the old copy's messages, leaves included (O9). This probe now dials all addresses at once, because a new leader's messages wait for it.
+That costs each peer one handshake for each address in a takeover. A model developer showed the fault in a test of the federation, and not on real processes.
 
-**Test.** `TestProbesPassLostNodes`.
+**Not changed.** A relay dials one address, since its client redials.
+
+**Tests.** `TestProbesPassLostNodes` and `TestCopyIsDetectedPastLostNodes`.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"net"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,8 +41,13 @@ func (n *Network) propagateDirectory(current *directory.Directory, now clock.Tim
 	})
 }
 
-// probeServer returns the first success of one probeNode for each address. Each begins after a failure, or after dialInterval.
+// probeServer is probeAddresses at the pace of a link's dials.
 func (n *Network) probeServer(ctx context.Context, hello *pb.LinkHello) (*pb.LinkHello, error) {
+	return n.probeAddresses(ctx, hello, dialInterval)
+}
+
+// probeAddresses returns the first success of one probeNode for each address. Each begins after a failure, or after interval.
+func (n *Network) probeAddresses(ctx context.Context, hello *pb.LinkHello, interval time.Duration) (*pb.LinkHello, error) {
 	addresses, err := n.listAddresses(hello.PeerName)
 	if err != nil {
 		return nil, err
@@ -52,11 +57,10 @@ func (n *Network) probeServer(ctx context.Context, hello *pb.LinkHello) (*pb.Lin
 	answers, failures := make([]*pb.LinkHello, len(addresses)), make([]error, len(addresses))
 	var probes sync.WaitGroup
 	for index, address := range addresses {
-		dial := func(ctx context.Context, _ string) (net.Conn, error) { return n.options.Dial(ctx, "tcp", address) }
-		delayContext, endDelay := context.WithTimeout(ctx, dialInterval)
+		delayContext, endDelay := context.WithTimeout(ctx, interval)
 		probes.Go(func() {
 			defer endDelay()
-			if answers[index], failures[index] = n.probeNode(ctx, proto.CloneOf(hello), dial); failures[index] == nil {
+			if answers[index], failures[index] = n.probeNode(ctx, proto.CloneOf(hello), address); failures[index] == nil {
 				cancel()
 			}
 		})
@@ -73,10 +77,10 @@ func (n *Network) probeServer(ctx context.Context, hello *pb.LinkHello) (*pb.Lin
 
 // probeNode runs a handshake with a node of the server hello.PeerName, after which both have the newer directory.
 // It returns that server's hello.
-func (n *Network) probeNode(ctx context.Context, hello *pb.LinkHello, dial func(ctx context.Context, name string) (net.Conn, error)) (*pb.LinkHello, error) {
+func (n *Network) probeNode(ctx context.Context, hello *pb.LinkHello, address string) (*pb.LinkHello, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
 	defer cancel()
-	socket, err := dial(ctx, hello.PeerName)
+	socket, err := n.options.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, explainFailure(ctx, err)
 	}

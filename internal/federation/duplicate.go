@@ -99,7 +99,8 @@ func (n *Network) forgetInstanceChange(ctx context.Context, p *peer, change *pb.
 }
 
 func (n *Network) requestDuplicateProof(ctx context.Context, p *peer, change *pb.LinkInstanceChange) {
-	answer, err := n.probeNode(ctx, &pb.LinkHello{PeerName: p.name, InstanceChange: change}, n.dialSocket)
+	// The interval is 0, because maxHoldDuration covers only one handshake.
+	answer, err := n.probeAddresses(ctx, &pb.LinkHello{PeerName: p.name, InstanceChange: change}, 0)
 	if err != nil || answer.InstanceChange != nil || len(answer.DuplicateProof) != ed25519.SignatureSize { // A proof with a change is about this server.
 		return
 	}

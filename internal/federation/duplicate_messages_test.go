@@ -2,6 +2,7 @@ package federation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -74,4 +75,28 @@ func TestCopyOfSeveralNodesStops(t *testing.T) {
 			t.Errorf("the link has the status %v", peer.getPeerStatus(first))
 		}
 	})
+}
+
+func TestCopyIsDetectedPastLostNodes(t *testing.T) {
+	for liveIndex := range 3 {
+		t.Run(fmt.Sprint("live address ", liveIndex), func(t *testing.T) {
+			runFederation(t, 2, func(t *testing.T, f *testFederation) {
+				peer, first := f.connectPair()
+				f.GetHost("off").PowerOff()
+				addresses := slices.Insert([]string{"off:1", first.name + ":2"}, liveIndex, first.name+":1")
+				peer.installVersion(mustEdit(f.directory.ChangeAddress(authority, first.name, addresses[0], addresses[1:]...)))
+				time.Sleep(time.Second)
+				second := f.startCopy(first, peer, 0)
+				waitUntil(t, "the stop", 3*time.Second, func() bool {
+					if link := second.getLink(peer); link != nil {
+						link.Send(LaneEvents, []byte("leave"))
+					}
+					return second.hasStoppedAsDuplicate.Load()
+				})
+				if delivered := peer.listDeliveries(LaneEvents); len(delivered) > 0 {
+					t.Errorf("the peer got %d of the copy's messages", len(delivered))
+				}
+			})
+		})
+	}
 }
