@@ -9,6 +9,9 @@ So the first copy could still be in the network, and undo a later write of the s
 
 **Cost.** A concurrent write may be refused for its epoch, and is then repeated.
 
-**Not covered.** If the first copy has taken effect, the application still sees that refusal.
+**Second fix.** If the first copy had taken effect, the application still saw that refusal. Each node now keeps the request IDs that it has admitted, at most 131,072, and answers `UNAVAILABLE` instead.
 
-**Test.** "raises the epoch after a refusal" in `web/test/unit/services.test.ts`.
+**Not covered.** A proxy, another node or a restarted one can still refuse the second copy with 401 or 429. That breaks no promise: only a refusal that says not to retry [means that nothing has changed](../docs/api.md#retries), and these ask for a retry.
+To ask the leader's store about each refused request would defeat the rate limit.
+
+**Tests.** `TestResentWriteHasAnUnknownResultDespiteTheRateLimitAndTheToken`, and "raises the epoch after a refusal" in `web/test/unit/services.test.ts`.

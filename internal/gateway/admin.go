@@ -27,7 +27,7 @@ func (g *Gateway) requireScope(required auth.Scope, next http.Handler) http.Hand
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		token := getBearerToken(request)
 		scope, err := g.options.Authenticator.AuthenticateAdmin(token, required)
-		if err != nil {
+		if err = g.recordAdmission(request, err); err != nil {
 			g.writeError(writer, request, err)
 			return
 		}

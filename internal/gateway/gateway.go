@@ -68,6 +68,7 @@ type Gateway struct {
 	metrics         *metrics
 	accounts        *accountTable
 	writeEpochs     writeepoch.Table
+	admittedWrites  writeepoch.RequestSet
 	marks           *markAuthority
 	memberAddresses memberAddressTable
 	cpu             cpuQueues

@@ -102,7 +102,7 @@ func (g *Gateway) requireUser(next http.Handler) http.Handler {
 		if err == nil {
 			err = g.accounts.admitRequest(identity.UserID, g.options.Clock.Now())
 		}
-		if err != nil {
+		if err = g.recordAdmission(request, err); err != nil {
 			g.writeError(writer, request, err)
 			return
 		}

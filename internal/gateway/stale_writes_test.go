@@ -227,3 +227,28 @@ func TestWriteThatABrowserResendsIsExecutedOnce(t *testing.T) {
 		rooms.checkNames(t, "1", "2")
 	})
 }
+
+func TestResentWriteHasAnUnknownResultDespiteTheRateLimitAndTheToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rooms := &nameRecorder{}
+		h := startHarness(t, func(o *Options) {
+			o.Rooms, o.Config.Limits.RequestsPerSecond, o.Config.Limits.RequestBurst = rooms, 1, 1
+		})
+		token := h.issueToken("alice", time.Hour)
+		expectStatus := func(requestID string, expected int) {
+			t.Helper()
+			path := rollcallv1connect.RoomServiceSetRoomNameProcedure + "?client=page&epoch=0&request=" + requestID
+			if status, _ := h.postJSON(path, token, `{"name": "`+requestID+`"}`, http.Header{"Content-Type": {"application/json"}}); status != expected {
+				t.Errorf("request %s got status %d, expected %d", requestID, status, expected)
+			}
+		}
+		expectStatus("1", http.StatusOK)
+		expectStatus("1", http.StatusServiceUnavailable)
+		expectStatus("2", http.StatusTooManyRequests)
+		expectStatus("2", http.StatusTooManyRequests)
+		time.Sleep(2 * time.Hour)
+		expectStatus("1", http.StatusServiceUnavailable)
+		expectStatus("2", http.StatusUnauthorized)
+		rooms.checkNames(t, "1")
+	})
+}
