@@ -9,9 +9,11 @@
 **Fix.** Once the store has such a room, no node votes for a member of an earlier release or hands it the leadership, and `node list` and `doctor` report it. That member still follows and votes.
 It would refuse its vote to a shorter log, so the leader sends it an entry only after an upgraded follower has it, unless none is healthy and has caught up.
 
+**Second fix.** That report was a warning, so `doctor` still exited 0, which the manual takes as the end of an upgrade. The check `nodes` now fails, and `RollcallNodeDown` covers that level.
+
 **Rejected.** Counting a stopped node as one of release 0.2. The loss of a node would then keep its server out of its first room of version 3 (P8), and give the whole federation new rooms of version 2.
 
 **Cost.** Beside such a member, the loss of the upgraded follower delays commits by an election timeout. If the leader is lost too before that follower has caught up, the server needs the leader back, or the member upgraded.
 So it does if most nodes run release 0.2, since they elect each other.
 
-**Tests.** `internal/node/outdated_test.go`. On real processes, the node of release 0.2 was elected in none of 28 stops and kills of the leader.
+**Tests.** `internal/node/outdated_test.go` and `TestNodesCheckFailsBesideAnOutdatedNode`. On real processes, the node of release 0.2 was elected in none of 28 stops and kills of the leader.

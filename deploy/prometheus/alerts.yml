@@ -167,7 +167,7 @@ groups:
           summary: The certificate of the device listener expires within 14 days.
 
       - alert: RollcallNodeDown
-        expr: rollcall_health_check{check="nodes"} == 1 and ignoring (check) rollcall_node_leader == 1
+        expr: rollcall_health_check{check="nodes"} >= 1 and ignoring (check) rollcall_node_leader == 1
         for: 2m
         labels: {severity: warning}
         annotations:

@@ -11,7 +11,8 @@ import (
 // A member can return with an earlier release after the server has stored its first room of event.LatestRoomVersion. It
 // follows and votes, but would exit as the leader. So the other nodes neither vote for it nor hand the leadership to it.
 
-const outdatedProblem = "it can neither lead nor restart until it is upgraded, because its release lacks the version of the server's rooms"
+// OutdatedProblem is the NodeStatus.Problem of such a member.
+const OutdatedProblem = "it can neither lead nor restart until it is upgraded, because its release lacks the version of the server's rooms"
 
 // isOutdated reports whether the release of p, which may be nil, would fail on the store's rooms once it is elected.
 func (n *Node) isOutdated(p *peer) bool {

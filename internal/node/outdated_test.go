@@ -32,7 +32,7 @@ func runWithOutdatedNode(t *testing.T, test func(t *testing.T, g *testGroup, lea
 func TestOutdatedNodeIsReportedAndNotElected(t *testing.T) {
 	runWithOutdatedNode(t, func(t *testing.T, g *testGroup, leader, current, outdated *machine) {
 		for _, listed := range leader.node.GetStatus().Nodes {
-			if (listed.Problem == outdatedProblem) != (listed.Address == outdated.node.options.Address) {
+			if (listed.Problem == OutdatedProblem) != (listed.Address == outdated.node.options.Address) {
 				t.Errorf("%s has the problem %q", listed.Address, listed.Problem)
 			}
 		}

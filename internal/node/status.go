@@ -179,7 +179,7 @@ func (n *Node) describeProblem(p *peer, member *pb.GroupMember) string {
 	case p.report.Problem != "":
 		return p.report.Problem
 	case n.isOutdated(p):
-		return outdatedProblem
+		return OutdatedProblem
 	case p.report.NodeId != member.NodeId:
 		return "it has not joined with its new database yet"
 	case n.isWaitingForDisk(p) && p.diskNoticeAt.Sub(p.reportedAt) >= silenceTimeout:

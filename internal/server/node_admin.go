@@ -62,11 +62,11 @@ func (s adminService) RemoveNode(ctx context.Context, request *pb.RemoveNodeRequ
 	return &pb.RemoveNodeResponse{}, nil
 }
 
-// checkNodes warns of each node that the server could not rely on.
+// checkNodes warns of each node that the server could not rely on. It fails for an outdated one, which never recovers by itself.
 func checkNodes(status node.Status) *pb.HealthCheck {
 	var details []string
 	var healthyCount, voterCount int
-	var hasLeader bool
+	var hasLeader, hasOutdatedNode bool
 	for _, listed := range status.Nodes {
 		switch {
 		case !listed.IsReachable:
@@ -79,6 +79,7 @@ func checkNodes(status node.Status) *pb.HealthCheck {
 			healthyCount++
 		}
 		hasLeader = hasLeader || listed.IsLeader
+		hasOutdatedNode = hasOutdatedNode || listed.Problem == node.OutdatedProblem
 		if listed.IsVoter {
 			voterCount++
 		}
@@ -89,6 +90,8 @@ func checkNodes(status node.Status) *pb.HealthCheck {
 	switch {
 	case !hasLeader:
 		return newHealthCheck("nodes", errors.New(status.UnreadyReason), "")
+	case hasOutdatedNode:
+		return newHealthCheck("nodes", errors.New(strings.Join(details, "; ")), "")
 	case len(details) > 0:
 		return &pb.HealthCheck{Name: "nodes", Level: pb.HealthLevel_HEALTH_LEVEL_WARNING, Detail: strings.Join(details, "; ")}
 	default:
