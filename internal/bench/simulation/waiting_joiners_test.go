@@ -49,27 +49,30 @@ func TestJoinersGetInPromptlyAfterALongOverload(t *testing.T) {
 
 // P5: a dial that is admitted at the end of its wait still needs its handshake, and the answer to its Join.
 func TestJoinerHasARosterOrARetryHintInTime(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) {
-		f.limitPacketBudget(200)
-		var lateCount atomic.Int32
-		var checks sync.WaitGroup
-		for index := range 600 {
-			joiner := f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: index%10 > 0, latency: 400 * time.Millisecond})
-			checks.Go(func() {
-				for range 100 {
-					time.Sleep(100 * time.Millisecond)
-					state := joiner.GetState()
-					if _, hasHint := errors.AsType[*client.ServerError](state.Err); hasHint || state.Phase == client.Joined {
-						return
-					}
+	simulateRoom(t, 1, func(f *fixture) { f.verifyTimelyRetryHints(20 * time.Millisecond) })
+}
+
+// verifyTimelyRetryHints starts 600 distant joiners, dialInterval apart.
+func (f *fixture) verifyTimelyRetryHints(dialInterval time.Duration) {
+	f.limitPacketBudget(200)
+	var lateCount atomic.Int32
+	var checks sync.WaitGroup
+	for index := range 600 {
+		joiner := f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: index%10 > 0, latency: 400 * time.Millisecond})
+		checks.Go(func() {
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				state := joiner.GetState()
+				if _, hasHint := errors.AsType[*client.ServerError](state.Err); hasHint || state.Phase == client.Joined {
+					return
 				}
-				lateCount.Add(1)
-			})
-			time.Sleep(20 * time.Millisecond)
-		}
-		checks.Wait()
-		if lateCount.Load() > 0 {
-			f.Errorf("%d joiners had neither a roster nor a retry hint after 10 s", lateCount.Load())
-		}
-	})
+			}
+			lateCount.Add(1)
+		})
+		time.Sleep(dialInterval)
+	}
+	checks.Wait()
+	if lateCount.Load() > 0 {
+		f.Errorf("%d joiners had neither a roster nor a retry hint after 10 s", lateCount.Load())
+	}
 }
