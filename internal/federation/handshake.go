@@ -37,24 +37,28 @@ func ListAddresses(current *directory.Directory, overrides map[string]string, na
 	return server.ListAddresses(), nil
 }
 
-// dialSocket dials the addresses of a server in turn, one in each call. Dials overlap, so a node that
-// accepts connections and does not answer costs one dialInterval.
+// dialSocket dials the addresses of a server in turn, one in each call.
 func (n *Network) dialSocket(ctx context.Context, name string) (net.Conn, error) {
+	n.mutex.Lock()
+	p := n.ensurePeer(name)
+	addressIndex := p.socketCount
+	p.socketCount++
+	n.mutex.Unlock()
+	return n.dialAddress(ctx, name, addressIndex)
+}
+
+// dialAddress takes addressIndex modulo the number of addresses of the server name.
+func (n *Network) dialAddress(ctx context.Context, name string, addressIndex int) (net.Conn, error) {
 	addresses, err := n.listAddresses(name)
 	if err != nil {
 		return nil, err
 	}
-	n.mutex.Lock()
-	p := n.ensurePeer(name)
-	address := addresses[p.socketCount%len(addresses)]
-	p.socketCount++
-	n.mutex.Unlock()
-	return n.options.Dial(ctx, "tcp", address)
+	return n.options.Dial(ctx, "tcp", addresses[addressIndex%len(addresses)])
 }
 
 // takeOrDialSocket does not count a socket of TakeSocket as a dial. It may have died since, so a new one follows at the next tick.
-func (n *Network) takeOrDialSocket(ctx context.Context, name string) (net.Conn, error) {
-	if n.options.TakeSocket != nil {
+func (n *Network) takeOrDialSocket(ctx context.Context, name string, addressIndex int) (net.Conn, error) {
+	if n.options.TakeSocket != nil && addressIndex == 0 {
 		if socket := n.options.TakeSocket(ctx, name); socket != nil {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
@@ -62,7 +66,7 @@ func (n *Network) takeOrDialSocket(ctx context.Context, name string) (net.Conn, 
 			return socket, nil
 		}
 	}
-	return n.dialSocket(ctx, name)
+	return n.dialAddress(ctx, name, addressIndex)
 }
 
 // explainFailure replaces the error of an operation that failed because ctx closed its socket.

@@ -2,8 +2,11 @@ package federation
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 )
 
 func TestDeposedLeaderDoesNotReplaceTheLinkOfItsSuccessor(t *testing.T) {
@@ -44,5 +47,39 @@ func TestDiagnosisPassesIfAnyAddressAnswers(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func runWithEachDialer(t *testing.T, test func(t *testing.T, f *testFederation, dialer int)) {
+	for dialer := range 2 {
+		t.Run(fmt.Sprint("dialer ", dialer), func(t *testing.T) {
+			runFederation(t, 2, func(t *testing.T, f *testFederation) { test(t, f, dialer) })
+		})
+	}
+}
+
+// A start and a relay's refusal both count a server as unreachable after dialAnswerTimeout.
+func TestDeadNodesDoNotDelayTheResponseOfADistantServer(t *testing.T) {
+	runWithEachDialer(t, func(t *testing.T, f *testFederation, dialer int) {
+		a, b := f.servers[dialer], f.servers[1-dialer]
+		f.GetHost("off").PowerOff()
+		f.SetConditions(a.name, b.name, memnet.Conditions{Latency: 450 * time.Millisecond})
+		a.installVersion(mustEdit(f.directory.ChangeAddress(authority, b.name, "off:1", b.name+":2", b.name+":1")))
+		a.Require(b.name)
+		waitUntil(t, "a response", dialAnswerTimeout, func() bool { return a.HasResponded(b.name) })
+	})
+}
+
+func TestSeveralAnsweringAddressesYieldOneLink(t *testing.T) {
+	runWithEachDialer(t, func(t *testing.T, f *testFederation, dialer int) {
+		name, b := f.servers[dialer].name, f.servers[1-dialer]
+		f.servers[dialer].stop()
+		a := f.startInstance(name, name, f.directory, f.servers[dialer].options.InstanceID, func(options *Options) {
+			options.AddressOverrides = map[string]string{b.name: fmt.Sprintf("%[1]s:1 %[1]s:1 %[1]s:1", b.name)}
+		})
+		defer a.stop()
+		a.Require(b.name)
+		time.Sleep(30 * time.Second)
+		expectUpCount(t, a, b, 1)
 	})
 }

@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -57,7 +58,7 @@ type peer struct {
 	hasRespondedDirectly bool
 	// unansweredSince is the start of the present series of direct dials that have not completed TLS, or zero.
 	unansweredSince clock.Time
-	// socketCount selects the address of the next dial.
+	// socketCount selects the address of the next dialSocket.
 	socketCount int
 
 	direct, relayed dialSchedule
@@ -80,6 +81,8 @@ type peer struct {
 // dialSchedule holds the overlapping dials of one peer on one kind of path.
 type dialSchedule struct {
 	lastStartedAt clock.Time
+	// roundCount rotates the order of the addresses, so that each gets the dial without a timer in turn.
+	roundCount int
 	// pending are the dials that have not finished TLS. They have sent no hello, so cancelling them
 	// cannot close a connection that the peer has adopted.
 	pending map[*dial]struct{}
@@ -197,7 +200,7 @@ func (n *Network) handleSessionClose(s *session) {
 	}
 }
 
-// startDials starts the dials of p that are due: at most one direct and one relayed per dialInterval.
+// startDials starts the dials of p that are due: at most one direct and one relayed round per dialInterval.
 func (n *Network) startDials(p *peer, now clock.Time) {
 	if n.ctx == nil || p.directoryErr != nil {
 		return
@@ -211,7 +214,7 @@ func (n *Network) startDials(p *peer, now clock.Time) {
 		if p.unansweredSince == 0 || now.Sub(p.direct.lastStartedAt) > dialInterval+stallThreshold {
 			p.unansweredSince = now
 		}
-		n.startDial(p, &p.direct, "", now)
+		n.startDialRound(p, &p.direct, "", now)
 	}
 	if now.Sub(p.relayed.lastStartedAt) < dialInterval {
 		return
@@ -222,11 +225,26 @@ func (n *Network) startDials(p *peer, now clock.Time) {
 		return
 	}
 	if relayName != "" {
-		n.startDial(p, &p.relayed, relayName, now)
+		n.startDialRound(p, &p.relayed, relayName, now)
 	}
 }
 
-func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, now clock.Time) {
+// startDialRound dials every address at once, so that no dead node delays an answer beyond dialAnswerTimeout. A relay
+// takes the addresses of p in turn, one for each connection.
+func (n *Network) startDialRound(p *peer, schedule *dialSchedule, relayName string, now clock.Time) {
+	dialCount := 1
+	for _, name := range []string{p.name, cmp.Or(relayName, p.name)} {
+		if addresses, err := n.listAddresses(name); err == nil {
+			dialCount = max(dialCount, len(addresses))
+		}
+	}
+	for index := range dialCount {
+		n.startDial(p, schedule, relayName, schedule.roundCount+index, now)
+	}
+	schedule.roundCount++
+}
+
+func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, addressIndex int, now clock.Time) {
 	deadlineCtx, cancelDeadline := context.WithTimeoutCause(n.ctx, handshakeTimeout, errHandshakeTimeout)
 	ctx, cancel := context.WithCancelCause(deadlineCtx)
 	d := &dial{cancel: cancel}
@@ -250,7 +268,7 @@ func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, n
 	}
 	n.goroutines.Go(func() {
 		defer cancelDeadline()
-		err := explainFailure(ctx, n.dialLink(ctx, p.name, relayName, endPending))
+		err := explainFailure(ctx, n.dialLink(ctx, p.name, relayName, addressIndex, endPending))
 		endPending()
 		if err != nil && !errors.Is(err, errDuplicate) && !errors.Is(err, errDialSuperseded) {
 			n.recordDialFailure(p, relayName, err)
@@ -260,12 +278,12 @@ func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, n
 
 // dialLink offers the server name a connection for the link, through relayName unless that is empty.
 // It calls endPending before the hello, and runs without n.mutex.
-func (n *Network) dialLink(ctx context.Context, name, relayName string, endPending func()) error {
+func (n *Network) dialLink(ctx context.Context, name, relayName string, addressIndex int, endPending func()) error {
 	firstHop := name
 	if relayName != "" {
 		firstHop = relayName
 	}
-	socket, err := n.takeOrDialSocket(ctx, firstHop)
+	socket, err := n.takeOrDialSocket(ctx, firstHop, addressIndex)
 	if err != nil {
 		return err
 	}
