@@ -95,20 +95,7 @@ func TestInterruptedFetchAdmitsNobodyOnAnotherServer(t *testing.T) {
 				d.isolate()
 				a.applyMemberAction("owner", roomID, "@guest:d", requests.ActionUnban)
 				a.applyMemberAction("owner", roomID, "@invited:d", requests.ActionInvite)
-				for index := range 4000 {
-					must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", fmt.Sprintf("@u%d:a", index), requests.ActionBan, strings.Repeat("x", limits.MaxReasonSize)))
-				}
-				a.applyMemberAction("owner", roomID, "@guest:d", requests.ActionBan)
-				f.connect("a", "b")
-				link := f.getLink("b", "a")
-				link.configure(func() {
-					link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetHistoryRequest() != nil }
-				})
-				time.Sleep(3 * time.Second)
-				a.crash()
-				time.Sleep(time.Minute)
-				f.connect("b", "d")
-				time.Sleep(20 * time.Second)
+				f.interruptFetchBeforeGuestBan(roomID)
 				if kind == "bootstrap for another user" {
 					must(0, d.joinRoom("other", roomID))
 				}
@@ -125,4 +112,55 @@ func TestInterruptedFetchAdmitsNobodyOnAnotherServer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Server d is down while a moderator of b, which lacks the same events, writes the admission.
+func TestNewAdmissionInABacklogAdmitsDespiteAnInterruptedFetch(t *testing.T) {
+	for _, kind := range []string{"invite", "unlock"} {
+		t.Run(kind, func(t *testing.T) {
+			runFederation(t, []string{"a", "b", "d"}, func(f *testFederation) {
+				a, b, d, roomID := f.servers["a"], f.servers["b"], f.servers["d"], f.shareRoom("a", "b", "d")
+				must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:b", 100))
+				time.Sleep(time.Second)
+				d.isolate()
+				b.applyMemberAction("u", roomID, "@guest:d", requests.ActionInvite)
+				must(b.engine.SetJoinRule(context.Background(), roomID, "@u:b", pb.JoinRule_JOIN_RULE_INVITE))
+				time.Sleep(time.Second)
+				b.isolate()
+				a.applyMemberAction("owner", roomID, "@invited:d", requests.ActionInvite)
+				f.interruptFetchBeforeGuestBan(roomID)
+				d.crash()
+				if kind == "invite" {
+					b.applyMemberAction("u", roomID, "@new:d", requests.ActionInvite)
+				} else {
+					must(b.engine.SetJoinRule(context.Background(), roomID, "@u:b", pb.JoinRule_JOIN_RULE_PUBLIC))
+				}
+				d.start()
+				time.Sleep(10 * time.Second)
+				if err := d.joinRoom("new", roomID); err != nil {
+					f.t.Errorf("the join after the new %s failed with %v, expected nil", kind, err)
+				}
+				expectErrorCode(f.t, d.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
+			})
+		})
+	}
+}
+
+// interruptFetchBeforeGuestBan leaves the isolated servers b and d with a part of a backlog that ends in a ban of @guest:d.
+func (f *testFederation) interruptFetchBeforeGuestBan(roomID string) {
+	a := f.servers["a"]
+	for index := range 4000 {
+		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", fmt.Sprintf("@u%d:a", index), requests.ActionBan, strings.Repeat("x", limits.MaxReasonSize)))
+	}
+	a.applyMemberAction("owner", roomID, "@guest:d", requests.ActionBan)
+	f.connect("a", "b")
+	link := f.getLink("b", "a")
+	link.configure(func() {
+		link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetHistoryRequest() != nil }
+	})
+	time.Sleep(3 * time.Second)
+	a.crash()
+	time.Sleep(time.Minute)
+	f.connect("b", "d")
+	time.Sleep(20 * time.Second)
 }

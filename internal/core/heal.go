@@ -67,7 +67,7 @@ func (e *Engine) extendHeal(r *room, sender *replication.Peer) {
 		r.heal = &roomHeal{awaitedRenewals: make(map[*replication.Peer]clock.Time)}
 		e.markTimed(r)
 	}
-	r.heal.lastEventAt = e.now
+	r.heal.lastEventAt, r.hasCheckedAdmissions = e.now, false
 	r.heal.awaitedRenewals[sender] = max(sender.ConfirmedAt+1, e.now.Add(-maxRenewalDelay))
 }
 
@@ -142,6 +142,10 @@ func (r *room) checkFetchedAdmission(userID string) error {
 // advanceFetchedAdmissions reports whether the backlog of r.fetchedAdmissions is still incomplete.
 func (r *room) advanceFetchedAdmissions() bool {
 	isReceiving := r.heal != nil || !r.engine.recovery.HasReplayed() || r.hasPendingReplay() || r.IsBootstrapping()
+	if len(r.fetchedAdmissions) > 0 && !isReceiving && !r.hasCheckedAdmissions && !r.control.HasWork() && !r.control.HasWaitingModeration() {
+		r.hasCheckedAdmissions = true
+		r.unmarkNewAdmissions()
+	}
 	if r.fetchedAdmissions != nil && !isReceiving && !r.lacksControlEvents() && !r.control.HasWork() {
 		for userID := range r.fetchedAdmissions {
 			r.engine.setFetchedAdmission(r, userID, false)

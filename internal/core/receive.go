@@ -158,6 +158,7 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 	}
 	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
 	if r != nil {
+		r.hasCheckedAdmissions = false
 		e.writeUnmetOffers(r)
 	}
 	if r != nil && r.isAwaitingControlEvents() {

@@ -34,6 +34,8 @@ type room struct {
 	heal *roomHeal
 	// fetchedAdmissions has the users whom a part of an incomplete backlog invites or unbans, and "" if one unlocks the room.
 	fetchedAdmissions map[string]bool
+	// hasCheckedAdmissions is set if unmarkNewAdmissions has run since the last heal or summary.
+	hasCheckedAdmissions bool
 	// writtenOffers has the offers of the stored fetch markers, by server name.
 	writtenOffers map[string][]stream.Watermark
 	entry         entryMarker

@@ -27,6 +27,14 @@ func (g *Graph) GetJoinRule() pb.JoinRule {
 	return cmp.Or(g.readJoinRule(g.keys.At(joinRulesKey).current), pb.JoinRule_JOIN_RULE_INVITE)
 }
 
+// GetJoinRulesEventID returns the ID of the event that sets the join rule, or the zero value if there is none.
+func (g *Graph) GetJoinRulesEventID() event.ID {
+	if index := g.findCurrent(TypeJoinRules); index != noNode {
+		return g.nodes.At(index).id
+	}
+	return event.ID{}
+}
+
 // GetPowerLevels returns a copy of the power levels, which is empty when the room has none.
 func (g *Graph) GetPowerLevels() *pb.PowerLevels {
 	if g.isVersion3(g.current) {
