@@ -24,7 +24,7 @@ that still has no link after 4 s is not awaited again, unless the disk has lost 
 **What remains.** Beside a node that kept running, one silent mirror makes it 10.3 s. The attempt above shows the write that a shorter wait for the node loses. Only a leader has links,
 so overlapping that wait would need a second, read-only way to reach the mirrors, which was not built. And if no mirror answers, a device whose lease may have fired resumes 8 s after the election, at 13.2 s, because its leave may be lost. P4 wins in both.
 
-**Tests.** The three `TestBareMajorityServesWithinTheAllowanceWithout…`, and `test/known-issues/bare-majority-starts-late` for the rest.
+**Tests.** The three `TestBareMajorityServesWithinTheAllowanceWithout…`, and `test/known-issues/bare-majority-starts-late` and `bare-majority-resumes-late` for the rest.
 
 ## Keys arrive after their switch (K25)
 
