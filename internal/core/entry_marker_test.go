@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
 )
 
 func TestEntrantsFindEachOtherAfterTheirRestarts(t *testing.T) {
@@ -26,4 +28,31 @@ func TestEntrantsFindEachOtherAfterTheirRestarts(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Server a bans the user for whom b has entered, and dies without b's join. Only c, which b does not know, has the ban.
+func TestUnconfirmedEntrantLearnsOfItsUsersBan(t *testing.T) {
+	for _, wasInRoom := range []bool{false, true} {
+		runFederation(t, abc, func(f *testFederation) {
+			a, b := f.servers["a"], f.servers["b"]
+			roomID := a.createRoom()
+			if wasInRoom {
+				must(0, b.joinRoom("earlier", roomID))
+				b.leaveRoom("earlier", roomID)
+				time.Sleep(time.Minute)
+			}
+			b.join("u", roomID)
+			time.Sleep(2*linkDelay + time.Millisecond)
+			b.isolate()
+			b.join("second", roomID)
+			a.applyMemberAction("owner", roomID, "@u:b", requests.ActionBan)
+			f.servers["c"].join("u", roomID)
+			time.Sleep(3 * time.Second)
+			f.expectRoster(roomID, []string{"b"}, "@second:b", "@u:b")
+			a.crash()
+			f.connect("b", "c")
+			time.Sleep(10 * time.Second)
+			f.expectRoster(roomID, abc[1:], "@second:b", "@u:c")
+		})
+	}
 }

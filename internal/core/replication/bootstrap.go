@@ -369,7 +369,13 @@ func (m *Machine) FailBootstrap(r *Room, err error) {
 
 func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, refusedUserID string) {
 	r := sender.Room
-	if r.bootstrap.getUserFor(sender) == "" || r.bootstrap.phase != bootstrapFetching {
+	if r.bootstrap.getUserFor(sender) == "" || r.bootstrap.phase == bootstrapJoining {
+		return
+	}
+	if r.bootstrap.phase == bootstrapConfirming {
+		if refusal.GetCode() == pb.ErrorCode_ERROR_CODE_FORBIDDEN && refusedUserID != "" {
+			m.proveEntry(sender)
+		}
 		return
 	}
 	if refusal.GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
@@ -386,6 +392,21 @@ func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, ref
 		r.bootstrap.userID = r.bootstrap.waiters[0].userID
 		m.askServer(r, sender.Peer)
 	}
+}
+
+// proveEntry sends this server's first join to a resident that now refuses its user, as after a ban or a lock. That makes
+// this server a former one there, and it asks as such for the control events.
+func (m *Machine) proveEntry(resident *Origin) {
+	r, batch := resident.Room, &pb.EventBatch{}
+	for _, position := range r.Own.Streams {
+		if position.Stream.Class == event.ClassControl && len(batch.Events) < maxPushCount {
+			first, _ := r.history.ReadStream(position.Stream, 0, 1)
+			batch.Events = append(batch.Events, first...)
+		}
+	}
+	m.chargeWork(resident.Peer, len(batch.Events))
+	m.SendToPeer(resident.Peer, NewEventsMessage(r.ID, batch))
+	m.sendFinalSummary(resident, false, true)
 }
 
 func (m *Machine) endBootstrap(r *Room) {
