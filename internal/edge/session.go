@@ -50,6 +50,8 @@ type session struct {
 	// outbox is set from an Attachment to the next Detachment. attachedJoin is the Join that the Attachment answered.
 	outbox       *outbox
 	attachedJoin *pb.Join
+	// rejoinDeadline ends the time in which a rejoin continues the membership of attachedJoin. It is unlimited until a detachment.
+	rejoinDeadline clock.Time
 	// isJoining is set from a Join to the core's answer, and isResuming with it if that Join is a resume.
 	isJoining, isResuming bool
 	// join is the last Join, and pendingRequestIDs the requests that the core has yet to answer.
@@ -228,6 +230,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		s.recordKeepAlive(writtenAt)
 		// A core that has not attached the session yet sends no Detachment.
 		if s.isReattaching && s.outbox != nil {
+			s.limitRejoin(rejoinTimeout)
 			s.outbox.room.detachSession(s, s.outbox)
 			s.outbox = nil
 		}
@@ -269,6 +272,9 @@ func (s *session) applyOutput(output *pb.SessionOutput) {
 	case *pb.SessionOutput_Close:
 		s.closeConnection(apierror.Decode(body.Close))
 	case *pb.SessionOutput_Message:
+		if ended := body.Message.GetMembershipEnded(); ended != nil {
+			s.recordMembershipEnd(ended.Reason)
+		}
 		if reply := body.Message.GetReply(); reply != nil {
 			s.applyReply(reply)
 		} else {
@@ -328,6 +334,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 		s.messages = appendMessage(s.messages, &pb.ServerMessage{Body: &pb.ServerMessage_RejoinContext{RejoinContext: attachment.RejoinContext}})
 	}
 	s.attachedJoin, s.hasAttached, s.leadingSize = join, true, len(s.messages)
+	s.rejoinDeadline = math.MaxInt64
 	s.setJoining(false)
 	s.mutex.Unlock()
 	if join.IsResume {
@@ -342,6 +349,7 @@ func (s *session) detachOutbox() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.outbox != nil {
+		s.limitRejoin(rejoinTimeout)
 		s.outbox.room.detachSession(s, s.outbox)
 		s.outbox = nil
 	}

@@ -24,6 +24,9 @@ const NoWrite = time.Duration(math.MaxInt64)
 type Session interface {
 	// AdmitJoin precedes a Join that is neither a resume nor a rejoin. It may wait, and an error sheds the join.
 	AdmitJoin(ctx context.Context, join *pb.Join) error
+	// ContinuesMembership reports whether join is an automatic rejoin of the membership that this connection has, or has just lost
+	// with its lease.
+	ContinuesMembership(join *pb.Join) bool
 	// HandleMessage processes any message but Hello. It takes ownership of message, except that a key
 	// bundle or a key acknowledgement is valid only during the call, and a keep-alive is shared and
 	// read-only. writtenAt is a lower bound of when the device wrote it. The gateway reports an error

@@ -106,6 +106,13 @@ func (sessionHandle) AdmitJoin(_ context.Context, join *pb.Join) error {
 	return nil
 }
 
+// endedPublicKey names a membership that no rejoin continues.
+const endedPublicKey = "ended"
+
+func (sessionHandle) ContinuesMembership(join *pb.Join) bool {
+	return join.GetIsRejoin() && string(join.GetPreviousPublicKey()) != endedPublicKey
+}
+
 func (sessionHandle) FinishFrame() {}
 
 func (s sessionHandle) HandleWritable() { s.writableCount.Add(1) }

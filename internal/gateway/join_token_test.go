@@ -22,6 +22,7 @@ func TestJoinChecksTheTokenOfItsConnection(t *testing.T) {
 		"replaced key, resume":     {true, false, &pb.Join{RoomId: ownRoomID, IsResume: true}},
 		"expired, same room":       {false, true, &pb.Join{RoomId: ownRoomID}},
 		"expired, rejoin":          {false, false, &pb.Join{RoomId: ownRoomID, IsRejoin: true}},
+		"expired, false rejoin":    {false, true, &pb.Join{RoomId: ownRoomID, IsRejoin: true, PreviousPublicKey: []byte(endedPublicKey)}},
 	} {
 		runInBubble(t, name, func(t *testing.T) {
 			h := startHarness(t)

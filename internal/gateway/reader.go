@@ -360,8 +360,8 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 // a mere expiry rejoin it. The refusal is retryable, so that the SDKs of every release dial again with a new token.
 func (r *reader) checkToken(join *pb.Join) error {
 	options, roomID := &r.gateway.options, join.GetRoomId()
-	isResume, isRejoin := roomID == r.joinedRoomID && join.GetIsResume(), roomID == r.joinedRoomID && join.GetIsRejoin()
-	if !isResume && (!options.Authenticator.HasKey(r.identity) || !isRejoin && options.Clock.WallTime().After(r.identity.ValidUntil)) {
+	isResume, isExpired := roomID == r.joinedRoomID && join.GetIsResume(), options.Clock.WallTime().After(r.identity.ValidUntil)
+	if !isResume && (!options.Authenticator.HasKey(r.identity) || isExpired && !r.session.ContinuesMembership(join)) {
 		err := apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the token of this connection has expired, or its key was replaced: connect again with a new one")
 		r.session.Close()
 		r.beginClose(reasonRefused, err)

@@ -1,0 +1,35 @@
+package edge
+
+import (
+	"bytes"
+	"time"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// rejoinTimeout bounds how long a connection without a membership may rejoin with an expired token. An SDK rejoins at once.
+const rejoinTimeout = time.Minute
+
+// ContinuesMembership implements gateway.Session. join must name the membership, so that the core checks for later decisions about it.
+func (s *session) ContinuesMembership(join *pb.Join) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := s.attachedJoin
+	return last != nil && join.IsRejoin && join.RoomId == last.RoomId && bytes.Equal(join.PreviousPublicKey, last.PublicKey) &&
+		s.edge.options.Clock.Now() < s.rejoinDeadline
+}
+
+// limitRejoin lowers rejoinDeadline to at most timeout from now. The caller must hold s.mutex.
+func (s *session) limitRejoin(timeout time.Duration) {
+	s.rejoinDeadline = min(s.rejoinDeadline, s.edge.options.Clock.Now().Add(timeout))
+}
+
+func (s *session) recordMembershipEnd(reason pb.LeaveReason) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		s.limitRejoin(rejoinTimeout)
+	} else {
+		s.limitRejoin(0)
+	}
+}
