@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
@@ -162,4 +163,21 @@ func TestPendingJoinIgnoresOnlyTheLeaveThatItsProgramAbandoned(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestWriteOfASuspendedUserIsCheckedButNotRecorded(t *testing.T) {
+	runModeratedRoom(t, func(r moderatedRoom) {
+		r.expectRenameResult(t, r.roomID, "epoch=1&request=1", nil)
+		must(r.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@owner:a", IsDenied: true}))
+		r.expectRenameResult(t, r.roomID, "epoch=1&request=1", writeepoch.ErrDuplicate)
+		ctx := newWriteContext("epoch=2&request=2")
+		if _, err := r.engine.SetRoomName(ctx, r.roomID, "@owner:a", "name"); !apierror.IsFinal(err) {
+			t.Errorf("the write of a suspended user returned %v, expected a final refusal", err)
+		}
+		if epoch := must(r.engine.options.Store.ReadWriteValue(writeepoch.GetEpoch(ctx).Digest)); epoch != 1 {
+			t.Errorf("the stored epoch is %d, expected 1", epoch)
+		}
+		must(r.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@owner:a"}))
+		r.expectRenameResult(t, r.roomID, "epoch=2&request=2", nil)
+	})
 }
