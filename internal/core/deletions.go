@@ -144,6 +144,13 @@ func (e *Engine) deleteStay(view originView, stay *retention.Stay, ranges map[*s
 			e.dropEntry(view.loaded, stay.ID)
 		}
 	}
+	if view.isOwn {
+		key := call.ComputeLastJoinKey(view.roomID, stay.UserID, stay.DeviceID)
+		stored, err := e.options.Store.FindExpiry(key[:])
+		if e.checkStore(err); bytes.Equal(stored.GetLastJoin().GetMembershipId(), stay.ID[:]) {
+			e.getWrites().DeleteExpiry(key[:])
+		}
+	}
 	// The tombstone stays while an entry of the membership could still arrive, or a delayed request of a recent stay.
 	hasEveryStream := view.streams.IsComplete() && (view.isOwn || view.loaded != nil && view.loaded.Entries.IsCovered())
 	if stay.IsErased || !stay.HasJoin || !stay.HasLeave || !isInRanges || !isInOneStream && !hasEveryStream {

@@ -309,3 +309,25 @@ func TestDeviceLearnsWhyItIsDenied(t *testing.T) {
 		}
 	})
 }
+
+func TestDelayedJoinDoesNotFollowANewerOneThatHasEnded(t *testing.T) {
+	for name, endMembership := range map[string]func(*fixture, *device){
+		"hang-up":               func(_ *fixture, d *device) { d.hangUp() },
+		"hang-up and power cut": func(f *fixture, d *device) { d.hangUp(); f.restartServer(serverB, nil) },
+		"hang-up and disk loss": func(f *fixture, d *device) { d.hangUp(); f.restartServer(serverB, (*Server).WipeData) },
+		"expiry":                func(_ *fixture, d *device) { d.disconnect(); time.Sleep(limits.LeaseDelay + time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				f.Network.Cut("a", f.Servers[serverB].Name)
+				first := f.startDevice(deviceOptions{server: serverB, id: "a"})
+				time.Sleep(time.Second)
+				endMembership(f, f.startSecondTab())
+				f.Network.Heal("a", f.Servers[serverB].Name)
+				f.waitUntil(15*time.Second, first.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REPLACED, client.Denial{}))
+				third := f.startDevice(deviceOptions{server: serverB, id: "a", hostName: "third-tab", wallOffset: -5 * time.Minute})
+				f.waitUntil(5*time.Second, f.verifyCall(third))
+			})
+		})
+	}
+}

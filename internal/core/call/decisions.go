@@ -177,7 +177,7 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	} else if r != nil {
 		reason = cmp.Or(reason, m.findRemovalDuring(r, j.session, j.getDelay(m.now)))
 	}
-	if live != nil && j.decidedAt.isBefore(live.decidedAt) {
+	if live != nil && j.decidedAt.isBefore(live.decidedAt) || live == nil && !j.message.IsRejoin && m.precedesLastJoin(j) {
 		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	return reason

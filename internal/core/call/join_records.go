@@ -23,17 +23,19 @@ const maxPredecessorCount = 1024
 // used or replaced.
 func (m *Machine) recordJoin(j *Join) {
 	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:])}
+	decisions := &pb.LogRecord{Joins: []*pb.JoinRecord{record}}
 	if j.decidedAt.wallTimeUs != 0 {
 		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
+		key := ComputeLastJoinKey(j.room.ID, j.session.userID, j.session.deviceID)
+		decisions.Expiries = []*pb.Expiry{{DeviceKey: key[:], LastJoin: proto.CloneOf(record)}}
 	}
-	decisions := &pb.LogRecord{Joins: []*pb.JoinRecord{record}}
 	if expiry := m.findDeviceExpiry(j); len(expiry.GetMembershipId()) > 0 {
 		if j.continuesMembership(expiry) {
 			record.Predecessor = expiry
 		} else {
 			m.recordTombstone(expiry.MembershipId, pb.LeaveReason_LEAVE_REASON_REPLACED)
 		}
-		decisions.Expiries = []*pb.Expiry{{DeviceKey: expiry.DeviceKey}}
+		decisions.Expiries = append(decisions.Expiries, &pb.Expiry{DeviceKey: expiry.DeviceKey})
 	}
 	if record.Predecessor == nil {
 		record.Predecessor = m.findRestoredExpiry(j)
@@ -90,16 +92,36 @@ func (m *Machine) ApplyJoinRecord(record *pb.JoinRecord) bool {
 	return true
 }
 
-// restoreJoin accepts a nil record. The restored decision has no lower bound, so another Join precedes it only by
-// both the server's and the device's wall clock.
+// restoreJoin accepts a nil record.
 func (m *Machine) restoreJoin(member *membership, record *pb.JoinRecord) {
 	m.restoreFirstJoin(member, record.GetFirstJoin())
 	member.predecessor, member.usedGrace = record.GetPredecessor(), time.Duration(record.GetUsedGraceMs())*time.Millisecond
-	if member.decidedAt == unknownDecisionTime && record.GetDecidedAtUs() != 0 {
+	if member.decidedAt == unknownDecisionTime {
+		member.decidedAt = m.decodeDecisionTime(record)
+	}
+}
+
+// decodeDecisionTime accepts a nil record. The result has no lower bound, so another Join precedes it only by
+// both the server's and the device's wall clock.
+func (m *Machine) decodeDecisionTime(record *pb.JoinRecord) decisionTime {
+	decidedAt := unknownDecisionTime
+	if record.GetDecidedAtUs() != 0 {
 		if latest, isPast := m.convertFromWallTime(record.DecidedByUnixUs); isPast {
-			member.decidedAt.latest, member.decidedAt.wallTimeUs = latest, record.DecidedAtUs
+			decidedAt.latest, decidedAt.wallTimeUs = latest, record.DecidedAtUs
 		}
 	}
+	return decidedAt
+}
+
+// ComputeLastJoinKey returns the storage key of pb.Expiry.LastJoin for one device in one room.
+func ComputeLastJoinKey(roomID, userID, deviceID string) event.MembershipID {
+	return event.ComputeMembershipID(roomID, userID, deviceID, []byte("last join"))
+}
+
+// precedesLastJoin reports whether the server has admitted a later decision of the join's device, even if that membership has ended.
+func (m *Machine) precedesLastJoin(j *Join) bool {
+	key := ComputeLastJoinKey(j.message.RoomId, j.session.userID, j.session.deviceID)
+	return j.decidedAt.isBefore(m.decodeDecisionTime(m.host.FindExpiry(key[:]).GetLastJoin()))
 }
 
 // convertToWallTime returns the Unix time in microseconds of at.

@@ -2310,6 +2310,9 @@ type Expiry struct {
 	FirstJoin *FirstJoin `protobuf:"bytes,9,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
 	// The room's heads when the first membership of the series was last known to be live.
 	ObservedHeads [][]byte `protobuf:"bytes,10,rep,name=observed_heads,json=observedHeads,proto3" json:"observed_heads,omitempty"`
+	// The ID and the decision time of the device's last membership. Such a record has only this field and `device_key`, which
+	// is then the membership ID for the public key "last join".
+	LastJoin      *JoinRecord `protobuf:"bytes,11,opt,name=last_join,json=lastJoin,proto3" json:"last_join,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2403,6 +2406,13 @@ func (x *Expiry) GetFirstJoin() *FirstJoin {
 func (x *Expiry) GetObservedHeads() [][]byte {
 	if x != nil {
 		return x.ObservedHeads
+	}
+	return nil
+}
+
+func (x *Expiry) GetLastJoin() *JoinRecord {
+	if x != nil {
+		return x.LastJoin
 	}
 	return nil
 }
@@ -2992,7 +3002,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10entering_user_id\x18\x06 \x01(\tR\x0eenteringUserId\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x8f\x03\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xc5\x03\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
@@ -3005,7 +3015,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
 	"\x0eobserved_heads\x18\n" +
-	" \x03(\fR\robservedHeadsJ\x04\b\b\x10\t\"\xb5\x01\n" +
+	" \x03(\fR\robservedHeads\x124\n" +
+	"\tlast_join\x18\v \x01(\v2\x17.rollcall.v1.JoinRecordR\blastJoinJ\x04\b\b\x10\t\"\xb5\x01\n" +
 	"\tFirstJoin\x12\"\n" +
 	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\x12.\n" +
 	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIds\x12-\n" +
@@ -3145,17 +3156,18 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	5,  // 46: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
 	34, // 47: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
 	27, // 48: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	26, // 49: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	27, // 50: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	34, // 51: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	23, // 52: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	29, // 53: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	31, // 54: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	28, // 49: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	26, // 50: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	27, // 51: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	34, // 52: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	23, // 53: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	29, // 54: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	31, // 55: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
