@@ -63,6 +63,17 @@ When the loop ended at 60 s, every joiner was in by 100 s, and the run had no vi
 
 **Test.** `TestJoinsWaitBetweenRecurringShortagesOfCPUTime`.
 
+## Short stalls of an idle server
+
+**Found by** a model tester, as a regression of that fix. A server with 300 quiet devices used 3% of a core, and lost the core for 1 s in every 4 s. Joins waited for up to 41 s.
+
+**Cause.** A quiet server always sends less than one packet a second for each device, so every stall was a deficit.
+
+**Fix.** Deficits stop no join while 30% of the capacity, on average over 10 s, is unused in measurements without a delay. The slowest join now takes 1.2 s.
+A server that got 12% of a core beside a busy loop had no such idle time, so the fix changes nothing for it.
+
+**Test.** `TestRecurringStallsBlockJoinsOnlyWithoutIdleTime`.
+
 ## What remains
 
 The reserve follows the present load. After the churn ended, the server of 0.18 cores went on to 4,300 quiet devices, which it could neither rotate nor restart in time.

@@ -2,7 +2,8 @@ package budget
 
 // The reserve (reserve.go) needs the capacity, which other processes on the same cores lower unseen. The process then
 // merges writes until its backlog is gone, and would admit joins again until keep-alives alone fill the CPU. So joins also
-// stop while it keeps running out of CPU time below one packet a second for each device, which P5 needs.
+// stop while it keeps running out of CPU time below one packet a second for each device, which P5 needs. The rate
+// of a quiet server is that low in any stall, so deficits stop no join while the process has its reserve in idle time.
 
 // These are numbers of measurements.
 const (

@@ -25,6 +25,8 @@ const (
 	// admissionCPUTime is the estimate that a handshake or a join is charged until the next measurement includes
 	// its real cost.
 	admissionCPUTime = time.Millisecond
+	// idleTimeConstant is that of the moving average cpuAccount.idleShare.
+	idleTimeConstant = 10 * time.Second
 )
 
 // cpuAccount is a token bucket of CPU time. It is pure, and allows everything until it has a capacity.
@@ -32,6 +34,8 @@ type cpuAccount struct {
 	usage cpu.Usage
 	// balance and admittedTime are in seconds of one core. admittedTime counts from the last measurement.
 	balance, admittedTime float64
+	// idleShare is the recent share of the capacity that was unused while input and writes waited less than minCountedDelay.
+	idleShare float64
 }
 
 func (a *cpuAccount) observeUsage(usage cpu.Usage, elapsed, delay time.Duration) {
@@ -39,9 +43,11 @@ func (a *cpuAccount) observeUsage(usage cpu.Usage, elapsed, delay time.Duration)
 		a.balance = maxCPUCredit * usage.Capacity
 	} else {
 		available, used := usage.Capacity*elapsed.Seconds(), (usage.Time - a.usage.Time).Seconds()
+		var idleShare float64
 		if delay < minCountedDelay {
-			used = min(used, maxPromptShare*available)
+			idleShare, used = 1-used/(a.usage.Capacity*elapsed.Seconds()), min(used, maxPromptShare*available)
 		}
+		a.idleShare += (idleShare - a.idleShare) * min(elapsed.Seconds()/idleTimeConstant.Seconds(), 1)
 		a.balance += maxCPUShare*available - used
 		a.balance = min(max(a.balance, -maxCPUDebt*usage.Capacity), maxCPUCredit*usage.Capacity)
 	}
@@ -54,6 +60,9 @@ func (a *cpuAccount) chargeAdmission() { a.admittedTime += admissionCPUTime.Seco
 func (a *cpuAccount) hasBalance(margin float64) bool {
 	return a.usage.Capacity == 0 || a.balance-a.admittedTime > margin*a.usage.Capacity
 }
+
+// hasIdleReserve reports whether the process is known to have been idle for the share that maxCPUShare reserves.
+func (a *cpuAccount) hasIdleReserve() bool { return a.idleShare >= 1-maxCPUShare }
 
 // getAdmissionSpacing returns the time between two admissions that use share of the capacity, which must be known.
 func (a *cpuAccount) getAdmissionSpacing(share float64) time.Duration {
@@ -76,5 +85,5 @@ func (b *Budget) isCPUExhausted() bool {
 
 // hasSpareCPU takes the margin of cpuAccount.hasBalance.
 func (b *Budget) hasSpareCPU(margin float64) bool {
-	return b.cpu.hasBalance(margin) && !b.controller.deficits.isBlockingJoins()
+	return b.cpu.hasBalance(margin) && (b.cpu.hasIdleReserve() || !b.controller.deficits.isBlockingJoins())
 }
