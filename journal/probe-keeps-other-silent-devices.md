@@ -18,3 +18,12 @@ In an overload, the silent device was gone after 40 s with an immediate restart,
 Only [a long series of failovers](../test/known-issues/long-failover-series) begins a period while the 30 s apply.
 
 **Tests.** `TestProbesKeepNoOtherSilentDevice` and `TestProbeStandsForItsDeviceUnlessItsMarkIsOfRelease02`. `TestProbesKeepNoSilentDevice` now allows the probing device 15 s instead of 21 s.
+
+## A device's own probes
+
+**Found by** a model tester, on real processes. The server restarted 18.5 s after a device's last keep-alive, and that device's probes kept it on the rosters until 32.3 s, instead of 27.5 s.
+
+**Failed attempt.** Ending every probe's extension 10 s after the start passes the new test. But browsers at a round trip of 900 ms then lose their memberships (P6, `TestDistantBrowserKeepsItsMembershipThroughARestart`).
+
+**Open.** Keep-alives are not stored, so the new process cannot tell the two devices apart. Storing the start of each long silence was not tried. It would not settle a silence of just under 15 s followed by an outage of 4 s,
+where P6 needs the membership beyond 30 s. The limit of 60 s holds. `TestOwnProbesKeepNoDeviceBeyondMaxSilence` is [expected to fail](../test/known-issues/own-probes-keep-a-silent-device).
