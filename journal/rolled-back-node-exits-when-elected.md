@@ -13,7 +13,17 @@ It would refuse its vote to a shorter log, so the leader sends it an entry only 
 
 **Rejected.** Counting a stopped node as one of release 0.2. The loss of a node would then keep its server out of its first room of version 3 (P8), and give the whole federation new rooms of version 2.
 
-**Cost.** Beside such a member, the loss of the upgraded follower delays commits by an election timeout. If the leader is lost too before that follower has caught up, the server needs the leader back, or the member upgraded.
-So it does if most nodes run release 0.2, since they elect each other.
+**Cost.** Beside such a member, the loss of the upgraded follower delays commits by an election timeout. If most nodes run release 0.2, they elect each other, and must be upgraded.
 
 **Tests.** `internal/node/outdated_test.go` and `TestNodesCheckFailsBesideAnOutdatedNode`. On real processes, the node of release 0.2 was elected in none of 28 stops and kills of the leader.
+
+## The member has the longer log
+
+**Found by** a model tester, on real processes. The upgraded follower stopped, one write committed, the leader was killed, and the follower started. The two nodes refused each other their votes, and elected no leader (P8).
+
+**Fix.** Such a member gets votes if its log is longer than that of every reachable upgraded node. Its followers store its entries, but do not acknowledge the one of its own term, and then ignore it.
+It commits nothing, and so never loads the rooms. When it steps down for lack of a quorum, the logs are equal, and it votes for an upgraded node. The nodes only drop messages, which Raft tolerates.
+
+**Cost.** A second election. On real processes with release 0.2, a write succeeded 11.3 s after the follower's start in three runs, against 8.5 s with all nodes upgraded. That exceeds the allowance of 10 s.
+
+**Test.** `TestOutdatedNodeWithTheLongerLogReplicatesItWithoutServing`.

@@ -38,7 +38,7 @@ func (n *Node) handleReady(ready raft.Ready) error {
 		return err
 	}
 	for _, message := range ready.Messages {
-		if !isFromLeader(message) {
+		if !isFromLeader(message) && !n.isForbiddenAcknowledgement(message) {
 			n.sendRaftMessage(message)
 		}
 	}

@@ -244,9 +244,11 @@ func (n *Node) mayCampaign() bool { return n.guard.floor == nil && !n.isStopping
 func (n *Node) mayHandle(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		candidate := n.findPeerByID(message.GetFrom())
-		return comparePositions(&pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}, n.guard.floor) >= 0 &&
-			!n.isOnOtherBranch(candidate) && !n.isOutdated(candidate)
+		candidate, lastEntry := n.findPeerByID(message.GetFrom()), &pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		return comparePositions(lastEntry, n.guard.floor) >= 0 && !n.isOnOtherBranch(candidate) &&
+			(!n.isOutdated(candidate) || n.isAheadOfUpgradedNodes(lastEntry))
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		return !n.wouldStartOutdatedLeader(n.findPeerByID(message.GetFrom()), message.GetTerm(), n.log.getLastEntry().GetIndex())
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()
 	default:

@@ -6,10 +6,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A member can return with an earlier release after the server has stored its first room of event.LatestRoomVersion. It
-// follows and votes, but would exit as the leader. So the other nodes neither vote for it nor hand the leadership to it.
+// follows and votes, but would exit as the leader. So the other nodes do not hand the leadership to it, and vote for it only
+// to get entries that they all lack. They then store its log without acknowledging the entry of its term, and ignore it. It
+// commits nothing, so it starts no Leadership, and it steps down with a log that is no longer than theirs.
 
 // OutdatedProblem is the NodeStatus.Problem of such a member.
 const OutdatedProblem = "it can neither lead nor restart until it is upgraded, because its release lacks the version of the server's rooms"
@@ -17,6 +20,29 @@ const OutdatedProblem = "it can neither lead nor restart until it is upgraded, b
 // isOutdated reports whether the release of p, which may be nil, would fail on the store's rooms once it is elected.
 func (n *Node) isOutdated(p *peer) bool {
 	return p != nil && p.report.GetRoomVersion() < event.LatestRoomVersion && n.options.Store.ReadHasLatestRooms()
+}
+
+// isAheadOfUpgradedNodes reports whether entry is beyond the logs of this node and of each reachable voter that can lead.
+func (n *Node) isAheadOfUpgradedNodes(entry *pb.LogPosition) bool {
+	return comparePositions(entry, n.log.getLastEntry()) > 0 && !slices.ContainsFunc(n.listVoters(), func(address string) bool {
+		p := n.peers[address]
+		return p != nil && n.isInGroup(p) && !n.isOutdated(p) && comparePositions(p.report.LastEntry, entry) >= 0
+	})
+}
+
+// wouldStartOutdatedLeader reports whether p, Raft's leader in term, is outdated and would start its Leadership once it commits
+// this node's entry at index.
+func (n *Node) wouldStartOutdatedLeader(p *peer, term, index uint64) bool {
+	if p == nil || p.report.GetIsLeader() || !n.isOutdated(p) {
+		return false
+	}
+	entryTerm, _ := n.log.Term(index) // It is zero for a compacted entry.
+	return entryTerm == term
+}
+
+func (n *Node) isForbiddenAcknowledgement(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject() &&
+		n.wouldStartOutdatedLeader(n.findPeerByID(message.GetTo()), message.GetTerm(), message.GetIndex())
 }
 
 // trimForOutdatedNode removes from message the entries that the leader's successor has yet to acknowledge, if p is outdated.

@@ -76,3 +76,20 @@ func TestLeaderCommitsWithOnlyAnOutdatedNode(t *testing.T) {
 		g.requireRows([]string{"a", "b", "c"}, leader, current, outdated)
 	})
 }
+
+func TestOutdatedNodeWithTheLongerLogReplicatesItWithoutServing(t *testing.T) {
+	runWithOutdatedNode(t, func(t *testing.T, g *testGroup, leader, current, outdated *machine) {
+		current.cutPower()
+		leader.commitRows("a", "b")
+		leader.cutPower()
+		current.start()
+		for deadline := time.Now().Add(guardTimeout + 4*electionTimeout); current.getLeadership() == nil; time.Sleep(time.Millisecond) {
+			if outdated.getLeadership() != nil || time.Now().After(deadline) {
+				t.Errorf("the upgraded node has no Leadership; the outdated node has one: %t", outdated.getLeadership() != nil)
+				return
+			}
+		}
+		current.commitRows("c")
+		g.requireRows([]string{"a", "b", "c"}, current, outdated)
+	})
+}
