@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"sync"
 	"time"
@@ -10,11 +11,9 @@ import (
 
 var errSilentNode = errors.New("the server has answered neither the request nor /healthz")
 
-// probeNode runs beside a pending request to serverURL, until ctx ends, and calls cancel if the node answers no probe
-// either. HTTP/2 pings do not suffice: HTTP/1.1 has none, and a proxy answers them itself.
-func (a *authorizedClient) probeNode(ctx context.Context, cancel context.CancelCauseFunc, pool *http.Transport, serverURL string) {
-	timer := time.AfterFunc(pingInterval+a.getResponseTimeout(), func() { cancel(errSilentNode) })
-	defer timer.Stop()
+// probeNode runs beside a pending request to serverURL, until ctx ends, and calls handleProgress for each answer to a
+// probe. HTTP/2 pings do not suffice: HTTP/1.1 has none, and a proxy answers them itself.
+func (a *authorizedClient) probeNode(ctx context.Context, handleProgress func(), pool *http.Transport, serverURL string) {
 	probe, err := http.NewRequestWithContext(ctx, http.MethodHead, serverURL+"/healthz", nil)
 	for err == nil {
 		select {
@@ -24,7 +23,7 @@ func (a *authorizedClient) probeNode(ctx context.Context, cancel context.CancelC
 		}
 		if response, err := pool.RoundTrip(probe); err == nil {
 			response.Body.Close()
-			timer.Reset(pingInterval + a.getResponseTimeout())
+			handleProgress()
 		}
 	}
 }
@@ -41,16 +40,25 @@ func (a *authorizedClient) getResponseTimeout() time.Duration {
 func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer time.AfterFunc(failoverTimeout, func() { a.addresses.Avoid(serverURL) }).Stop()
+	handleProgress := func() {}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		timeout := pingInterval + a.getResponseTimeout()
+		timer := time.AfterFunc(timeout, func() { cancel(errSilentNode) })
+		defer timer.Stop()
+		handleProgress = func() { timer.Reset(timeout) }
 		// probeContext lacks the trace of request, which must not see the connections of probes.
 		probeContext, stopProbes := context.WithCancel(context.Background())
 		var probes sync.WaitGroup
-		probes.Go(func() { a.probeNode(probeContext, cancel, pool, serverURL) })
+		probes.Go(func() { a.probeNode(probeContext, handleProgress, pool, serverURL) })
 		defer probes.Wait()
 		defer stopProbes()
 	}
 	response, err := pool.RoundTrip(request.WithContext(ctx))
 	if err == nil {
+		if !isStream(response) {
+			// The answer to a probe can wait behind this body, on the same connection or link.
+			response.Body = progressBody{response.Body, handleProgress}
+		}
 		response, err = prepareBody(ctx, response)
 	}
 	if err != nil {
@@ -62,4 +70,15 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 	}
 	response.Body = observedBody{response.Body, func() { cancel(nil) }}
 	return response, nil
+}
+
+// progressBody calls handleProgress before each Read, so after the headers and after each chunk.
+type progressBody struct {
+	io.ReadCloser
+	handleProgress func()
+}
+
+func (b progressBody) Read(buffer []byte) (int, error) {
+	b.handleProgress()
+	return b.ReadCloser.Read(buffer)
 }
