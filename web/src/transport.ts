@@ -67,7 +67,7 @@ export interface TransportOptions extends Pick<ServerOptions, "token"> {
 export interface TransportListener {
   /** Whether each connection begins with a roster. */
   readonly needsRoster: boolean;
-  /** `connection` replaces any earlier one. Its Hello shares the frame of a message that is sent before the result settles. */
+  /** `connection` replaces any earlier one. Its Hello can share the frame of a message that is sent before the result settles. */
   handleConnection(connection: Connection): Promise<void> | undefined;
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void;
   /** `failure` has changed. */
@@ -225,6 +225,8 @@ export class Transport implements ConnectionListener {
       case: "hello",
       value: { token: dial.token, deviceId: this.options.deviceId, acceptsFragments },
     });
+    // Release 0.2 sends no fragments. Its Welcome shows that, but shares the roster's frame if Hello shares the Join's.
+    if (this.#expectsFragmentedRoster) connection.flush();
     this.#silenceTimer.stop();
     this.#expectAnswer();
     void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());

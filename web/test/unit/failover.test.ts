@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { second, Timer } from "../../src/clock.js";
 import { ServerFrameSchema } from "../../src/generated/rollcall/v1/device_pb.js";
+import { Client } from "../../src/index.js";
 import { ServerUrls } from "../../src/server-urls.js";
 import { SilencePolicy } from "../../src/silence.js";
 import { Transport, type TransportOptions } from "../../src/transport.js";
@@ -145,6 +146,20 @@ for (const [name, deliveredShare] of Object.entries({ after: 1, during: 0.9 })) 
     assert.notEqual(sockets.length, 2, "the device has dialled no other node after 8 s of silence");
   });
 }
+
+test("a joiner with several URLs waits for the large roster of a node of release 0.2", async () => {
+  const clock = new VirtualClock();
+  const { sockets, WebSocket } = createSocketClass();
+  const call = new Client({ ...options, clock, WebSocket, fallbackUrls: ["https://b.example"] }).startJoin("!room:a");
+  const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
+  socket.dispatchEvent(new Event("open"));
+  await waitUntil("a Join", 5_000, () => socket.listMessages("join")[0]);
+  // After a Hello in the frame of the Join, that release puts its Welcome in the frame of the roster.
+  if (socket.frameCount > 1) socket.deliver({ case: "welcome", value: { userId: options.userId } });
+  await clock.advance(9 * second);
+  call.close();
+  assert.equal(sockets.length, 1);
+});
 
 test("a browser whose probes hang replaces its hung WebSocket within 3 s at first", async () => {
   const { clock, sockets } = await startTransport({ probeServer: () => new Promise(() => undefined) });
