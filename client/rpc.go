@@ -90,7 +90,8 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	if !writeepoch.IsWrite(request.URL.Path) || request.Header.Get(writeepoch.QueryHeader) != "" {
-		return a.sendToAnyURL(request)
+		response, _, err := a.sendToAnyURL(request)
+		return response, err
 	}
 	request = request.Clone(request.Context())
 	if request.ContentLength > 0 {
@@ -101,10 +102,11 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 		}
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	}
+	defer writeepoch.ProcessCounter.MarkPendingWrite()()
 	for hasReplacedID := false; ; {
 		attempt := writeepoch.ProcessCounter.BeginWrite(a.options.ServerURL)
 		request.URL.RawQuery = attempt.EncodeQuery()
-		response, err := a.sendToAnyURL(request)
+		response, wasConnected, err := a.sendToAnyURL(request)
 		if err == nil && response.Header.Get(writeepoch.StaleHeader) != "" {
 			// One replacement suffices, because only the server has seen the new ID.
 			if isReplaced := attempt.HandleStaleEpoch(); !isReplaced || !hasReplacedID {
@@ -113,7 +115,7 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 				continue
 			}
 		}
-		if err != nil || response.StatusCode >= http.StatusInternalServerError {
+		if err != nil && wasConnected || err == nil && response.StatusCode >= http.StatusInternalServerError {
 			attempt.Abandon()
 		}
 		return response, err
@@ -122,9 +124,8 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 
 // sendToAnyURL sends request to the server's URLs in order. It tries the next one only if the request never had a
 // connection, so no request is executed twice. After any other failure of a node, the next request goes to another.
-func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.Response, err error) {
+func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.Response, wasConnected bool, err error) {
 	for _, serverURL := range a.addresses.ListURLs() {
-		var wasConnected bool
 		pool := a.pool.Load()
 		response, wasConnected, err = a.sendRequest(pool, request, serverURL)
 		if err == nil {
@@ -136,7 +137,7 @@ func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.R
 			break
 		}
 	}
-	return response, convertTransportError(request.Context(), err)
+	return response, wasConnected, convertTransportError(request.Context(), err)
 }
 
 // rankURL decides from response whether later requests go to serverURL.

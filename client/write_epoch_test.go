@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -34,6 +35,18 @@ func abandonLeave(t *testing.T) string {
 		t.Fatal("LeaveRoom succeeded without a response")
 	}
 	return <-queries
+}
+
+func TestUnsentWriteRaisesNoEpoch(t *testing.T) {
+	const serverURL = "http://127.0.0.1:1"
+	refuseDial := func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
+	services := requireValue(client.NewServices(client.Options{ServerURL: serverURL, Token: client.NewStaticToken("token"), Dial: refuseDial}))
+	defer services.Close()
+	expected := writeepoch.ProcessCounter.BeginWrite(serverURL).EncodeQuery()
+	if _, err := services.Rooms.LeaveRoom(t.Context(), &pb.LeaveRoomRequest{}); err == nil {
+		t.Fatal("LeaveRoom succeeded without a connection")
+	}
+	requireEqual(t, "query of the next write", writeepoch.ProcessCounter.BeginWrite(serverURL).EncodeQuery(), expected)
 }
 
 func TestAbandonedLeaveRoomEndsNoLaterCall(t *testing.T) {

@@ -5,6 +5,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
 	"testing"
 )
 
@@ -43,4 +46,39 @@ func TestAbandonedUnbanDoesNotUndoTheBanOfALaterCommand(t *testing.T) {
 		t.Errorf("the delayed unban got status %d, expected 503", response.StatusCode)
 	}
 	owner.waitForOutput(targetID+" ban", "room", "show", roomID, "--as", "owner")
+}
+
+func TestCommandSupersedesAPendingWriteOnlyAfterItsProcessIsKilled(t *testing.T) {
+	t.Parallel()
+	queries, home := make(chan string, 1), t.TempDir()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		queries <- request.URL.RawQuery
+		if request.Header.Get("Authorization") == "Bearer pending" {
+			<-request.Context().Done()
+		}
+		writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+	}))
+	t.Cleanup(server.Close)
+	newCommand := func(token string) *exec.Cmd {
+		command := exec.CommandContext(t.Context(), executable, "room", "create", "Budget", "--server", server.URL, "--token", token)
+		command.Env = append(os.Environ(), "HOME="+home, "XDG_CACHE_HOME="+home)
+		return command
+	}
+	runWrite := func() string {
+		requireSuccess(t, newCommand("answered").Run())
+		return <-queries
+	}
+	first, pending := runWrite(), newCommand("pending")
+	requireSuccess(t, pending.Start())
+	for _, actual := range []string{<-queries, runWrite(), runWrite()} {
+		if actual != first {
+			t.Errorf("a write has the query %q, expected %q, since none was abandoned", actual, first)
+		}
+	}
+	requireSuccess(t, pending.Process.Kill())
+	_ = pending.Wait()
+	if actual, expected := runWrite(), strings.Replace(first, "epoch=16", "epoch=17", 1); actual == first || actual != expected {
+		t.Errorf("the write after the kill has the query %q, expected the epoch after that of %q", actual, first)
+	}
 }

@@ -23,8 +23,6 @@ type Counter struct {
 	replacementIDs map[string]string
 	// path is the argument of ShareFile, or empty after an error of that file.
 	path string
-	// hasRaisedFile is set once this Counter has raised the epoch in that file.
-	hasRaisedFile bool
 }
 
 // NewCounter returns the Counter of a new client.
@@ -47,8 +45,8 @@ func (c *Counter) BeginWrite(serverURL string) Attempt {
 }
 
 func (c *Counter) newAttempt(serverURL string) Attempt {
-	// An earlier run may have been killed during a write.
-	c.syncFile(!c.hasRaisedFile)
+	c.abandonOrphanedWrites()
+	c.syncFile(false)
 	return Attempt{c, serverURL, cmp.Or(c.replacementIDs[serverURL], c.clientID), c.epoch}
 }
 

@@ -20,11 +20,15 @@ func newSharedCounter(path string) *Counter {
 	return counter
 }
 
-func TestEachRunSupersedesTheWritesOfEarlierRuns(t *testing.T) {
+func TestRunSupersedesTheWriteOfAKilledRun(t *testing.T) {
 	table, path := &Table{}, filepath.Join(t.TempDir(), "cache", "epoch")
 	first := newSharedCounter(path)
 	overtaken := first.BeginWrite("a")
+	killed := newSharedCounter(path)
+	marker, orphaned := killed.createMarker(), killed.BeginWrite("a")
+	marker.Close() // The kernel does this for a killed process.
 	expectAdmission(t, table, newSharedCounter(path).BeginWrite("another URL"), nil)
+	expectAdmission(t, table, orphaned, ErrSuperseded)
 	expectAdmission(t, table, overtaken, ErrSuperseded)
 	if overtaken.HandleStaleEpoch() {
 		t.Error("the epoch of a concurrent run replaced the client ID")
@@ -34,6 +38,23 @@ func TestEachRunSupersedesTheWritesOfEarlierRuns(t *testing.T) {
 	repeated.Abandon()
 	expectAdmission(t, table, first.BeginWrite("a"), nil)
 	expectAdmission(t, table, repeated, ErrSuperseded)
+}
+
+func TestRunsSupersedeNoPendingWrite(t *testing.T) {
+	table, path := &Table{}, filepath.Join(t.TempDir(), "cache", "epoch")
+	slow := newSharedCounter(path)
+	defer slow.MarkPendingWrite()()
+	pending := slow.BeginWrite("a")
+	for range 3 {
+		fast := newSharedCounter(path)
+		removeMarker := fast.MarkPendingWrite()
+		expectAdmission(t, table, fast.BeginWrite("a"), nil)
+		removeMarker()
+	}
+	if actual := newSharedCounter(path).GetJoinEpoch("a").GetEpoch(); actual != pending.epoch {
+		t.Errorf("a Join states epoch %d, expected %d, that of the pending write", actual, pending.epoch)
+	}
+	expectAdmission(t, table, pending, nil)
 }
 
 func TestForeignEpochBlocksNoWrite(t *testing.T) {

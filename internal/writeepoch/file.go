@@ -13,7 +13,7 @@ import (
 // atomically, and processes need no lock.
 const fileIDSize = 16
 
-// ShareFile makes the processes that name the same path one client, each of which supersedes the writes of the earlier ones.
+// ShareFile makes the processes that name the same path one client, so each supersedes the writes that the others have abandoned.
 // It must precede the first write, which creates the file. While the file cannot be written, the process is a client of its own.
 func (c *Counter) ShareFile(path string) {
 	c.mutex.Lock()
@@ -27,7 +27,7 @@ func (c *Counter) syncFile(mustRaise bool) {
 		return
 	}
 	if clientID, epoch, err := updateFile(c.path, mustRaise); err == nil {
-		c.clientID, c.epoch, c.hasRaisedFile = clientID, epoch, true
+		c.clientID, c.epoch = clientID, epoch
 	} else {
 		c.path = ""
 	}
