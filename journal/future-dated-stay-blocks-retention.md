@@ -8,7 +8,13 @@
 
 **Fix.** The sweep reads every call event.
 
-**Cost.** It now also reads the streams that have nothing expired. Release 0.2 adds no [confirmed time](retention-origin-clock.md), so its stays under a clock that was set back expire
-by their dates, and an unexpired event before them no longer delays that.
+**A regression of that fix.** Its author suspected it, and a model developer reproduced it. Release 0.2 and a server without peers add no [confirmed time](retention-origin-clock.md). Their stays under a clock
+that was set back had lasted as long as an unexpired event before them, and were now deleted at once. Dates alone cannot say which of two events is wrong. So the origin now marks each call event whose date a
+mirror's clock has checked, and only such an event expires ahead of an earlier one. Deciding by the room's version was rejected by reasoning: a server without peers has the latest version too.
 
-**Test.** `TestFutureDatedStayDelaysNoLaterStaysExpiry`.
+**Cost.** The sweep also reads the streams that have nothing expired. A call event has 3 more bytes, which release 0.2 ignores.
+
+**Open.** An unmarked stay is still deleted [late after a clock that was ahead](../test/known-issues/future-dated-stay-blocks-retention), and
+[early if nothing unexpired precedes it](../test/known-issues/backdated-stay-expires-early).
+
+**Tests.** `TestFutureDatedStayDelaysNoLaterStaysExpiry` and `TestUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod`.

@@ -65,6 +65,8 @@ type testServer struct {
 	limits     Limits
 	// retentionPeriod is nil unless the server runs a retention.Worker.
 	retentionPeriod *time.Duration
+	// hasPeerClock makes a peer state the federation's time to that worker.
+	hasPeerClock bool
 	// inheritedLeases is the option of that name.
 	inheritedLeases *pb.LeaseUpdate
 	// clock replaces the federation's clock for the engine, if it is set.
@@ -170,6 +172,9 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		worker := &retention.Worker{
 			ServerName: s.name, Period: *s.retentionPeriod, Store: opened, Engine: started, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
 			CompactLog: func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
+		}
+		if s.hasPeerClock {
+			worker.ConfirmedClock.ListPeerTimes = func(context.Context) []time.Time { return []time.Time{f.clock.WallTime()} }
 		}
 		running.Go(func() { _ = worker.Run(ctx) })
 		running.Go(func() { _ = opened.RunPurges(ctx, f.clock, nil) })

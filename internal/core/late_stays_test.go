@@ -44,11 +44,36 @@ func TestExportsOmitTheStaysOfAPendingErasure(t *testing.T) {
 	})
 }
 
+func TestUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod(t *testing.T) {
+	const period = 8 * time.Minute
+	runFederation(t, abc[:2], func(f *testFederation) {
+		// Without a worker, b dates its events as release 0.2 does.
+		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
+		a.retentionPeriod, b.clock = new(period), wallClock
+		a.restart()
+		b.restart()
+		time.Sleep(3 * time.Second)
+		roomID := f.shareRoom("b", "a")
+		b.visitCall("earlier", roomID)
+		wallClock.offsetNs.Store(int64(-2 * period))
+		b.visitCall("backdated", roomID)
+		time.Sleep(period - period/8)
+		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 2})
+		time.Sleep(period / 4)
+		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 0})
+	})
+}
+
 func TestFutureDatedStayDelaysNoLaterStaysExpiry(t *testing.T) {
+	verifyExpiryAfterFutureDatedStay(t, true)
+}
+
+func verifyExpiryAfterFutureDatedStay(t *testing.T, hasPeerClock bool) {
 	const period = 8 * time.Minute
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
 		a.retentionPeriod, b.clock = new(period), wallClock
+		b.retentionPeriod, b.hasPeerClock = new(time.Duration), hasPeerClock
 		a.restart()
 		b.restart()
 		time.Sleep(3 * time.Second)

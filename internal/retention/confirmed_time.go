@@ -118,7 +118,7 @@ func (c *ConfirmedClock) queryPeers(ctx context.Context, wall time.Time) {
 		c.counted, c.peerLead = c.counted.Add(c.peerLead), 0
 	}
 	if c.hasPeerAnswered {
-		c.reference = TimeReference{counted: c.counted.Add(c.peerLead), countedAt: c.countedAt}
+		c.reference = TimeReference{counted: c.counted.Add(c.peerLead), countedAt: c.countedAt, isConfirmed: true}
 	}
 }
 
@@ -129,6 +129,8 @@ type TimeReference struct {
 	countedAt clock.Time
 	// isAwaitingPeer is set until a peer has answered in this run, so counted may lack a downtime.
 	isAwaitingPeer bool
+	// isConfirmed is set once a peer has answered in this run. A server without peers sets neither field.
+	isConfirmed bool
 }
 
 func (c *ConfirmedClock) getReference() TimeReference {
@@ -148,10 +150,10 @@ func (r TimeReference) getTimeAt(now clock.Time) (_ time.Time, isKnown bool) {
 	return r.counted.Add(now.Sub(r.countedAt)), !r.counted.IsZero()
 }
 
-// ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early, and
-// IsDateUnconfirmed if it may be.
+// ConfirmEvent sets ConfirmedAtMs in body, a new call event, if its CreatedAtMs is too early,
+// IsDateUnconfirmed if it may be, and IsDateConfirmed if a peer's clock has checked it.
 func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
-	body.IsDateUnconfirmed = r.isAwaitingPeer
+	body.IsDateUnconfirmed, body.IsDateConfirmed = r.isAwaitingPeer, r.isConfirmed
 	if confirmed, isKnown := r.getTimeAt(now); isKnown && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
 		body.ConfirmedAtMs = confirmed.UnixMilli()
 	}

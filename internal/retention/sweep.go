@@ -189,9 +189,15 @@ func (s *sweep) isRecentArrival(candidate *event.Event) bool {
 // sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
 func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin string, streams []event.Stream) (hasMore bool, err error) {
 	template, staysByID := Batch{Origin: origin}, map[event.MembershipID]*Stay{}
+	hasRecentEvent := map[event.Stream]bool{}
 	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
-		isErased := s.findErasure(scanned) != nil
-		if (isErased || s.isExpired(scanned)) && staysByID[scanned.MembershipID] == nil {
+		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned)
+		// An event is no older than those before it, which outweighs a date that no peer has confirmed. A date in the future shows nothing.
+		if !isExpired && s.getPeriodStartMs(scanned) <= s.now.Add(maxClockDifference).UnixMilli() {
+			hasRecentEvent[scanned.Stream] = true
+		}
+		isExpired = isExpired && (scanned.Body.IsDateConfirmed || !hasRecentEvent[scanned.Stream])
+		if (isErased || isExpired) && staysByID[scanned.MembershipID] == nil {
 			template.RoomID = scanned.RoomID
 			staysByID[scanned.MembershipID] = &Stay{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
 			template.Stays = append(template.Stays, staysByID[scanned.MembershipID])

@@ -354,6 +354,9 @@ type Event struct {
 	// Set in a call event if the origin has mirrors, and none has stated its time since the origin's start. Both dates may
 	// then be too early, so the retention period also counts from the event's arrival on each server.
 	IsDateUnconfirmed bool `protobuf:"varint,30,opt,name=is_date_unconfirmed,json=isDateUnconfirmed,proto3" json:"is_date_unconfirmed,omitempty"`
+	// Set in a call event if a mirror has stated its time since the origin's start. An event without it, such as one of
+	// release 0.2, expires only with the events before it in its stream.
+	IsDateConfirmed bool `protobuf:"varint,31,opt,name=is_date_confirmed,json=isDateConfirmed,proto3" json:"is_date_confirmed,omitempty"`
 	// Set in a control event of a room that was created with version 2, if the origin has nothing left to repeat there.
 	// The origin repeats what a resolution of version 2 undoes from this event on. Other servers ignore it.
 	IsBaseline bool `protobuf:"varint,13,opt,name=is_baseline,json=isBaseline,proto3" json:"is_baseline,omitempty"`
@@ -500,6 +503,13 @@ func (x *Event) GetConfirmedAtMs() int64 {
 func (x *Event) GetIsDateUnconfirmed() bool {
 	if x != nil {
 		return x.IsDateUnconfirmed
+	}
+	return false
+}
+
+func (x *Event) GetIsDateConfirmed() bool {
+	if x != nil {
+		return x.IsDateConfirmed
 	}
 	return false
 }
@@ -1254,7 +1264,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"?\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xbc\b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xe8\b\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1270,7 +1280,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x0eintent_user_id\x18\v \x01(\fR\fintentUserId\x12(\n" +
 	"\x10erased_before_ms\x18\x0f \x01(\x03R\x0eerasedBeforeMs\x12&\n" +
 	"\x0fconfirmed_at_ms\x18\x0e \x01(\x03R\rconfirmedAtMs\x12.\n" +
-	"\x13is_date_unconfirmed\x18\x1e \x01(\bR\x11isDateUnconfirmed\x12\x1f\n" +
+	"\x13is_date_unconfirmed\x18\x1e \x01(\bR\x11isDateUnconfirmed\x12*\n" +
+	"\x11is_date_confirmed\x18\x1f \x01(\bR\x0fisDateConfirmed\x12\x1f\n" +
 	"\vis_baseline\x18\r \x01(\bR\n" +
 	"isBaseline\x12%\n" +
 	"\x0erepeated_event\x18\x19 \x01(\fR\rrepeatedEvent\x121\n" +
