@@ -7,12 +7,16 @@ detaches the former leader. The suspension was gone, without a warning.
 
 **Cause.** A stopping leader hands over, so the node that `node list` showed is not the last leader. `Detach` relied on the mirrors for the rest, also if there were none.
 
-**Fix.** A leader that hands over without a connected mirror stores that, if the others can go on. `node detach` then refuses, until the node has caught up again or the operator passes
-`--accept-loss`. The guide stops the leader last, which needs no handover.
+**First fix.** A leader that handed over without a connected mirror stored that. A follower and a killed leader stored nothing, and were detached without the later writes.
 
-**Cost.** One field in the node's state, which release 0.2 ignores, and one fsync in such a stop. The node cannot know whether the others wrote anything, so it also refuses if they did not.
+**Fix.** The leader reports whether it serves without a mirror, and every node stores that while it runs. `node detach` then refuses without `--accept-loss`. A node clears the mark once the others cannot commit
+without it: it is one of two, or it is stopping and enough others have announced their own shutdown with no longer log. Silence does not count, since it may be a partition. When all nodes are stopping, the
+leader resigns at once, so "Stop all" leaves every node complete.
 
-**Limits.** Refusing after every handover was rejected, because it breaks the earlier guide's steps where the mirrors return everything. A follower, a killed leader, and a leader
-whose mirrors fail after its stop are still detached as survivors of a disk loss, without the later unmirrored writes.
+**Cost.** One field in the node's state and one in its report, which release 0.2 ignores, an fsync when the mark changes, and 250 ms more for a node's stop. Without a mirror, a node whose
+group was killed at once is refused although it lacks nothing.
 
-**Tests.** `TestDetachRefusesOnlyALeaderThatMayLackUnmirroredWrites`, and `TestServerWithoutPeersRefusesToDetachAFormerLeader` in `test/`.
+**Open.** A node cannot know [what changed after its stop](../test/known-issues/detach-after-a-mirror-outage). Refusing also while a mirror is connected was rejected by reasoning: it breaks release 0.2's
+steps for lost disks in the usual case, where the mirrors return everything.
+
+**Tests.** `TestDetachRefusesOnlyANodeThatMayLackUnmirroredWrites`, and `TestServerWithoutPeersRefusesToDetachAFormerLeader` and `TestServerWithoutPeersDetachesItsLastLeaderButNoKilledFollower` in `test/`.

@@ -164,20 +164,48 @@ func runNodeRecipes(t *testing.T, firstExecutable string) {
 	first.addMember(call, "dave")
 }
 
-func TestServerWithoutPeersRefusesToDetachAFormerLeader(t *testing.T) {
-	t.Parallel()
-	authority := shell{t: t, directory: t.TempDir(), executable: executable}
-	first := newOperator(t, "north.test", authority, authority.runCommand("directory", "create"))
-	first.startNewServer()
-	first.waitUntilReady()
+// startThreeNodes grows first's server, and returns its nodes by role.
+func startThreeNodes(t *testing.T, first *operator) (leader *operator, followers []*operator) {
 	nodes, addresses := growToThreeNodes(t, first)
 	first.waitForOutput("3 nodes vote", "status")
+	for _, node := range nodes {
+		node.waitUntilReady()
+	}
 	listed := strings.Join(strings.Fields(first.runCommand("node", "list")), " ")
 	index := slices.IndexFunc(addresses, func(address string) bool { return strings.Contains(listed, address+" leader") })
 	if index < 0 {
 		t.Fatalf("node list shows no leader: %s", listed)
 	}
-	requireSuccess(t, nodes[index].process.Stop())
-	nodes[index].expectFailure("writes that no mirror has", "node", "detach")
-	nodes[index].runCommand("node", "detach", "--accept-loss")
+	return nodes[index], slices.Concat(nodes[:index], nodes[index+1:])
+}
+
+func startThreeNodesWithoutPeers(t *testing.T) (leader *operator, followers []*operator) {
+	authority := shell{t: t, directory: t.TempDir(), executable: executable}
+	first := newOperator(t, "north.test", authority, authority.runCommand("directory", "create"))
+	first.startNewServer()
+	first.waitUntilReady()
+	return startThreeNodes(t, first)
+}
+
+func TestServerWithoutPeersRefusesToDetachAFormerLeader(t *testing.T) {
+	t.Parallel()
+	leader, _ := startThreeNodesWithoutPeers(t)
+	requireSuccess(t, leader.process.Stop())
+	leader.expectFailure("writes that no mirror has", "node", "detach")
+	leader.runCommand("node", "detach", "--accept-loss")
+}
+
+func TestServerWithoutPeersDetachesItsLastLeaderButNoKilledFollower(t *testing.T) {
+	t.Parallel()
+	leader, followers := startThreeNodesWithoutPeers(t)
+	leader.runCommand("user", "suspend", "@oscar:north.test")
+	followers[0].process.Kill()
+	leader.runCommand("user", "suspend", "@mallory:north.test")
+	requireSuccess(t, followers[1].process.Stop())
+	requireSuccess(t, leader.process.Stop())
+	followers[0].expectFailure("writes that no mirror has", "node", "detach")
+	leader.runCommand("node", "detach")
+	leader.editConfig(func(c *config.Config) { c.Nodes = config.Nodes{} })
+	leader.restartServer()
+	leader.waitForOutput("@mallory:north.test", "user", "suspensions")
 }

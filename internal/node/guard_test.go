@@ -110,7 +110,7 @@ func TestFailedHandOverLeadsToElection(t *testing.T) {
 		requireNoError(g.t, leader.getLeadership().addRow("a"))
 		time.Sleep(2 * tickInterval)
 		followers[0].cutPower()
-		go leader.node.HandOver(g.t.Context(), true)
+		go leader.node.HandOver(g.t.Context())
 		time.Sleep(time.Millisecond)
 		for _, m := range followers[1:] {
 			m.host.Resume()

@@ -225,8 +225,8 @@ func Detach(target *store.Store, acceptsLoss bool) error {
 		return errors.New("the database does not belong to a node of a cluster")
 	}
 	if state.MayLackUnmirroredWrites && !acceptsLoss {
-		return fmt.Errorf("node %s passed on its leadership when it stopped, so the other nodes may have acknowledged writes that no mirror has; "+
-			"start all nodes, then stop the leader last and detach it, or pass --accept-loss if the other disks are lost", state.Address)
+		return fmt.Errorf("node %s stopped while its server had no connected mirror, and did not see the other nodes shut down, so they may have acknowledged writes that no mirror has; "+
+			"start all nodes, stop the followers and then the leader with SIGTERM, and detach the leader, or pass --accept-loss if the other disks are lost", state.Address)
 	}
 	batch, log := target.NewBatch(), &raftLog{store: target, state: state}
 	var entries []*raftpb.Entry

@@ -141,46 +141,15 @@ func (n *Node) RemoveNode(ctx context.Context, address string) error {
 
 // HandOver begins a shutdown. The node no longer campaigns. If it leads and another voter is reachable, it ends its Leadership and
 // makes that voter the leader. It returns when another node leads, or after one election timeout.
-// Without hasConnectedMirror, no mirror can return the next leader's writes to this store, so Detach then refuses it.
-func (n *Node) HandOver(parent context.Context, hasConnectedMirror bool) {
-	ctx, cancel := context.WithTimeout(parent, electionTimeout)
+func (n *Node) HandOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, electionTimeout)
 	defer cancel()
 	isTransferring := make(chan bool, 1)
-	err := n.call(ctx, func() error { isTransferring <- n.transferLeadership(); return nil })
+	err := n.call(ctx, func() error { isTransferring <- n.transferLeadership(); n.sendReports(); return nil })
 	hasStartedTransfer := err == nil && <-isTransferring
 	if hasStartedTransfer {
 		_, _ = n.AwaitLeader(ctx) // The others hold an election otherwise.
 	}
-	if hasStartedTransfer && !hasConnectedMirror {
-		ctx, cancel := context.WithTimeout(parent, electionTimeout)
-		defer cancel()
-		_ = n.call(ctx, n.recordHandOver) // Run returns the store's error.
-	}
-}
-
-// recordHandOver stores NodeState.may_lack_unmirrored_writes if the other voters can commit without this node.
-func (n *Node) recordHandOver() error {
-	voters, runningCount := n.listVoters(), 0
-	for _, address := range voters {
-		// A node that stopped just before the transfer still counts as reachable.
-		if p := n.peers[address]; p != nil && n.isInGroup(p) && p.heardAt > n.endedAt {
-			runningCount++
-		}
-	}
-	if hasOtherLeader := n.findLeaderPeer() != nil; hasOtherLeader && len(voters) > 2 || runningCount > len(voters)/2 {
-		n.log.state.MayLackUnmirroredWrites = true
-		return n.saveLog(n.options.Store.NewBatch(), true)
-	}
-	return nil
-}
-
-// clearHandOver reverts recordHandOver once the node has started again and caught up.
-func (n *Node) clearHandOver() error {
-	if !n.log.state.MayLackUnmirroredWrites || n.isStopping || !n.guard.isVerified {
-		return nil
-	}
-	n.log.state.MayLackUnmirroredWrites = false
-	return n.saveLog(n.options.Store.NewBatch(), true)
 }
 
 func (n *Node) transferLeadership() bool {

@@ -204,7 +204,7 @@ func TestLeaderReplacesFollowerThatLostItsDisk(t *testing.T) {
 func TestHandOverNeedsNoElectionTimeout(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
 		startedAt := time.Now()
-		leader.node.HandOver(g.t.Context(), true)
+		leader.node.HandOver(g.t.Context())
 		if successor := findLeader(followers...); successor == nil || !successor.getLeadership().IsIntact || time.Since(startedAt) > tickInterval {
 			g.t.Errorf("the successor is %v after %v", successor, time.Since(startedAt))
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +35,8 @@ const (
 	minNodeCount = 3
 	// drainDuration, twice over, and the transfer of the leadership fit in the 10 s that service managers allow by default.
 	drainDuration = 3 * time.Second
+	// shutdownReportDelay lets nodes that stop together exchange their reports, and store the result.
+	shutdownReportDelay = 250 * time.Millisecond
 )
 
 var (
@@ -227,11 +228,11 @@ func (s *server) drainNode(ctx context.Context) {
 	}
 	s.Logger.Info("handing over to the other nodes")
 	s.nodes.isDraining.Store(true)
-	current, _ := s.peekRun() // A node without a run has no mirror.
-	local.HandOver(ctx, current != nil && slices.ContainsFunc(current.mirror.ListMirrors(), (*pb.MirrorStatus).GetIsConnected))
+	local.HandOver(ctx)
 	// A device that moves before the new leader has loaded would wait for it.
 	deadline := s.Clock.Now().Add(drainDuration)
 	for local.GetStatus().IsLeaderUnready && s.Clock.Now() < deadline && s.Clock.Sleep(ctx, relinkDelay) == nil {
 	}
 	s.edge.DrainConnections(ctx, drainDuration, errDraining)
+	_ = s.Clock.Sleep(ctx, shutdownReportDelay) // Without the reports, node.Detach refuses.
 }
