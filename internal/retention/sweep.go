@@ -72,6 +72,8 @@ type sweep struct {
 	expiredBeforeMs int64
 	// maxConfirmedAtMs is the latest ConfirmedAtMs that counts, so that a mirror's wrong clock cannot end retention.
 	maxConfirmedAtMs int64
+	// maxPresentMs is the latest date that is not in the future. Unlike now, it includes an unconfirmed downtime.
+	maxPresentMs int64
 	// erasures is by origin.
 	erasures map[string]map[UserHash]*pb.Erasure
 
@@ -193,7 +195,7 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
 		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned)
 		// An event is no older than those before it, which outweighs a date that no peer has confirmed. A date in the future shows nothing.
-		if !isExpired && s.getPeriodStartMs(scanned) <= s.now.Add(maxClockDifference).UnixMilli() {
+		if !isExpired && s.getPeriodStartMs(scanned) <= s.maxPresentMs {
 			hasRecentEvent[scanned.Stream] = true
 		}
 		isExpired = isExpired && (scanned.Body.IsDateConfirmed || !hasRecentEvent[scanned.Stream])

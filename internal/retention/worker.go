@@ -218,7 +218,8 @@ func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error)
 	sweptAt, err := w.Store.ReadSweepTime()
 	if s.now.Sub(sweptAt).Abs() >= w.getCycleInterval() {
 		s.expiredBeforeMs = s.now.Add(-w.Period).UnixMilli()
-		s.maxConfirmedAtMs = max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli()) + w.Period.Milliseconds()
+		presentMs := max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli())
+		s.maxPresentMs, s.maxConfirmedAtMs = presentMs+maxClockDifference.Milliseconds(), presentMs+w.Period.Milliseconds()
 	}
 	return s, err
 }
