@@ -13,4 +13,4 @@ The last of those joiners is now in after 33 s, at a constant rate of admissions
 
 **Open.** A script cannot read a refused socket, and a proxy that ends TLS closes it. [Those joiners](../test/known-issues/joiner-backoff-after-an-overload) still wait.
 
-**Test.** `TestJoinersGetInPromptlyAfterALongOverload`. Its first version put all joiners into one call, whose joins kept the server overloaded beyond the test's limit. It now uses calls of two. The fix was not run on real processes.
+**Test.** `TestJoinersGetInPromptlyAfterALongOverload`, with calls of two. Its original workload of one call is still [expected to fail](../test/known-issues/joiners-of-one-call-redial-late). The fix was not run on real processes.

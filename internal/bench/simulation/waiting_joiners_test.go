@@ -12,39 +12,43 @@ import (
 	"github.com/rollcall/rollcall/client"
 )
 
-// P5: a shed join must complete once the overload has ended. The calls are small, since the joins of one large
-// call would overload the server again.
+// P5: a shed join must complete once the overload has ended.
 func TestJoinersGetInPromptlyAfterALongOverload(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) {
-		roomIDs := make([]string, 100)
-		for index := range roomIDs {
+	simulateRoom(t, 1, func(f *fixture) { f.requireRedialsAfterOverload(100) })
+}
+
+// requireRedialsAfterOverload spreads 200 joiners over callCount calls.
+func (f *fixture) requireRedialsAfterOverload(callCount int) {
+	roomIDs := make([]string, callCount)
+	for index := range roomIDs {
+		if index > 0 {
 			f.createRoom()
-			roomIDs[index] = f.roomID
 		}
-		f.limitPacketBudget(200)
-		endsAt := time.Now().Add(70 * time.Second)
-		f.dialUntil(endsAt, 3000)
-		time.Sleep(10 * time.Second)
-		joiners, hasDialed := make([]*device, 200), make([]atomic.Bool, 200)
-		for index := range joiners {
-			recordDial := func(connection net.Conn) net.Conn {
-				hasDialed[index].Store(time.Now().After(endsAt))
-				return connection
-			}
-			f.roomID = roomIDs[index%len(roomIDs)]
-			joiners[index] = f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: true, wrapConnection: recordDial})
+		roomIDs[index] = f.roomID
+	}
+	f.limitPacketBudget(200)
+	endsAt := time.Now().Add(70 * time.Second)
+	f.dialUntil(endsAt, 3000)
+	time.Sleep(10 * time.Second)
+	joiners, hasDialed := make([]*device, 200), make([]atomic.Bool, 200)
+	for index := range joiners {
+		recordDial := func(connection net.Conn) net.Conn {
+			hasDialed[index].Store(time.Now().After(endsAt))
+			return connection
 		}
-		time.Sleep(time.Until(endsAt) + 17*time.Second) // The last of the other dials wait for 7 s.
-		idleCount := 0
-		for index, joiner := range joiners {
-			if joiner.verifyResumed() != nil && !hasDialed[index].Load() {
-				idleCount++
-			}
+		f.roomID = roomIDs[index%len(roomIDs)]
+		joiners[index] = f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: true, wrapConnection: recordDial})
+	}
+	time.Sleep(time.Until(endsAt) + 17*time.Second) // The last of the other dials wait for 7 s.
+	idleCount := 0
+	for index, joiner := range joiners {
+		if joiner.verifyResumed() != nil && !hasDialed[index].Load() {
+			idleCount++
 		}
-		if idleCount > 0 {
-			f.Errorf("%d waiting joiners have not dialed 10 s after the overload", idleCount)
-		}
-	})
+	}
+	if idleCount > 0 {
+		f.Errorf("%d waiting joiners have not dialed 10 s after the overload", idleCount)
+	}
 }
 
 // P5: a dial that is admitted at the end of its wait still needs its handshake, and the answer to its Join.
