@@ -24,5 +24,5 @@ membership in 3 of 3 runs. So did the call page after a reboot of its server. An
 
 **Cost.** One idle connection for each distant Firefox. If that node is lost too, the next still needs two connections.
 
-**Tests.** "only a distant Firefox" in `web/test/unit/failover.test.ts`. It replaces an expected failure that counted Firefox's connections without the SDK.
+**Tests.** "only a distant Firefox" in `web/test/unit/failover.test.ts`. `web/test/browser/firefox-dial.test.ts` counts real Firefox's connections, and finds two if the SDK's request has no credentials.
 In real Firefox at 900 ms, the next node's first frame came 7.8 to 8.7 s after the pause in 4 runs, against 12.2 and 13.0 s before.
