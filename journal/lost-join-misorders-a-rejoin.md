@@ -8,6 +8,6 @@
 
 **Fix.** The device keeps [the baseline](rejoin-invariant.md), also across a reload. An end that a heal delivers waits for the lost events, as an exit did.
 
-**Limit.** A client that returns no `rejoin_context` is still ordered by its `age_ms`, and an earlier kick refuses it.
+**Open.** A client that [returns no `rejoin_context`](../test/known-issues/rejoin-without-a-context) is still ordered by its `age_ms`, which a reload resets, and an earlier kick refuses it.
 
 **Tests.** `internal/core/rejoin_context_test.go`, `TestEarlierCallEndThatAPeerReturnsLateEndsNoRejoin`, `TestEarlierKickPreventsNoRejoinOfALostJoin` in the simulation, and `web/test/pages/reload.test.ts`.
