@@ -10,7 +10,9 @@ The same happened after the second tab's lease had fired.
 **Fix.** Each admission also writes its decision time to one row for the device and room, which is mirrored. A first join that precedes it
 by both the device's and the server's clock ends with `REPLACED`. Retention and erasure delete the row with its stay.
 
-**Cost.** About 90 bytes of log, one row and one point read for each join. If either wall clock steps back between the two joins,
-the earlier one can still be admitted: trusting one clock alone would refuse new joins after a step.
+**Cost.** About 90 bytes of log, one row and one point read for each join.
+
+**Open.** If either wall clock [steps back](../test/known-issues/clock-step-admits-a-delayed-join), the earlier join is still admitted: trusting one clock alone would refuse new joins after a step.
+Keeping the monotonic bounds of each ended membership in memory would decide it, except after a restart or failover. That was not built.
 
 **Test.** `TestDelayedJoinDoesNotFollowANewerOneThatHasEnded` in `simulation`, and `TestErasureDeletesTheTimeOfTheLastJoin` in `core`.
