@@ -13,6 +13,8 @@ checks it against later decisions. The exemption ends 60 s after a detachment, a
 Clearing the room at such an end was rejected, because a client could let its lease fire, or never join, and then wait.
 
 **Cost.** Other rejoins with an expired token need a new connection and token. They include those of SDK 0.1, which names no previous membership.
-A suspension that begins and ends within those 60 s, while the device has no membership, does not end the exemption.
 
-**Test.** `TestRejoinContinuesOnlyALiveOrJustExpiredMembership` in `edge`, and `TestJoinChecksTheTokenOfItsConnection` in `gateway`.
+**Later.** A suspension that began and ended within those 60 s, while the device had no membership, left the exemption in place. A suspension or revocation now closes such connections with a retryable error,
+so a lobby of that user reconnects once. It misses a connection whose node has no link to the leader at that moment, which keeps its 60 s.
+
+**Test.** `TestRejoinContinuesOnlyALiveOrJustExpiredMembership` in `edge`, `TestLiftedDenialForbidsARejoinWithAnExpiredToken` in `simulation`, and `TestJoinChecksTheTokenOfItsConnection` in `gateway`.

@@ -100,7 +100,9 @@ type Machine struct {
 
 	memberships   map[event.MembershipID]*membership
 	membershipsOf map[string][]*membership
-	leases        lease.Table[*membership]
+	// sessionsOf has the open sessions by user ID.
+	sessionsOf map[string][]*session
+	leases     lease.Table[*membership]
 	leaseReplication
 	// absences has the rooms with a membership that holds no running lease.
 	absences map[*Room]*roomAbsences
@@ -133,6 +135,7 @@ func New(options Options) *Machine {
 		edges:               make(map[*Edge]struct{}),
 		parked:              make(map[event.MembershipID]*Join),
 		memberships:         make(map[event.MembershipID]*membership),
+		sessionsOf:          make(map[string][]*session),
 		membershipsOf:       make(map[string][]*membership),
 		absences:            make(map[*Room]*roomAbsences),
 		reportedDepartures:  make(map[departure]pb.LeaveReason),

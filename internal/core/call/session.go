@@ -3,6 +3,7 @@ package call
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,6 +15,8 @@ import (
 var errNotInCall = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "the connection has no membership; send Join and wait for the snapshot")
 
 var errJoinPending = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server has not decided the join or resume of this connection yet")
+
+var errAccessChanged = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the access of this user or device has changed: connect again")
 
 // Edge is the state of the streams to one edge.
 type Edge struct {
@@ -77,7 +80,9 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 	switch body := input.Body.(type) {
 	case *pb.SessionInput_Open:
 		m.sessionCount++
-		edge.sessions[input.Session] = &session{edge: edge, edgeNumber: input.Session, number: m.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId}
+		opened := &session{edge: edge, edgeNumber: input.Session, number: m.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId}
+		edge.sessions[input.Session] = opened
+		m.sessionsOf[opened.userID] = append(m.sessionsOf[opened.userID], opened)
 	case *pb.SessionInput_Request:
 		if s := edge.sessions[input.Session]; s != nil {
 			m.handleRequest(s, body.Request, input.OriginalAgeMs, writtenAt)
@@ -120,10 +125,24 @@ func (m *Machine) closeSession(edge *Edge, number uint64) {
 		return
 	}
 	delete(edge.sessions, number)
+	m.sessionsOf[closed.userID] = slices.DeleteFunc(m.sessionsOf[closed.userID], func(s *session) bool { return s == closed })
+	if len(m.sessionsOf[closed.userID]) == 0 {
+		delete(m.sessionsOf, closed.userID)
+	}
 	if j := closed.join; j != nil && (j.state == joinParked || j.state == joinRetained) {
 		m.setState(j, joinRetained)
 	} else {
 		m.endJoin(closed)
+	}
+}
+
+// DisconnectDeniedDevices closes the connections of userID that Host.CheckAccess refuses, and that have no membership
+// whose end would report it. After a reinstatement, they could otherwise rejoin with an expired token.
+func (m *Machine) DisconnectDeniedDevices(userID string) {
+	for _, s := range m.sessionsOf[userID] {
+		if s.membership == nil && m.host.CheckAccess(userID, s.deviceID) != nil {
+			s.closeConnection(errAccessChanged)
+		}
 	}
 }
 

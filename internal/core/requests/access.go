@@ -191,6 +191,7 @@ func (s *Service) storeAccessRule(rule accessRule) {
 	s.accessRules[key] = rule
 	s.options.Pipeline.GetWrites().PutAccessRule(rule.AccessRule)
 	s.options.Calls.RecheckUser(rule.UserId)
+	s.options.Calls.DisconnectDeniedDevices(rule.UserId)
 }
 
 // LacksMembership reports whether a device is in no call. It fails if recovery may still return a membership of it.
