@@ -149,3 +149,37 @@ func TestRemovalOfVersion02ForbidsARejoinOnlyIfItAddsAMarker(t *testing.T) {
 		})
 	}
 }
+
+// An end of the call that arrives while the membership is live is in its baseline. One that follows the first restart is not.
+func TestRestartsKeepTheBaselineOfAnUnresumedMembership(t *testing.T) {
+	for _, silence := range []time.Duration{0, 12 * time.Second} {
+		for hasLaterEnd, expected := range map[bool]pb.LeaveReason{false: pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, true: pb.LeaveReason_LEAVE_REASON_CALL_ENDED} {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b, c, roomID := f.servers["a"], f.servers["b"], f.servers["c"], f.shareRoom(abc...)
+				must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@u:c", 50))
+				time.Sleep(time.Second)
+				b.isolate()
+				c.isolate()
+				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+				time.Sleep(2 * time.Second)
+				device := b.join("u", roomID)
+				time.Sleep(2 * time.Second)
+				f.connect("a", "b")
+				time.Sleep(10 * time.Second)
+				device.stopKeepAlives()
+				if hasLaterEnd {
+					must(c.engine.RemoveFromCall(f.t.Context(), roomID, "@u:c", "", ""))
+				}
+				time.Sleep(silence)
+				for range 3 {
+					b.restart()
+					time.Sleep(4 * time.Second)
+				}
+				time.Sleep(30 * time.Second)
+				if actual := device.rejoinWithContext().getView().endReason; actual != expected {
+					f.t.Errorf("with silence=%v and hasLaterEnd=%t, the rejoin has the end reason %v, expected %v", silence, hasLaterEnd, actual, expected)
+				}
+			})
+		}
+	}
+}

@@ -162,10 +162,7 @@ func (m *Machine) buildExpiry(expired *membership) *pb.Expiry {
 	expiry.DeviceKey, expiry.RoomJoinEventId = deviceKey[:], present.RoomJoinEventId
 	if expired.predecessor == nil {
 		expiry.ControlParents = r.state.ListEntryParents(entry.ID)
-		expiry.ObservedHeads, expiry.CallEndDigest, expiry.UserRemovalCount = r.state.ListHeadIDs(), present.CallEndDigest, present.UserRemovalCount
-		if expired.isUnresumed {
-			expiry.ObservedHeads = expired.loadedHeadIDs // The disk may have lost a leave that precedes the later events.
-		}
+		expiry.ObservedHeads, expiry.CallEndDigest, expiry.UserRemovalCount = expired.listObservedHeads(), present.CallEndDigest, present.UserRemovalCount
 	}
 	if !expired.isNew && m.recovery.HasLostEvents() && m.mayAttachLostJoin(r) {
 		// The resolved state may have a room join from before or after that of the membership.

@@ -41,7 +41,8 @@ type membership struct {
 	// predecessor and firstJoin are those of the JoinRecord.
 	predecessor *pb.Expiry
 	firstJoin   *pb.FirstJoin
-	// loadedHeadIDs has the room's heads on the disk, if that has this first membership with a running lease.
+	// loadedHeadIDs has the room's heads on the disk, if that has this first membership with a running lease. Otherwise
+	// it is JoinRecord.ObservedHeads.
 	loadedHeadIDs [][]byte
 	// usedGrace is zero unless the device has missed a part of a grace period since its last keep-alive (silence.go).
 	usedGrace time.Duration
@@ -63,7 +64,9 @@ func (m *Machine) HasMembership(id event.MembershipID) bool { return m.membershi
 func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
 	added.isUnresumed = added.keepAliveAt == 0
-	m.restoreJoin(added, m.host.FindJoinRecord(entry.ID))
+	record := m.host.FindJoinRecord(entry.ID)
+	m.restoreJoin(added, record)
+	added.loadedHeadIDs = record.GetObservedHeads()
 	if added.isUnresumed && added.firstJoin != nil && added.usedGrace == 0 {
 		added.loadedHeadIDs, r.hasLoadedHeads = r.state.ListHeadIDs(), true
 	}

@@ -28,6 +28,14 @@ func listBaselineIDs(expiry *pb.Expiry) [][]byte {
 	return append(listPrecedingIDs(expiry), expiry.GetObservedHeads()...)
 }
 
+// listObservedHeads returns the room's heads when member was last known to be live, or nil if they are unknown.
+func (member *membership) listObservedHeads() [][]byte {
+	if member.isUnresumed {
+		return member.loadedHeadIDs // The disk may have lost a leave that precedes the later events.
+	}
+	return member.room.state.ListHeadIDs()
+}
+
 // findNamedRemoval returns the reason of a decision that names the membership of expiry or a predecessor, or UNSPECIFIED.
 func (r *Room) findNamedRemoval(userID string, expiry *pb.Expiry) (reason pb.LeaveReason) {
 	for _, prefix := range listContinuedPrefixes(expiry) {

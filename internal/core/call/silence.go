@@ -63,7 +63,10 @@ func (m *Machine) setUsedGrace(member *membership, usedGrace time.Duration) {
 	if record == nil {
 		record = &pb.JoinRecord{MembershipId: member.entry.ID[:]}
 	}
-	record.UsedGraceMs = uint32(usedGrace.Milliseconds())
+	record.UsedGraceMs, record.ObservedHeads = uint32(usedGrace.Milliseconds()), nil
+	if usedGrace != 0 && member.predecessor == nil {
+		record.ObservedHeads = member.listObservedHeads()
+	}
 	m.addEffect(StoreJoinRecord{record})
 }
 

@@ -2502,7 +2502,9 @@ type JoinRecord struct {
 	// The time in grace periods for which the device has failed to resume. It is stored, but not mirrored.
 	UsedGraceMs uint32 `protobuf:"varint,5,opt,name=used_grace_ms,json=usedGraceMs,proto3" json:"used_grace_ms,omitempty"`
 	// Unset for an automatic rejoin.
-	FirstJoin     *FirstJoin `protobuf:"bytes,8,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
+	FirstJoin *FirstJoin `protobuf:"bytes,8,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
+	// Expiry.observed_heads, while `used_grace_ms` is not zero. It is stored, but not mirrored.
+	ObservedHeads [][]byte `protobuf:"bytes,9,rep,name=observed_heads,json=observedHeads,proto3" json:"observed_heads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2575,6 +2577,13 @@ func (x *JoinRecord) GetUsedGraceMs() uint32 {
 func (x *JoinRecord) GetFirstJoin() *FirstJoin {
 	if x != nil {
 		return x.FirstJoin
+	}
+	return nil
+}
+
+func (x *JoinRecord) GetObservedHeads() [][]byte {
+	if x != nil {
+		return x.ObservedHeads
 	}
 	return nil
 }
@@ -3021,7 +3030,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\x12.\n" +
 	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIds\x12-\n" +
 	"\x13admitted_at_unix_us\x18\x05 \x01(\x03R\x10admittedAtUnixUs\x12\x19\n" +
-	"\bdelay_us\x18\x06 \x01(\x12R\adelayUsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa0\x02\n" +
+	"\bdelay_us\x18\x06 \x01(\x12R\adelayUsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xc7\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
@@ -3030,7 +3039,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
 	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x125\n" +
 	"\n" +
-	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoinJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
+	"\x0eobserved_heads\x18\t \x03(\fR\robservedHeadsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\x128\n" +
