@@ -1,0 +1,78 @@
+package core
+
+import (
+	"crypto/rand"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/call"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// downgradeExpiry reduces the stored Expiry of d to the fields of version 0.2.
+func (d *testDevice) downgradeExpiry() {
+	engine, key := d.server.engine, call.ComputeDeviceKey(d.roomID, d.userID, "phone")
+	inspectRoom(d.server, d.roomID, func(*room) bool {
+		expiry := callHost{engine}.FindExpiry(key[:])
+		expiry.PredecessorPrefixes, expiry.ControlParents, expiry.FirstJoin, expiry.ObservedHeads = nil, nil, nil, nil
+		engine.getWrites().PutExpiry(expiry)
+		return true
+	})
+	time.Sleep(time.Second)
+}
+
+// In each case a removal of the phone precedes the expired membership.
+func TestExpiryOfVersion02IsOrderedAgainstDeviceRemovals(t *testing.T) {
+	const removed = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	for name, testCase := range map[string]struct {
+		laterRemoval *pb.RemoveFromCallRequest
+		// isRejoin means that version 0.2 admitted the expired membership as a rejoin, despite the removal.
+		isRejoin bool
+		// hasReload restarts the age of the user's decision.
+		hasReload bool
+		expected  pb.LeaveReason
+	}{
+		"no later decision":         {},
+		"removal of another device": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "laptop"}},
+		"removal of the device":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
+		"removal before a reload":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
+		"removal of the user":       {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
+		"end of the call":           {laterRemoval: &pb.RemoveFromCallRequest{}, expected: pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
+		"ignored removal":           {isRejoin: true, expected: removed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
+				decidedAt := time.Now()
+				time.Sleep(2 * time.Second)
+				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
+				if time.Sleep(2 * time.Second); !testCase.isRejoin {
+					decidedAt = time.Now()
+				}
+				expired := b.join("u", roomID)
+				expired.expireLease()
+				expired.downgradeExpiry()
+				if removal := testCase.laterRemoval; removal != nil {
+					must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", removal.UserId, removal.DeviceId))
+				}
+				b.restart()
+				if time.Sleep(15 * time.Second); testCase.hasReload {
+					decidedAt = time.Now()
+				}
+				next := &testDevice{server: b, userID: "@u:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+				rand.Read(next.publicKey)
+				next.previousPublicKey, next.ageMs = expired.publicKey, uint32(time.Since(decidedAt).Milliseconds()+1)
+				next.connect(false)
+				time.Sleep(time.Second)
+				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "tablet")) // It makes b check the rejoin again.
+				time.Sleep(10 * time.Second)
+				if actual := next.getView().endReason; actual != testCase.expected {
+					f.t.Fatalf("the rejoin has the end reason %v, expected %v", actual, testCase.expected)
+				}
+				if testCase.expected == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+					f.expectRoster(roomID, abc[:2], "@u:b")
+				}
+			})
+		})
+	}
+}
