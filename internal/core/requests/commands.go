@@ -226,13 +226,13 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 			if err := cmp.Or(r.CheckEntries(), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err
 			}
-			return r.buildRemoval(userID, targetID, deviceID), nil
+			return r.buildRemoval(userID, targetID, deviceID, s.listEndedPrefixes(r, targetID, deviceID)), nil
 		})
 	}
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", ""), r.CheckEntries()
+		return r.buildRemoval(userID, "", "", nil), r.CheckEntries()
 	})
 	return attachResult(receipt, result), err
 }
@@ -262,9 +262,9 @@ const maxRepeatedPrefixCount = 1024
 
 // buildRemoval returns an event that removes the matching devices from the call. In the room's state it replaces
 // this moderator's previous removal of targetID, so it also names the memberships that were removed earlier. That
-// includes those that have left, because one whose lease fired first could rejoin.
-func (r *Room) buildRemoval(moderatorID, targetID, deviceID string) *pb.Event {
-	removal := &pb.CallRemoval{UserId: targetID}
+// includes those that have left, because one whose lease fired first could rejoin. It names endedPrefixes too.
+func (r *Room) buildRemoval(moderatorID, targetID, deviceID string, endedPrefixes []uint64) *pb.Event {
+	removal := &pb.CallRemoval{UserId: targetID, MembershipPrefixes: endedPrefixes}
 	for entry := range r.Roster.ListEntries() {
 		isMatch := (targetID == "" || entry.UserID == targetID) && (deviceID == "" || entry.Content.DeviceId == deviceID)
 		if isMatch || (entry.UserID == targetID && r.Control.GetExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {
