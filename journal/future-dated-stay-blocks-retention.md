@@ -17,4 +17,4 @@ mirror's clock has checked, and only such an event expires ahead of an earlier o
 **Open.** An unmarked stay is still deleted [late after a clock that was ahead](../test/known-issues/future-dated-stay-blocks-retention), and
 [early if nothing unexpired precedes it](../test/known-issues/backdated-stay-expires-early).
 
-**Tests.** `TestFutureDatedStayDelaysNoLaterStaysExpiry` and `TestUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod`.
+**Tests.** `TestFutureDatedStayDelaysNoLaterStaysExpiry`, `TestBackdatedStayIsKeptWhileTheConfirmedTimeLags` and `TestUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod`.

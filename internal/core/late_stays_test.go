@@ -64,6 +64,26 @@ func TestUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod(t *testing.T) {
 	})
 }
 
+func TestBackdatedStayIsKeptWhileTheConfirmedTimeLags(t *testing.T) {
+	const period = 8 * time.Minute
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
+		a.retentionPeriod, b.clock = new(period), wallClock
+		a.restart()
+		b.restart()
+		// The second restart loses the time that a has counted since the first.
+		time.Sleep(period / 2)
+		a.restart()
+		time.Sleep(3 * time.Second)
+		roomID := f.shareRoom("b", "a")
+		b.visitCall("earlier", roomID)
+		wallClock.offsetNs.Store(int64(-2 * period))
+		b.visitCall("backdated", roomID)
+		time.Sleep(period / 4)
+		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 2})
+	})
+}
+
 func TestFutureDatedStayDelaysNoLaterStaysExpiry(t *testing.T) {
 	verifyExpiryAfterFutureDatedStay(t, true)
 }
