@@ -6,9 +6,5 @@
 
 **Cause.** The core [recorded the write](failed-write-runs-at-the-heal.md) before the request checked its user's access.
 
-**Fix.** For a suspended user the core only reads those values, so a resent copy of an executed write is still reported as a duplicate.
-
-**Cost.** None measured. Other users' refused writes are still recorded, within their request rate: a refusal can follow a partial effect, and its epoch must supersede
-earlier writes. Those users can append more with accepted writes.
-
-**Test.** `TestWriteOfASuspendedUserIsCheckedButNotRecorded` in `core`.
+**Failed attempt.** For a suspended user the core only read those values. A [refused write could then run after a restart](refused-write-runs-after-a-restart.md),
+so the change was reverted. Every user's refused writes are recorded, within their request rate.

@@ -14,22 +14,8 @@ import (
 // admitWrite refuses the API write of ctx if it is superseded or a duplicate. It must run in the turn that executes the
 // write, so that no later write runs in between, and the epoch is durable whenever the write is.
 func (e *Engine) admitWrite(ctx context.Context) error {
-	if userID := writeepoch.GetUserID(ctx); userID != "" {
-		if denial := e.requestHooks.CheckAccess(userID, ""); denial != nil {
-			// A suspended user must neither grow the log nor evict others' values. An earlier copy may have been executed.
-			err := writeepoch.AdmitAttempt(ctx, e.readWriteValue)
-			return cmp.Or(e.err, err, denial)
-		}
-	}
 	err := writeepoch.AdmitAttempt(ctx, e.raiseWriteValue)
 	return cmp.Or(e.err, err)
-}
-
-// readWriteValue is a writeepoch.RaiseFunc that changes nothing.
-func (e *Engine) readWriteValue(digest writeepoch.Digest, _ uint64) uint64 {
-	value, err := e.getStore().ReadWriteValue(digest[:])
-	e.checkStore(err)
-	return value
 }
 
 // RefuseSupersededWrite returns the refusal of the API write of ctx, whose epoch is stale. That is

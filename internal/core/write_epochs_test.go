@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
@@ -165,19 +164,16 @@ func TestPendingJoinIgnoresOnlyTheLeaveThatItsProgramAbandoned(t *testing.T) {
 	}
 }
 
-func TestWriteOfASuspendedUserIsCheckedButNotRecorded(t *testing.T) {
+func TestWriteRefusedForASuspensionStaysRefusedAfterARestart(t *testing.T) {
 	runModeratedRoom(t, func(r moderatedRoom) {
-		r.expectRenameResult(t, r.roomID, "epoch=1&request=1", nil)
-		must(r.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@owner:a", IsDenied: true}))
-		r.expectRenameResult(t, r.roomID, "epoch=1&request=1", writeepoch.ErrDuplicate)
-		ctx := newWriteContext("epoch=2&request=2")
-		if _, err := r.engine.SetRoomName(ctx, r.roomID, "@owner:a", "name"); !apierror.IsFinal(err) {
-			t.Errorf("the write of a suspended user returned %v, expected a final refusal", err)
+		r.setAccess("@owner:a", true)
+		if _, err := r.engine.SetRoomName(newWriteContext("epoch=1&request=2"), r.roomID, "@owner:a", "name"); err == nil {
+			t.Fatal("the write of a suspended user succeeded")
 		}
-		if epoch := must(r.engine.options.Store.ReadWriteValue(writeepoch.GetEpoch(ctx).Digest)); epoch != 1 {
-			t.Errorf("the stored epoch is %d, expected 1", epoch)
-		}
-		must(r.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@owner:a"}))
-		r.expectRenameResult(t, r.roomID, "epoch=2&request=2", nil)
+		r.setAccess("@owner:a", false)
+		r.restart()
+		time.Sleep(10 * time.Second)
+		r.expectRenameResult(t, r.roomID, "epoch=0&request=1", writeepoch.ErrSuperseded)
+		r.expectRenameResult(t, r.roomID, "epoch=1&request=2", writeepoch.ErrDuplicate)
 	})
 }

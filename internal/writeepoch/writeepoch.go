@@ -79,8 +79,6 @@ type RaiseFunc func(digest Digest, value uint64) (previous uint64)
 type Write struct {
 	client, request Digest
 	epoch           uint64
-	// userID is empty for a write of the operator.
-	userID string
 }
 
 // ParseWrite decodes the query of a write by userID.
@@ -97,11 +95,10 @@ func ParseWrite(userID string, query url.Values) (Write, error) {
 }
 
 func newWrite(userID, clientID, requestID string, epoch uint64) Write {
-	write := Write{epoch: epoch, userID: userID}
 	if len(clientID) >= minSharedIDLength {
 		userID = "" // One program may hold the tokens of several users.
 	}
-	write.client = sha256.Sum256(fmt.Appendf(nil, "%q%q", userID, clientID))
+	write := Write{client: sha256.Sum256(fmt.Appendf(nil, "%q%q", userID, clientID)), epoch: epoch}
 	if requestID != "" {
 		write.request = sha256.Sum256(fmt.Appendf(nil, "%q%q%q", userID, clientID, requestID))
 	}
@@ -138,14 +135,6 @@ type writeKey struct{}
 // WithWrite returns a context that carries write to AdmitAttempt.
 func WithWrite(ctx context.Context, write Write) context.Context {
 	return context.WithValue(ctx, writeKey{}, &write)
-}
-
-// GetUserID returns the user of the write of ctx, or "" if it is the operator's or states no epoch.
-func GetUserID(ctx context.Context) string {
-	if write, hasWrite := ctx.Value(writeKey{}).(*Write); hasWrite {
-		return write.userID
-	}
-	return ""
 }
 
 // GetEpoch returns the client and epoch of the write of ctx, or nil if it states none.
