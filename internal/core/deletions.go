@@ -145,10 +145,10 @@ func (e *Engine) deleteStay(view originView, stay *retention.Stay, ranges map[*s
 		}
 	}
 	if view.isOwn {
-		key := call.ComputeLastJoinKey(view.roomID, stay.UserID, stay.DeviceID)
-		stored, err := e.options.Store.FindExpiry(key[:])
-		if e.checkStore(err); bytes.Equal(stored.GetLastJoin().GetMembershipId(), stay.ID[:]) {
-			e.getWrites().DeleteExpiry(key[:])
+		// A compaction drops each logged Expiry that differs from the stored one.
+		for _, rewritten := range e.deleteJoinTimes(view.roomID, stay.UserID, stay.DeviceID, stay.ID) {
+			record := e.getLogRecord(proto.Size(rewritten))
+			record.Expiries = append(record.Expiries, rewritten)
 		}
 	}
 	// The tombstone stays while an entry of the membership could still arrive, or a delayed request of a recent stay.
@@ -200,13 +200,18 @@ func (e *Engine) replayDeletion(encoded *pb.StreamDeletion) error {
 		return deleted.First > position.Highest || position.Deletion.Skip(deleted.First-1) >= deleted.Last
 	})
 	if len(stored) > 0 {
+		e.applyWrites()
 		for _, ended := range r.Own.ListDeletedEntries(deletion) {
+			e.deleteJoinTimesOfEvent(ended)
 			e.dropEntry(r.Own, ended.MembershipID)
 		}
 		e.getWrites().SetLogNeedsCompaction(true)
 		e.getWrites().RequestPurge()
 	}
 	for _, deleted := range stored {
+		if err := e.deleteJoinTimesInRange(r, deletion.Stream, deleted); err != nil {
+			return err
+		}
 		e.getWrites().DeleteEventRange(r.hash, deletion.Stream, deleted)
 	}
 	e.replication.AddDeletion(r.Own, position, deletion.Ranges, deletion.Anchor)

@@ -132,6 +132,7 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 		e.erasures.ApplyErasure(replayed)
 	}
 	e.applyDecisions(record.LogRecord)
+	e.deleteReplayedJoinTimes(record.events)
 	e.applyWrites()
 	return e.err
 }

@@ -45,6 +45,20 @@ func (b *Batch) DeleteEventRange(room RoomHash, named event.Stream, deleted stre
 	_ = b.batch.DeleteRange(encodeSequenceKey(room, named, deleted.First), encodeSequenceKey(room, named, deleted.Last+1), nil)
 }
 
+// ScanEventRange visits the events of a call stream in scanned.
+func (s *Store) ScanEventRange(room RoomHash, named event.Stream, scanned stream.Range, visit func(*event.Event)) error {
+	return s.scanRows(encodeStreamKey(prefixEvent, room, named), encodeSequenceKey(room, named, scanned.First), func(key, value []byte) (bool, error) {
+		if binary.BigEndian.Uint64(key[len(key)-eventKeySuffixSize:]) > scanned.Last {
+			return false, nil
+		}
+		stored, err := decodeEvent(value)
+		if err == nil {
+			visit(stored)
+		}
+		return true, err
+	})
+}
+
 // DeleteLiveEntry deletes a membership's live entry, and leaves no tombstone.
 func (b *Batch) DeleteLiveEntry(room RoomHash, id event.MembershipID) {
 	b.deleteRow(encodeMembershipKey(prefixLive, room, id))

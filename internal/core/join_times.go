@@ -1,0 +1,53 @@
+package core
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// deleteJoinTimes removes the times of the local membership id from the device's Expiry rows, and returns the rows that it
+// rewrote. They keep the hashes that order a rejoin. It does not see pending writes.
+func (e *Engine) deleteJoinTimes(roomID, userID, deviceID string, id event.MembershipID) (rewritten []*pb.Expiry) {
+	for _, key := range []event.MembershipID{call.ComputeLastJoinKey(roomID, userID, deviceID), call.ComputeDeviceKey(roomID, userID, deviceID), id} {
+		stored, err := e.options.Store.FindExpiry(key[:])
+		e.checkStore(err)
+		if bytes.Equal(stored.GetLastJoin().GetMembershipId(), id[:]) {
+			e.getWrites().DeleteExpiry(key[:])
+		} else if stored.GetFirstJoin() != nil && bytes.Equal(stored.MembershipId, id[:]) {
+			stored.FirstJoin = &pb.FirstJoin{PrecedingEventIds: stored.FirstJoin.PrecedingEventIds}
+			e.getWrites().PutExpiry(stored)
+			rewritten = append(rewritten, stored)
+		}
+	}
+	return rewritten
+}
+
+// deleteJoinTimesOfEvent is deleteJoinTimes for the membership of a call entry or leave.
+func (e *Engine) deleteJoinTimesOfEvent(deleted *event.Event) {
+	deviceID := cmp.Or(deleted.Body.GetCallLeave().GetDeviceId(), deleted.Body.GetCallEntry().GetDeviceId())
+	e.deleteJoinTimes(deleted.RoomID, deleted.Body.Sender, deviceID, deleted.MembershipID)
+}
+
+// deleteJoinTimesInRange is deleteJoinTimes for each stored leave in the range deleted of the local stream named.
+func (e *Engine) deleteJoinTimesInRange(r *room, named event.Stream, deleted stream.Range) error {
+	return e.options.Store.ScanEventRange(r.hash, named, deleted, func(stored *event.Event) {
+		if stored.Body.GetCallLeave() != nil {
+			e.deleteJoinTimesOfEvent(stored)
+		}
+	})
+}
+
+// deleteReplayedJoinTimes is deleteJoinTimes for those of a replayed record's events that were already deleted.
+func (e *Engine) deleteReplayedJoinTimes(events []*event.Event) {
+	for _, replayed := range events {
+		if r := e.rooms[replayed.RoomID]; r != nil && r.Own.Streams.FindDeletion(replayed.Stream).Contains(replayed.Body.Sequence) {
+			e.applyWrites()
+			e.deleteJoinTimesOfEvent(replayed)
+		}
+	}
+}
