@@ -36,10 +36,10 @@ func (n *Node) getLeaderReadiness() (isReady, lacksMirror bool) {
 
 // canOthersCommit reports whether a quorum without this node may commit an entry that it lacks. A learner may become a voter at any time.
 func (n *Node) canOthersCommit() bool {
-	voterCount, learnerCount := 0, 0
+	voterCount, learnerCount, countsShutdowns := 0, 0, n.isStopping && !n.mayBePartitioned()
 	for _, member := range n.group.Members {
 		switch {
-		case member.NodeId == n.log.state.NodeId || n.isStopping && n.hasShutDown(n.peers[member.Address]):
+		case member.NodeId == n.log.state.NodeId || countsShutdowns && n.hasShutDown(n.peers[member.Address]):
 		case member.IsVoter:
 			voterCount++
 		default:
@@ -47,6 +47,17 @@ func (n *Node) canOthersCommit() bool {
 		}
 	}
 	return voterCount+learnerCount > (len(n.listVoters())+learnerCount)/2
+}
+
+// mayBePartitioned reports whether a member is silent without having shut down. One that did shut down may then have started
+// again without this node's knowledge.
+func (n *Node) mayBePartitioned() bool {
+	for _, member := range n.group.Members {
+		if p := n.peers[member.Address]; member.NodeId != n.log.state.NodeId && !n.hasShutDown(p) && (p == nil || !n.isReachable(p)) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasShutDown reports whether p, which may be nil, has announced its shutdown and stores no entry that this node lacks.

@@ -26,7 +26,7 @@ func TestDetachRefusesOnlyANodeThatMayLackUnmirroredWrites(t *testing.T) {
 		"three of five nodes remain":       {nodeCount: 5, stoppedInTurn: []int{1, 0}, isRefused: true},
 		"leader stops last":                {nodeCount: 3, stoppedInTurn: []int{1, 2, 0}},
 		"leader stops second":              {nodeCount: 3, stoppedInTurn: []int{1, 0, 2}},
-		"leader stops last after one kill": {nodeCount: 3, killed: []int{1}, stoppedInTurn: []int{2, 0}},
+		"leader stops last after one kill": {nodeCount: 3, killed: []int{1}, stoppedInTurn: []int{2, 0}, isRefused: true},
 		"all stop together":                {nodeCount: 3, stoppedTogether: []int{0, 1, 2}},
 		"others lack a quorum":             {nodeCount: 2, stoppedInTurn: []int{0}},
 		"one of two nodes is killed":       {nodeCount: 2, killed: []int{1}, detached: 1},
