@@ -77,10 +77,13 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test.
 
+- [An unban that the CLI gave up undid the ban of its next run](abandoned-command-undoes-the-next.md)
+- [The API's documentation promised an order of writes across servers](abandoned-write-on-another-server.md)
 - [An abandoned write was admitted first and executed last](abandoned-write-races-at-the-heal.md)
 - [A banned member was decrypted for 10 s after a snapshot](absent-member-keys.md)
 - [A restart after `accept-loss` waited for the same mirror again](accepted-loss-forgotten.md)
 - [An account's dead connections blocked the keys of its healthy device](account-frame-memory-blocks-keepalives.md)
+- [A restart during an interrupted fetch made a new invite ineffective](adopted-marker-refuses-a-new-invite.md)
 - [Refusals told any member who had attended](api-attendance-leak.md)
 - [A ban missed a user whose claim looks like an escape sequence](api-ban-misses-unescaped-id.md)
 - [A server that entered a room admitted joins to a full call](api-call-size-exceeded-on-entry.md)
@@ -98,6 +101,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Attendance exports listed a user who never joined](attendance-of-a-cancelled-join.md)
 - [The test of a throttled tab failed now and then](background-tab-test.md)
 - [`backup` and `restore` exited 0 with a damaged table or log](backup-of-a-damaged-database.md)
+- [A server with an unconfirmed entry did not learn of its user's ban](banned-entrant-splits-a-room.md)
 - [A banned server fetched stays that began after its ban](banned-server-fetches-later-stays.md)
 - [After the return of a bare majority, one silent device muted its call for too long](bare-majority-holds-its-calls.md)
 - [After the return of a bare majority, devices listed a silent member for too long](bare-majority-keeps-a-silent-device.md)
@@ -107,12 +111,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [After its server's power loss, a browser reconnected too late](browser-misses-grace-after-power-loss.md)
 - [What the checker excused, and what the schedules never drew](checker-excuses.md)
 - [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
+- [A checkpoint without its history split two rosters, and made one flap](checkpoint-leave-splits-rosters.md)
 - [Chromium redialled too rarely when refusals followed a power loss](chromium-redials-rarely-after-refusals.md)
 - [Every command failed while the first node of `--server` was cut off](cli-stays-on-isolated-node.md)
 - [Wall clocks decided which stays a former server could read](clocks-bound-a-former-servers-reads.md)
 - [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
 - [`roster --compare` failed for good after a revocation](comparison-awaits-a-revoked-server.md)
+- [The later of two concurrent removals forbade no rejoin](concurrent-removals-spare-a-rejoin.md)
 - [Conflicting settings in two letter cases passed `config check`](config-letter-case.md)
 - [Copies of all nodes served without their mirrors](copied-nodes-serve-without-mirrors.md)
 - [Copied nodes confirmed a leader that they had deposed](copies-confirm-a-paused-leader.md)
@@ -128,9 +134,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [An acknowledged lock or end of a call lost to the event that it replaced](core-lock-reverted.md)
 - [A removed server never learnt of its removal from a third server](core-removed-server-not-told.md)
 - [Pinning a present member's correct key lost frames](correct-pin.md)
+- [After a restore, a current peer counted as release 0.2](current-peer-counts-as-release-0.2.md)
 - [A delayed first join undid a kick, and restarted an ended call](delayed-first-join.md)
 - [A device added a departed member from a delayed frame](delayed-frame-adds-departed-member.md)
+- [A delayed join undid the hang-up of a later one](delayed-join-undoes-a-later-hang-up.md)
+- [Detaching a former leader lost an unmirrored write](detach-of-a-former-leader.md)
 - [After `node detach`, the server served without its mirrors](detach-skips-mirror-wait.md)
+- [`node detach` trusted the shutdown of a node that had started again](detach-trusts-a-stale-shutdown.md)
 - [A directory from `directory_file` got no copy](directory-from-file-has-no-copy.md)
 - [A refused directory closed the link to the peer that ran it](directory-omission-flaps-links.md)
 - [A later directory that omitted a revocation was installed](directory-omits-a-revocation.md)
@@ -146,9 +156,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A server with new mirrors served an empty database](empty-restore.md)
 - [An erasure deleted the user's later stays](erasure-clock.md)
 - [Further erasures kept a server from confirming any](erasure-confirmation-starves.md)
+- [An erasure was confirmed while a late mirror still held the stay](erasure-confirmed-before-a-late-replay.md)
 - [An erasure was confirmed while a follower's files had the stays](erasure-confirmed-before-follower-purge.md)
 - [An erasure was confirmed while a mirror's files had the old log](erasure-confirmed-before-mirror-purge.md)
 - [An erasure was confirmed while a rolled-back node was rejoining](erasure-confirmed-while-node-rejoins.md)
+- [An erasure kept the join time of an expired stay](erasure-keeps-an-expired-join-time.md)
 - [An erasure never reached a server that was added later](erasure-new-server.md)
 - [A stay that shares its sequence numbers could not be erased alone](erasure-of-a-forked-stay.md)
 - [A node kept erased data in its Raft log](erasure-raft-log.md)
@@ -163,11 +175,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new leader dropped members that only partial renewals covered](failover-drops-partially-renewed-member.md)
 - [A failover restarted a join's wait for a mirror](failover-restarts-the-mirror-wait.md)
 - [A series of failovers kept silent devices](failover-series.md)
+- [A false rejoin skipped the token's expiry](false-rejoin-skips-token-expiry.md)
 - [`backup` saved the empty database of a server that had not recovered](field-backup-of-unrecovered-server.md)
 - [The call page's redials of a dead forwarder blocked its resume](firefox-forwarder-dial-blocks-resume.md)
 - [Firefox over HTTP/1.1 waited for a hung dial beyond the grace period](firefox-waits-for-a-hung-dial.md)
+- [A joiner's first retry hint took 13 s (K28)](first-retry-hint-is-late.md)
 - [A flood of joiners mutes the members](flood-of-joiners.md)
 - [A former server's history stayed unavailable after an interrupted fetch](former-server-history-after-interrupted-fetch.md)
+- [One stay that was dated ahead kept later ones beyond the period](future-dated-stay-blocks-retention.md)
 - [One future-dated stay hid the later ones from a restored server](future-dated-stay-truncates-a-restore.md)
 - [The Go example of the manual never hung up](gosdk-example-never-leaves.md)
 - [A join with the wrong user ID failed, and left a member](gosdk-failed-join-leaves-member.md)
@@ -181,7 +196,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [gRPC and gRPC-Web ignored a write's epoch](grpc-ignores-write-epoch.md)
 - [The write epoch's metadata failed the CORS preflight](grpc-web-epoch-fails-cors.md)
 - [A heal of a room of version 2 dropped earlier joins and bans](heal-of-a-version-2-room.md)
+- [A heal spared a delayed first join after a second end, or a restart](heal-spares-a-delayed-join.md)
 - [A history stayed unavailable after an interrupted first entry, and then was cut short](history-after-an-interrupted-entry.md)
+- [Alerts of a tester's history checker](history-checker-alerts.md)
 - [`WatchRosters` reported live members as removed](history-false-leave-in-watch.md)
 - [A listener that became a sender encrypted before anyone had its key](history-first-frames-after-update.md)
 - [A restored server never fetched the events of idle rooms](history-idle-rooms-not-restored.md)
@@ -191,14 +208,18 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Members never returned after their server's disk had hung](hung-disk-members-never-return.md)
 - [Concurrent identity fetches muted a sender](identity-requests.md)
 - [A response that a failover interrupted was not `UNAVAILABLE`](interrupted-response-is-not-unavailable.md)
+- [A mirror closed a link with "segment has no header"](inventory-names-a-deleted-segment.md)
 - [`rollcall join` did not hang up when its output was closed](join-dies-on-a-closed-pipe.md)
 - [A device's earlier join replaced its later one](join-order-after-restart.md)
 - [`rollcall join` printed an ID for a sender who had left](join-prints-an-id-for-a-departed-sender.md)
 - [A joiner of a paused server took its two pending dials for an overload](joiner-backs-off-after-a-pause.md)
+- [A joiner waited for a minute after an overload (K28)](joiner-waits-after-an-overload.md)
 - [A member within the key rate limit muted another sender](key-flood.md)
 - [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
+- [A kick that is revoked during a catch-up hides nobody for good](kick-revoked-during-a-catch-up.md)
 - [A leader loss delayed a distant peer's join beyond 5 s](known-K29.md)
 - [A heal dropped earlier joins and bans](known-K5.md)
+- [Whoever knew a program's client ID could block its writes](known-client-id-blocks-writes.md)
 - [Two expected-failure tests could bind the same socket](known-issue-tests-share-a-socket.md)
 - [A compaction deleted the only current copy of the log](last-copy-released.md)
 - [Times that a node loss can still miss](late-after-a-node-loss.md)
@@ -224,14 +245,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A long history delayed a failover and muted the call](long-history-mutes-failover.md)
 - [A ban was lost if one cut spanned its sender's promotion and demotion](lost-ban-of-a-temporary-moderator.md)
 - [A late replay lost the request for a compaction](lost-compaction-request.md)
+- [After the loss of a join, its rejoin was wrongly admitted or refused](lost-join-misorders-a-rejoin.md)
 - [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
 - [A server that had lost a peer's leave listed the member again](lost-leave-of-a-peer.md)
+- [An update that returned after a disk loss undid a later one](lost-update-undoes-a-later-one.md)
 - [The counter of marked connections included those without a mark](marked-connections-metric.md)
 - [A member's dialog showed the values from its first appearance](member-dialog-shows-old-values.md)
 - [Two lost memberships, and one return, that stay](memberships-that-cannot-be-kept.md)
 - [A watch missed the leave of an absent member](missed-leave-of-an-absent-member.md)
 - [A move of a server ended its memberships](move-ends-memberships.md)
 - [Two servers that were moved together waited for each other](moved-mirrors-wait-for-each-other.md)
+- [A token under a new OIDC key was refused for good during a fetch](new-oidc-key-refused-during-a-fetch.md)
 - [Silent connections kept a server's nodes from connecting (K20)](node-handshake-slots.md)
 - [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)
 - [A deposed leader gave final refusals from old state](nodes-deposed-leader-refusals.md)
@@ -250,6 +274,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [The old copy of a moved server removed live members](old-copy-events.md)
 - [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
 - [A node of release 0.2 joined a server with rooms of version 3](old-node-joins-upgraded-server.md)
+- [A TypeScript joiner fetched a large roster twice from release 0.2](old-node-roster-is-fetched-twice.md)
 - [One stall on a slow link adds a member that has left](one-stall-on-a-slow-link-adds-a-leaver.md)
 - [After `replace-authority`, a server that the thief had added broke rooms and links](operator-replace-authority.md)
 - [After `restore`, exports omitted peers' stays](operator-restore-idle-room.md)
@@ -257,6 +282,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A late node's records could keep erased stays on disk](orphaned-records-keep-erased-stays.md)
 - [The removal of another device ends a rejoin after a disk loss](other-device-removal-ends-a-restored-rejoin.md)
 - [An outage after a crash loop hid live members](outage-after-a-crash-loop.md)
+- [A sender's return reset its replay windows](outage-resets-replay-windows.md)
 - [A returning server never accepted a newcomer's events](outsider-quota-splits-room.md)
 - [A record of over 15 MiB stopped mirroring](oversized-log-record.md)
 - [Cancel did not cancel a confirmed ban](page-cancel-after-confirmation.md)
@@ -272,21 +298,31 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A page token restarted a listing silently](page-token-restarts-a-listing.md)
 - [A member read hidden events from page tokens](page-token-reveals-hidden-events.md)
 - [Withdraw ejected a participant](page-withdraw-ejects-participant.md)
+- [A script's commands kept a concurrent ban from executing](parallel-commands-starve-a-ban.md)
+- [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
 - [GetRoster omitted live members after a restart](partial-roster-reads.md)
 - [Nodes that were once stopped as a duplicate never served again](permanent-duplicate-proof.md)
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
 - [A follower preloaded a room that its store no longer listed](preload-after-import.md)
+- [The Go SDK aborted a response that was still arriving](probe-aborts-a-slow-download.md)
+- [A probe failed for a healthy peer with one node down](probe-dials-one-node.md)
+- [One device's health checks kept every silent device after a restart](probe-keeps-other-silent-devices.md)
 - [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
+- [Another server's erasure filled a nearly full disk](purge-fills-the-disk.md)
 - [The race detector crashed in tests on virtual time](race-detector-crashes.md)
 - [After a reset, a Go device waited 11 s for two hung nodes](redial-waits-for-two-hung-nodes.md)
 - [Expired stays returned after a disk loss until the next sweep](refetched-stays-outlast-retention.md)
 - [A restore and its keys queued behind a refill](refill-delays-restore.md)
 - [Connections above an account's limit keep a silent device after a restart](refused-lobby-keeps-a-silent-device.md)
+- [A suspended user's refused write ran after a restart](refused-write-runs-after-a-restart.md)
 - [A rejoin undid the end of a call after its Expiry was lost](rejoin-after-a-lost-expiry.md)
+- [One invariant for automatic rejoins](rejoin-invariant.md)
+- [A receiver's rejoin reset its replay windows](rejoin-resets-replay-windows.md)
 - [An automatic rejoin undid the end of a call, or a removal](rejoin-undoes-removal.md)
 - [The release of a full copy overtook its refused pushes](release-overtakes-push.md)
 - [A reload during a reload's join lost a removal](reload-chain-loses-removal.md)
 - [A reload restarted a call that was ended during it](reload-restarts-ended-call.md)
+- [A device whose lease had fired could not be removed](removal-misses-an-expired-device.md)
 - [A removal after a revoked one missed an expired device](removal-reuses-a-revoked-marker.md)
 - [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
 - [The repetition of an end of a call ended later rejoins](repeated-end-call-ejects-a-rejoin.md)
@@ -300,10 +336,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A delayed join undid a ban that arrived together with its unban](replaced-kick-admits-delayed-join.md)
 - [A token under a replaced key still joined calls](replaced-token-key-joins.md)
 - [A late mirror's records were never replayed after a compaction](replay-livelock.md)
+- [A resume mark can be replayed (K20)](replayed-resume-mark.md)
 - [A restarted server made a sender switch to a key that a resuming device lacked](report-before-the-rosters.md)
 - [A lost removal that a device reported was undone by the automatic rejoin](reported-removal-undone-by-a-rejoin.md)
+- [A browser's resent write raised no epoch if it got status 429](resent-write-raises-no-epoch.md)
+- [A restart ended the search for servers that had entered a room meanwhile](restart-forgets-an-unconfirmed-entry.md)
 - [A restore went back to an old directory](restore-drops-directory.md)
 - [A restored server exported an erased user's stays](restore-exports-erased-stays.md)
+- [A restore forgot a revocation that a later directory omits](restore-forgets-a-retained-revocation.md)
+- [A restore kept an erased stay's join time](restore-keeps-an-erased-join-time.md)
 - [A restored server never got the stays of a room that it had left](restore-omits-stays-of-left-rooms.md)
 - [A restore applied an old kick again](restore-reapplied-an-old-kick.md)
 - [A restore waited for a linked mirror whose copy predated the key](restore-with-an-unreadable-mirror.md)
@@ -322,20 +363,25 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A server whose first join arrived already revoked was never told](revoked-first-join-not-told.md)
 - [Rosters differed for 30 s after a revocation and a restart](revoked-members-after-restart.md)
 - [`EndCall` counted the expired members of a revoked server](revoked-members-counted.md)
+- [A rolled-back server missed a distant mirror whose first node was dead](rollback-beside-a-dead-first-address.md)
 - [A rolled-back server served while its mirrors were sending](rollback-during-a-slow-fetch.md)
 - [A rollback to release 0.2 kept a stale read limit](rollback-keeps-a-stale-read-limit.md)
 - [A server went on serving after a peer had shown its rollback](rollback-shown-by-a-late-peer.md)
 - [A room was upgraded while one of its servers was stopped for a rollback](rollback-splits-upgraded-room.md)
 - [Servers without a link missed a peer's rollback to release 0.2](rollback-unseen-by-idle-peer.md)
-- [A node that was rolled back to release 0.2 exits when it is elected](rolled-back-node-exits-when-elected.md)
+- [A node that was rolled back to release 0.2 exited when it was elected](rolled-back-node-exits-when-elected.md)
 - [A room whose last members were on a revoked server could not be entered](room-of-a-revoked-server.md)
+- [A kicked membership returned briefly when its user joined again at once](room-rejoin-revives-a-kicked-membership.md)
 - [A membership returned after its user had left the room and joined it again](room-rejoin-revives-a-membership.md)
 - [Room version 3](room-version-3.md)
 - [Smaller leads in the SDKs](sdk-leads.md)
+- [Each SDK stayed on a hung node in a case that the other handled](sdks-differ-in-failover.md)
 - [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
+- [A second removal admitted a delayed first join](second-removal-admits-a-delayed-join.md)
 - [A second removal undid that of another device](second-removal-readmits-device.md)
 - [A series of pauses or restarts kept a silent device, and expired live ones](silent-device-in-a-fault-loop.md)
 - [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
+- [A slow disk that also held a mirror cost the call its frames](slow-disk-doubles-its-commits.md)
 - [A slow disk left a sender waiting for a confirmation that nobody pushed](slow-disk-withholds-a-confirmation.md)
 - [A rolled-back server served before its slow mirrors had answered](slow-mirrors-after-rollback.md)
 - [A reloaded page did not say that a moderator had removed its user](slow-reload-hides-a-removal.md)
@@ -347,22 +393,29 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Devices were sent the addition of a member that had left](stale-additions.md)
 - [A server that had fetched an empty room without joining started a second call in it](stale-empty-copy-splits-room.md)
 - [A restore ended with a mirror that was behind](stale-mirror-restore.md)
+- [Devices kept a stale list of nodes](stale-node-urls.md)
 - [A stalled backup kept erased names on the disk](stalled-backup-keeps-erased-names.md)
+- [`status` passed on a server that lacked its current key](status-passes-without-the-current-key.md)
 - [A stay without an end after retention](stay-without-an-end.md)
 - [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)
 - [A suspended user still wrote events](suspended-user-wrote-leaves.md)
+- [A suspended user's refused writes grew the mirror log](suspended-writes-grow-the-log.md)
 - [Review of the tests that changed since version 0.2](test-review.md)
 - [A thief's directory could block the new authority's edits](thief-blocks-directory-edits.md)
 - [Two token refusals 20 s apart ended a call](token-refusals-across-an-outage.md)
 - [In Node, a garbage collection disabled the timeout of `watchRosters`](ts-watch-hangs-after-gc.md)
 - [Two nodes on different branches of the log gave a false reason for their wait](two-branches-without-a-majority.md)
 - [After the removal of one of three nodes, neither other node could start](two-nodes-cannot-restart.md)
+- [Two restarts made an earlier end of the call refuse a rejoin](two-restarts-revive-an-earlier-call-end.md)
 - [A join that a crash left unanswered soon after a restore became a new membership](unanswered-join-after-a-restore.md)
 - [A rollback that no mirror could show revived a membership](undetected-rollback.md)
 - [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
+- [Reconnections that no fault explains](unplanned-reconnections.md)
 - [An offline device rejoins after a disk loss with a short outage](unproven-leases.md)
 - [The server believed what a Join claimed](unverified-join-claims.md)
+- [An update failed for good during a removal that was then undone](update-fails-during-a-provisional-removal.md)
 - [An upgrade ejected a device for a kick that preceded its join](upgrade-enforces-an-old-kick.md)
+- [An upgrade made an earlier removal of a device refuse its rejoin](upgrade-revives-a-device-removal.md)
 - [In a room of version 2, a lock was lost if its sender then left](version-2-lock-lost-after-leave.md)
 - [A restarted server created rooms of version 2](version-2-room-after-a-restart.md)
 - [A partly upgraded server entered a room of version 3, and its old nodes exited](version-3-room-stops-old-nodes.md)

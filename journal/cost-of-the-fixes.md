@@ -20,4 +20,24 @@ alternately, three times each. No run had a violation, and nothing was tuned.
 **Result.** No difference exceeds the variation between runs, which follows the time spent waiting for a core. Three runs on a shared machine cannot rule out a cost of
 about a tenth in CPU time.
 
+## After later fixes
+
+The same method, on a machine that ran nothing else. No run had a violation.
+
+| `join-storm`, seed 9601 | f104dce | 576b129 |
+| --- | --- | --- |
+| Join to decrypt, p50 | 83.5, 81.4, 79.9 ms | 82.4, 79.9, 80.4 ms |
+| Join to decrypt, p99 | 432, 420, 418 ms | 248, 188, 179 ms |
+| Server CPU | 4.60, 4.34, 3.83 cores | 4.61, 4.09, 4.21 cores |
+| Time spent waiting for a core | 27, 18, 1 s | 57, 1, 3 s |
+
+| `leave-storm`, seed 9602 | f104dce | 8b06ebb |
+| --- | --- | --- |
+| Leave to lockout, p50 | 7.41, 7.67, 7.70 s | 7.70, 7.41, 7.70 s |
+| Leave to lockout, p99 | 11.86, 12.12, 12.19 s | 12.19, 12.19, 12.19 s |
+| Server CPU | 1.56, 1.59, 1.70 cores | 1.99, 1.83, 1.71 cores |
+| Time spent waiting for a core | 26, 2, 8 s | 11, 35, 70 s |
+
+The median CPU time of `leave-storm` is 15% higher. The cause of that, and of the lower p99 of joins, was not traced.
+
 Most fixes cost availability instead: a server that cannot know the right answer waits or refuses. Each bug's file has that cost.

@@ -9,6 +9,8 @@ All ran on one machine with 32 cores, beside other work, at load averages of up 
 | `TestNodeSchedules` | 1,000 from 8200001 at 9184fe2 | 8200065 failed with [a blocked device](../test/known-issues/blocked-device-loses-its-node) |
 | `TestModerationSchedules` | The same | 8200519 failed |
 | `TestModerationSchedules` | 1,000 from 8300001 at cd75a53 | Passed |
+| The first four scenarios above | 9601 at 8b06ebb | Passed |
+| `TestModerationSchedules`, `TestNodeSchedules` | 400 each from 8400001 at 8b06ebb | Node seed 8400322 failed with a blocked device |
 
 Seed 8200519 was an error of the model. A joined user repeated `JoinRoom` during a kick and an invite, and the model expected that join to win, although it writes no event. The model was corrected, and the seed passes.
 

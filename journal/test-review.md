@@ -106,7 +106,11 @@ Another model, which had written none of them, read each changed or deleted test
 1885cc0 rewrote an expected failure. A model tester ran the old test unchanged, and it passes. The new one passes at d57b2b7, so it records a regression.
 1f7f10b undid a fix. Its case of a later join became the expected failure with the same assertion, and the added case is stricter.
 
+Model testers reviewed the edits after 9e9b469. Three were weaker, and were restored: the joiners of one call (85ef78e) and rejoins without a context (91bb64c) as expected failures, and a test in real Firefox (5f1aeaa).
+
 ## Still weaker
 
+- `expectRevocations` exempts a level that [has lost to a lower one](revocation-ignores-concurrent-grants.md).
+- `TestLockEnforcesNoKickThatPrecedesAnUnrecordedJoin` locks from another server. Its earlier form still fails, probably because its fixture has no local server.
 - Overlapping faults of nodes have [two excuses](checker-excuses.md#overlapping-faults-of-nodes).
 - `TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead` runs only in version 2, since its events are not slow in version 3.
