@@ -205,22 +205,6 @@ func (r *room) ListEntryParents(id event.MembershipID) [][]byte {
 	return stored.Body.ControlParents
 }
 
-func (r roomState) ListLeaveParents(id event.MembershipID) [][]byte {
-	tombstone := r.engine.findLeave(r.room, id)
-	if tombstone == nil {
-		return nil
-	}
-	stored, err := r.engine.getStore().FindCallEvent(r.hash, r.engine.options.ServerName, tombstone.EventID)
-	if r.engine.checkStore(err); stored == nil {
-		return nil
-	}
-	return stored.Body.ControlParents
-}
-
-func (r roomState) FindLastRemovalTime(userID string, target uint64) int64 {
-	return r.getState().FindLastRemovalTime(userID, target)
-}
-
 func (r roomState) HasAllEvents(eventIDs [][]byte) bool { return r.getState().HasAllEvents(eventIDs) }
 
 func (r roomState) ListHeadIDs() [][]byte { return r.getState().ListHeadIDs() }

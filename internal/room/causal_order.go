@@ -90,7 +90,13 @@ func (g *Graph) HasCallEndAfter(parentIDs [][]byte) bool {
 // HasUserRemovalAfter reports whether an unrevoked removal of userID from the call does not precede an entry with parentIDs. Its
 // last prefix must be one of targets, or else one of countMarkers that it has not copied, which is how earlier releases remove all devices.
 func (g *Graph) HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool {
-	removals := g.listUserRemovals(userID)
+	var removals []nodeIndex
+	for _, sender := range g.removalSenders {
+		for index := g.getRemovalKey(sender, userID).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
+			g.countStep()
+			removals = append(removals, index)
+		}
+	}
 	return slices.ContainsFunc(removals, func(index nodeIndex) bool {
 		prefixes := g.readRemovedPrefixes(index)
 		if g.countStep(); len(prefixes) == 0 {
@@ -101,27 +107,6 @@ func (g *Graph) HasUserRemovalAfter(userID string, targets, countMarkers []uint6
 		return (isTarget || slices.Contains(countMarkers, marker)) && g.removals.contains(g.findKey(userID), marker) &&
 			!g.precedesEntry(g.getOriginal(index), parentIDs) && (isTarget || !g.isMarkerCopied(g.getOriginal(index), marker, removals)) && g.isKeptRemoval(index)
 	})
-}
-
-// listUserRemovals returns the removals of userID from the call, including revoked ones.
-func (g *Graph) listUserRemovals(userID string) (removals []nodeIndex) {
-	for _, sender := range g.removalSenders {
-		for index := g.getRemovalKey(sender, userID).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
-			g.countStep()
-			removals = append(removals, index)
-		}
-	}
-	return removals
-}
-
-// FindLastRemovalTime returns the greatest timestamp of a requested removal of userID whose last prefix is target, or 0.
-func (g *Graph) FindLastRemovalTime(userID string, target uint64) (unixMs int64) {
-	for _, index := range g.listUserRemovals(userID) {
-		if prefixes := g.readRemovedPrefixes(index); len(prefixes) > 0 && prefixes[len(prefixes)-1] == target {
-			unixMs = max(unixMs, g.nodes.At(g.getOriginal(index)).createdAtMs)
-		}
-	}
-	return unixMs
 }
 
 // isMarkerCopied reports whether the state before the removal at index has one of removals with marker.

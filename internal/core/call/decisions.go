@@ -152,22 +152,7 @@ func (m *Machine) findRestoredExpiry(j *Join) *pb.Expiry {
 // findDeviceExpiry returns the last Expiry of the join's device in its room, or nil.
 func (m *Machine) findDeviceExpiry(j *Join) *pb.Expiry {
 	deviceKey := ComputeDeviceKey(j.message.RoomId, j.session.userID, j.session.deviceID)
-	return m.completeLegacyExpiry(j, m.host.FindExpiry(deviceKey[:]))
-}
-
-// completeLegacyExpiry returns expiry, which may be nil. If version 0.2 wrote it and the device of j was ever removed, the result has
-// the parents of the membership's leave as its baseline, since no digest or count orders such a removal. That version admits a rejoin
-// despite the removal of its expired device. So a removal that is dated after the user's decision prevents the baseline, and forbids j.
-func (m *Machine) completeLegacyExpiry(j *Join, expiry *pb.Expiry) *pb.Expiry {
-	r, s := m.rooms[j.message.RoomId], j.session
-	if r == nil || len(expiry.GetMembershipId()) != len(j.id) || len(listBaselineIDs(expiry)) > 0 || j.decidedAt == unknownDecisionTime {
-		return expiry
-	}
-	removedAtMs := r.state.FindLastRemovalTime(s.userID, ComputeDeviceKey(r.ID, s.userID, s.deviceID).GetPrefix())
-	if removedAtMs != 0 && removedAtMs <= m.convertToWallTime(j.decidedAt.latest)/1000 {
-		expiry.ObservedHeads = r.state.ListLeaveParents(event.MembershipID(expiry.MembershipId))
-	}
-	return expiry
+	return m.host.FindExpiry(deviceKey[:])
 }
 
 // findEndReason returns why the membership of j is over or must not start, or UNSPECIFIED. The room may be nil.

@@ -19,8 +19,6 @@ type RoomState interface {
 	ListHeadIDs() [][]byte
 	// ListEntryParents returns the control parents of the entry of a live membership, or nil.
 	ListEntryParents(event.MembershipID) [][]byte
-	// ListLeaveParents returns the control parents of the leave of a local membership, or nil. It scans this server's call events.
-	ListLeaveParents(event.MembershipID) [][]byte
 	// These order decisions against such parents; see the methods of room.Graph.
 	HasAllEvents(eventIDs [][]byte) bool
 	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
@@ -28,7 +26,6 @@ type RoomState interface {
 	HasRoomExitAfter(userID string, parentIDs [][]byte) bool
 	HasReplacedExitAfter(userID string, parentIDs [][]byte) bool
 	FindOwnMemberEvent(userID string, beforeMs int64) []byte
-	FindLastRemovalTime(userID string, target uint64) (unixMs int64)
 	HasCallEndAfter(parentIDs [][]byte) bool
 	HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool
 	// ListRevokedPrefixes returns the membership prefixes of the user's removals from the call that a resolution has dropped.
