@@ -301,6 +301,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A script's commands kept a concurrent ban from executing](parallel-commands-starve-a-ban.md)
 - [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
 - [GetRoster omitted live members after a restart](partial-roster-reads.md)
+- [After a server's pause, two devices added members that had left](paused-write-adds-a-leaver.md)
 - [Nodes that were once stopped as a duplicate never served again](permanent-duplicate-proof.md)
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
 - [A follower preloaded a room that its store no longer listed](preload-after-import.md)

@@ -6,9 +6,8 @@
 
 **Cause.** An `Expiry` of release 0.2 has no baseline, so every removal of that device counted as later.
 
-**Fix.** If the device was ever removed, the parents of the membership's leave are the baseline. That alone could admit a series in which release 0.2 had [ignored a removal](removal-misses-an-expired-device.md), so each removal must also be dated before the user's decision to join.
+**Tried and undone (b210185).** The parents of the membership's leave served as the baseline, if each removal was dated before the user's decision to join. No index has that leave, so each such
+rejoin scanned its server's call events on the event loop. A model tester found that with 79,280 events, 8 of 100 devices rejoined within 60 s, and a request in another room took 5.4 s.
+By the code, a lagging clock or a reload could also admit a removed device. A join by hand is the lesser harm.
 
-**Cost.** Such a rejoin scans the keys of its server's call events in the room. It is still refused if the moderator's server had a clock that was ahead by more than the time between the removal and the join.
-A device that release 0.2 had already readmitted despite a removal is admitted again if that clock was behind, or if a reload has restarted the age of its decision.
-
-**Test.** `TestExpiryOfVersion02IsOrderedAgainstDeviceRemovals`.
+**Test.** The expected failure `upgrade-revives-a-device-removal`. `TestExpiryOfVersion02IsOrderedAgainstDeviceRemovals` keeps the refusals.

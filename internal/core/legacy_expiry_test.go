@@ -23,25 +23,29 @@ func (d *testDevice) downgradeExpiry() {
 	time.Sleep(time.Second)
 }
 
-// In each case a removal of the phone precedes the expired membership.
+// In a legacyExpiryCase, a removal of the phone precedes the expired membership.
+type legacyExpiryCase struct {
+	laterRemoval *pb.RemoveFromCallRequest
+	// isRejoin means that version 0.2 admitted the expired membership as a rejoin, despite the removal.
+	isRejoin bool
+	// hasReload restarts the age of the user's decision.
+	hasReload bool
+	expected  pb.LeaveReason
+}
+
 func TestExpiryOfVersion02IsOrderedAgainstDeviceRemovals(t *testing.T) {
 	const removed = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
-	for name, testCase := range map[string]struct {
-		laterRemoval *pb.RemoveFromCallRequest
-		// isRejoin means that version 0.2 admitted the expired membership as a rejoin, despite the removal.
-		isRejoin bool
-		// hasReload restarts the age of the user's decision.
-		hasReload bool
-		expected  pb.LeaveReason
-	}{
-		"no later decision":         {},
-		"removal of another device": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "laptop"}},
-		"removal of the device":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
-		"removal before a reload":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
-		"removal of the user":       {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
-		"end of the call":           {laterRemoval: &pb.RemoveFromCallRequest{}, expected: pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
-		"ignored removal":           {isRejoin: true, expected: removed},
-	} {
+	runLegacyExpiryCases(t, map[string]legacyExpiryCase{
+		"removal of the device":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
+		"removal before a reload": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
+		"removal of the user":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
+		"end of the call":         {laterRemoval: &pb.RemoveFromCallRequest{}, expected: pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
+		"ignored removal":         {isRejoin: true, expected: removed},
+	})
+}
+
+func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
+	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc[:2], func(f *testFederation) {
 				a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")

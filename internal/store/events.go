@@ -81,20 +81,6 @@ func (s *Store) FindControlEvent(room RoomHash, id event.ID) (*event.Event, erro
 	return decodeEvent(value)
 }
 
-// FindCallEvent returns a call event of origin, or nil if the log lacks it. No index has id, so it scans the keys of that origin.
-func (s *Store) FindCallEvent(room RoomHash, origin string, id event.ID) (found *event.Event, err error) {
-	prefix := encodeStreamKey(prefixEvent, room, event.Stream{Class: event.ClassCall, Origin: origin})
-	prefix = prefix[:len(prefix)-len(event.Incarnation{})]
-	err = s.scanRows(prefix, prefix, func(key, value []byte) (_ bool, err error) {
-		if !bytes.HasSuffix(key, id[:len(id)/2]) {
-			return true, nil
-		}
-		found, err = decodeEvent(value)
-		return false, err
-	})
-	return found, err
-}
-
 // ListDeviceLeaves returns the call leaves of one device in stream, after the sequence number after.
 func (s *Store) ListDeviceLeaves(room RoomHash, stream event.Stream, after uint64, userID, deviceID string) (leaves []*event.Event, err error) {
 	prefix, encodedUserID := encodeStreamKey(prefixEvent, room, stream), []byte(userID)
