@@ -102,22 +102,24 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 		}
 		request.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	}
-	defer writeepoch.ProcessCounter.MarkPendingWrite()()
-	for hasReplacedID := false; ; {
-		attempt := writeepoch.ProcessCounter.BeginWrite(a.options.ServerURL)
+	hasReplacedID := false
+	for attempt := writeepoch.ProcessCounter.BeginWrite(a.options.ServerURL); ; attempt = attempt.BeginRetry() {
 		request.URL.RawQuery = attempt.EncodeQuery()
+		removeMarker := attempt.MarkPending()
 		response, wasConnected, err := a.sendToAnyURL(request)
 		if err == nil && response.Header.Get(writeepoch.StaleHeader) != "" {
 			// One replacement suffices, because only the server has seen the new ID.
 			if isReplaced := attempt.HandleStaleEpoch(); !isReplaced || !hasReplacedID {
 				hasReplacedID = hasReplacedID || isReplaced
 				response.Body.Close()
+				removeMarker()
 				continue
 			}
 		}
 		if err != nil && wasConnected || err == nil && response.StatusCode >= http.StatusInternalServerError {
 			attempt.Abandon()
 		}
+		removeMarker()
 		return response, err
 	}
 }

@@ -10,8 +10,8 @@
 
 **Rejected.** Giving an overtaken run its own client ID, after which no later run could supersede its write.
 
-**Cost.** One temporary file and one fsync for each write of a command. Without `flock`, as on Windows, a run still supersedes every pending write.
+**Cost.** One temporary file and one fsync for each write of a command. Without `flock`, a run still supersedes every pending write.
 
-**Still open.** [Writes that keep failing with an unknown result](../test/known-issues/failing-commands-starve-a-ban) still raise the epoch. A fix needs a protocol that supersedes single writes.
+**Remainder.** Writes that kept failing with an unknown result still starved a ban, until [a later fix](failing-commands-starve-a-ban.md).
 
 **Tests.** `TestCommandSupersedesAPendingWriteOnlyAfterItsProcessIsKilled`, `TestRunsSupersedeNoPendingWrite` and `TestUnsentWriteRaisesNoEpoch`.

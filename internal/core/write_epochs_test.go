@@ -34,6 +34,7 @@ func TestAbandonedAndResentWritesAreRefusedAfterACrash(t *testing.T) {
 		r.expectRenameResult(t, r.roomID, "epoch=0&request=1", writeepoch.ErrSuperseded)
 		r.expectRenameResult(t, r.roomID, "epoch=1&request=2", writeepoch.ErrDuplicate)
 		r.expectRenameResult(t, r.roomID, "epoch=1&request=3", nil)
+		r.expectRenameResult(t, r.roomID, "epoch=0&margin=1&request=4", nil)
 	})
 }
 
@@ -133,6 +134,7 @@ func TestPendingJoinIgnoresOnlyTheLeaveThatItsProgramAbandoned(t *testing.T) {
 		"abandoned":             {[]string{"client=c&epoch=0"}, admitted},
 		"abandoned twice":       {[]string{"client=c&epoch=0", "client=c&epoch=0"}, admitted},
 		"same epoch":            {[]string{"client=c&epoch=1"}, refused},
+		"within the margin":     {[]string{"client=c&epoch=0&margin=1"}, refused},
 		"other program":         {[]string{"client=d&epoch=0"}, refused},
 		"no epoch":              {[]string{""}, refused},
 		"after another removal": {[]string{"", "client=c&epoch=0", "client=c&epoch=0"}, refused},

@@ -11,6 +11,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// A write that was superseded while its client awaited it is repeated with a margin, which grows by marginFactor with each refusal.
+// maxMargin bounds what one abandoned write adds to a shared file.
+const minMargin, maxMargin, marginFactor = 16, 1 << 16, 4
+
 // ProcessCounter is shared, because a program may create a new API client for a retry.
 var ProcessCounter = NewCounter()
 
@@ -34,7 +38,8 @@ func NewCounter() *Counter {
 type Attempt struct {
 	counter             *Counter
 	serverURL, clientID string
-	epoch               uint64
+	// Only an epoch above epoch + margin supersedes the attempt, so it outlasts the failures of other writes.
+	epoch, margin uint64
 }
 
 // BeginWrite returns an attempt to write to the server whose configured URL is serverURL.
@@ -44,10 +49,17 @@ func (c *Counter) BeginWrite(serverURL string) Attempt {
 	return c.newAttempt(serverURL)
 }
 
+// BeginRetry returns the attempt that follows a, after HandleStaleEpoch.
+func (a Attempt) BeginRetry() Attempt {
+	retry := a.counter.BeginWrite(a.serverURL)
+	retry.margin = min(max(minMargin, a.margin*marginFactor), maxMargin)
+	return retry
+}
+
 func (c *Counter) newAttempt(serverURL string) Attempt {
 	c.abandonOrphanedWrites()
-	c.syncFile(false)
-	return Attempt{c, serverURL, cmp.Or(c.replacementIDs[serverURL], c.clientID), c.epoch}
+	c.syncFile(0)
+	return Attempt{counter: c, serverURL: serverURL, clientID: cmp.Or(c.replacementIDs[serverURL], c.clientID), epoch: c.epoch}
 }
 
 // GetJoinEpoch returns the write_epoch of a Join that the application requests now. It is nil for epoch 0, which supersedes no write.
@@ -60,7 +72,11 @@ func (c *Counter) GetJoinEpoch(serverURL string) *pb.WriteEpoch {
 
 // EncodeQuery returns the query of the request's URL.
 func (a Attempt) EncodeQuery() string {
-	return url.Values{clientParameter: {a.clientID}, epochParameter: {strconv.FormatUint(a.epoch, 10)}}.Encode()
+	query := url.Values{clientParameter: {a.clientID}, epochParameter: {strconv.FormatUint(a.epoch, 10)}}
+	if a.margin > 0 {
+		query.Set(marginParameter, strconv.FormatUint(a.margin, 10))
+	}
+	return query.Encode()
 }
 
 // Abandon must be called if the result is unknown.
@@ -68,9 +84,10 @@ func (a Attempt) Abandon() {
 	c := a.counter
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.epoch == a.epoch {
-		c.epoch++
-		c.syncFile(true)
+	if lastEpoch := a.epoch + a.margin; a.epoch <= c.epoch && c.epoch <= lastEpoch {
+		increment := lastEpoch + 1 - c.epoch
+		c.epoch += increment
+		c.syncFile(increment)
 	}
 }
 
@@ -80,7 +97,8 @@ func (a Attempt) HandleStaleEpoch() (hasReplacedID bool) {
 	c := a.counter
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.newAttempt(a.serverURL) != a {
+	// The comparison omits the margin, which a server may ignore.
+	if current := c.newAttempt(a.serverURL); current.clientID != a.clientID || current.epoch != a.epoch {
 		return false
 	}
 	if c.path == "" || os.Remove(c.path) != nil {

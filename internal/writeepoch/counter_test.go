@@ -24,9 +24,8 @@ func TestRunSupersedesTheWriteOfAKilledRun(t *testing.T) {
 	table, path := &Table{}, filepath.Join(t.TempDir(), "cache", "epoch")
 	first := newSharedCounter(path)
 	overtaken := first.BeginWrite("a")
-	killed := newSharedCounter(path)
-	marker, orphaned := killed.createMarker(), killed.BeginWrite("a")
-	marker.Close() // The kernel does this for a killed process.
+	orphaned := newSharedCounter(path).BeginWrite("a")
+	orphaned.createMarker().Close() // The kernel does this for a killed process.
 	expectAdmission(t, table, newSharedCounter(path).BeginWrite("another URL"), nil)
 	expectAdmission(t, table, orphaned, ErrSuperseded)
 	expectAdmission(t, table, overtaken, ErrSuperseded)
@@ -43,12 +42,12 @@ func TestRunSupersedesTheWriteOfAKilledRun(t *testing.T) {
 func TestRunsSupersedeNoPendingWrite(t *testing.T) {
 	table, path := &Table{}, filepath.Join(t.TempDir(), "cache", "epoch")
 	slow := newSharedCounter(path)
-	defer slow.MarkPendingWrite()()
 	pending := slow.BeginWrite("a")
+	defer pending.MarkPending()()
 	for range 3 {
-		fast := newSharedCounter(path)
-		removeMarker := fast.MarkPendingWrite()
-		expectAdmission(t, table, fast.BeginWrite("a"), nil)
+		fast := newSharedCounter(path).BeginWrite("a")
+		removeMarker := fast.MarkPending()
+		expectAdmission(t, table, fast, nil)
 		removeMarker()
 	}
 	if actual := newSharedCounter(path).GetJoinEpoch("a").GetEpoch(); actual != pending.epoch {
@@ -79,5 +78,52 @@ func TestForeignEpochBlocksNoWrite(t *testing.T) {
 			expectAdmission(t, table, counter.BeginWrite("a"), nil)
 			expectAdmission(t, table, abandoned, ErrSuperseded)
 		})
+	}
+}
+
+func TestRepeatedWriteOutlastsFailuresUntilItIsAbandoned(t *testing.T) {
+	const failureCount, expectedAttemptCount = 100, 4
+	for _, name := range []string{"no file", "abandoned", "killed"} {
+		t.Run(name, func(t *testing.T) {
+			table, path, counter := &Table{}, filepath.Join(t.TempDir(), "epoch"), NewCounter()
+			getCounter := func() *Counter { return newSharedCounter(path) }
+			if name == "no file" {
+				getCounter = func() *Counter { return counter }
+			}
+			attempt := getCounter().BeginWrite("a")
+			for attemptCount := 1; ; attemptCount++ {
+				for range failureCount {
+					getCounter().BeginWrite("b").Abandon()
+				}
+				expectAdmission(t, table, getCounter().BeginWrite("a"), nil)
+				if attemptCount == expectedAttemptCount {
+					break
+				}
+				expectAdmission(t, table, attempt, ErrSuperseded)
+				if attempt.HandleStaleEpoch() {
+					t.Fatal("the client's own epoch replaced its ID")
+				}
+				attempt = attempt.BeginRetry()
+			}
+			concurrent := getCounter().BeginWrite("a")
+			expectAdmission(t, table, attempt, nil)
+			expectAdmission(t, table, concurrent, nil)
+			if name == "killed" {
+				attempt.createMarker().Close()
+			} else {
+				attempt.Abandon()
+			}
+			expectAdmission(t, table, getCounter().BeginWrite("a"), nil)
+			expectAdmission(t, table, attempt, ErrSuperseded)
+		})
+	}
+}
+
+func TestServerThatIgnoresTheMarginReplacesNoClientID(t *testing.T) {
+	counter := NewCounter()
+	retry := counter.BeginWrite("a").BeginRetry()
+	counter.BeginWrite("a").Abandon()
+	if retry.HandleStaleEpoch() {
+		t.Error("the refusal of a stale epoch within its margin replaced the client ID")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // fileIDSize is the length of the client ID that begins a shared file. The file's size is the epoch, so an append raises it
@@ -21,19 +22,19 @@ func (c *Counter) ShareFile(path string) {
 	c.path = path
 }
 
-// syncFile loads the client ID and the epoch of the shared file, if there is one.
-func (c *Counter) syncFile(mustRaise bool) {
+// syncFile raises the epoch of the shared file, if there is one, by increment, and loads it with the client ID.
+func (c *Counter) syncFile(increment uint64) {
 	if c.path == "" {
 		return
 	}
-	if clientID, epoch, err := updateFile(c.path, mustRaise); err == nil {
+	if clientID, epoch, err := updateFile(c.path, increment); err == nil {
 		c.clientID, c.epoch = clientID, epoch
 	} else {
 		c.path = ""
 	}
 }
 
-func updateFile(path string, mustRaise bool) (clientID string, epoch uint64, err error) {
+func updateFile(path string, increment uint64) (clientID string, epoch uint64, err error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return "", 0, err
 	}
@@ -45,8 +46,8 @@ func updateFile(path string, mustRaise bool) (clientID string, epoch uint64, err
 	if _, readErr := file.ReadAt(id, 0); errors.Is(readErr, io.EOF) {
 		rand.Read(id)
 		_, err = file.Write(id) // The first of several concurrent IDs wins.
-	} else if mustRaise {
-		_, err = file.WriteString("\n")
+	} else if increment > 0 {
+		_, err = file.WriteString(strings.Repeat("\n", int(increment)))
 	}
 	_, readErr := file.ReadAt(id, 0)
 	size, seekErr := file.Seek(0, io.SeekEnd)

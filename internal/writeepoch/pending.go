@@ -5,14 +5,15 @@ import (
 	"path/filepath"
 )
 
-// markerDirectorySuffix follows the path of a shared file. That directory has a marker file for each pending write, which its
-// process locks before it makes it non-empty. So a non-empty marker without a lock is that of a killed process.
+// markerDirectorySuffix follows the path of a shared file. That directory has a marker file for each pending attempt, which its
+// process locks before it makes it non-empty. So a non-empty marker without a lock is that of a killed process. Its size is the
+// increment of the epoch that supersedes the attempt.
 const markerDirectorySuffix = ".pending"
 
-// MarkPendingWrite must precede the first attempt of a write, and removeMarker follow the last one and its Abandon. If the process
-// ends in between, the next one that shares its file abandons the write.
-func (c *Counter) MarkPendingWrite() (removeMarker func()) {
-	marker := c.createMarker()
+// MarkPending must precede the transmission of a, and removeMarker follow its end and its Abandon. If the process
+// ends in between, the next one that shares its file abandons the attempt.
+func (a Attempt) MarkPending() (removeMarker func()) {
+	marker := a.createMarker()
 	return func() {
 		if marker != nil {
 			// A failure costs only a raised epoch.
@@ -23,8 +24,9 @@ func (c *Counter) MarkPendingWrite() (removeMarker func()) {
 	}
 }
 
-// createMarker returns nil if c shares no file, or the directory is not writable.
-func (c *Counter) createMarker() *os.File {
+// createMarker returns nil if the counter shares no file, or the directory is not writable.
+func (a Attempt) createMarker() *os.File {
+	c := a.counter
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.path == "" || os.MkdirAll(c.path+markerDirectorySuffix, 0o700) != nil {
@@ -35,7 +37,7 @@ func (c *Counter) createMarker() *os.File {
 		return nil
 	}
 	lockFile(marker)
-	if marker.Truncate(1) == nil {
+	if marker.Truncate(int64(a.margin)+1) == nil {
 		_ = marker.Sync() // The request can outlast a power loss of this machine.
 	}
 	return marker
@@ -49,24 +51,31 @@ func (c *Counter) abandonOrphanedWrites() {
 	directory := c.path + markerDirectorySuffix
 	entries, _ := os.ReadDir(directory) // It is missing before the first write.
 	for _, entry := range entries {
-		if path := filepath.Join(directory, entry.Name()); isOrphanedMarker(path) {
-			if c.syncFile(true); c.path != "" {
+		path := filepath.Join(directory, entry.Name())
+		if size := getOrphanedMarkerSize(path); size > 0 {
+			if c.syncFile(min(size, maxMargin+1)); c.path != "" {
 				_ = os.Remove(path)
 			}
 		}
 	}
 }
 
-func isOrphanedMarker(path string) bool {
+// getOrphanedMarkerSize returns 0 unless the marker at path is that of a killed process.
+func getOrphanedMarkerSize(path string) uint64 {
 	marker, err := os.Open(path)
 	if err != nil {
-		return false
+		return 0
 	}
 	defer marker.Close()
-	isPending := func() bool {
+	getSize := func() uint64 {
 		info, err := marker.Stat()
-		return err == nil && info.Size() > 0
+		if err != nil {
+			return 0
+		}
+		return uint64(info.Size())
 	}
-	// The write can end between the first two checks.
-	return isPending() && !isFileLocked(marker) && isPending()
+	if getSize() == 0 || isFileLocked(marker) {
+		return 0
+	}
+	return getSize() // The attempt can end between the first two checks.
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -28,6 +29,8 @@ const (
 	MaxJoinClientIDLength = 256
 
 	clientParameter, epochParameter, requestParameter = "client", "epoch", "request"
+	// marginParameter is by how much the client's epoch may exceed that of a write without superseding it.
+	marginParameter = "margin"
 	// minClientCount is how many of the latest clients, and of the latest requests, a Table keeps at least. It needs no client that has had no failure.
 	minClientCount = 1 << 16
 	// minSharedIDLength is the length from which a client ID applies to all users. Another user could guess a shorter one.
@@ -78,7 +81,8 @@ type RaiseFunc func(digest Digest, value uint64) (previous uint64)
 // Write is what one request states. The zero Write states nothing, and is always admitted.
 type Write struct {
 	client, request Digest
-	epoch           uint64
+	// The write raises its client's epoch to epoch, and is superseded by one above epoch + margin.
+	epoch, margin uint64
 }
 
 // ParseWrite decodes the query of a write by userID.
@@ -91,7 +95,13 @@ func ParseWrite(userID string, query url.Values) (Write, error) {
 	if err != nil || clientID == "" {
 		return Write{}, fmt.Errorf("the query needs both a %s and a decimal %s, but has %.40q and %.40q", clientParameter, epochParameter, clientID, text)
 	}
-	return newWrite(userID, clientID, query.Get(requestParameter), epoch), nil
+	write := newWrite(userID, clientID, query.Get(requestParameter), epoch)
+	if text := query.Get(marginParameter); text != "" {
+		if write.margin, err = strconv.ParseUint(text, 10, 64); err != nil || write.margin > math.MaxUint64-epoch {
+			return Write{}, fmt.Errorf("the query's %s must be a decimal number whose sum with the %s fits in 64 bits, but is %.40q", marginParameter, epochParameter, text)
+		}
+	}
+	return write, nil
 }
 
 func newWrite(userID, clientID, requestID string, epoch uint64) Write {
@@ -117,7 +127,7 @@ func (w Write) recordAndCheck(raiseEpoch, raiseRequest RaiseFunc) error {
 	if w.request != (Digest{}) && raiseRequest(w.request, 1) > 0 {
 		return ErrDuplicate
 	}
-	if w.client != (Digest{}) && raiseEpoch(w.client, w.epoch) > w.epoch {
+	if w.client != (Digest{}) && raiseEpoch(w.client, w.epoch) > w.epoch+w.margin {
 		return ErrSuperseded
 	}
 	return nil
@@ -137,10 +147,10 @@ func WithWrite(ctx context.Context, write Write) context.Context {
 	return context.WithValue(ctx, writeKey{}, &write)
 }
 
-// GetEpoch returns the client and epoch of the write of ctx, or nil if it states none.
+// GetEpoch returns the client of the write of ctx and the last epoch that does not supersede it, or nil if it states none.
 func GetEpoch(ctx context.Context) *pb.WriteValue {
 	if write, hasWrite := ctx.Value(writeKey{}).(*Write); hasWrite && write.client != (Digest{}) {
-		return &pb.WriteValue{Digest: write.client[:], Value: write.epoch}
+		return &pb.WriteValue{Digest: write.client[:], Value: write.epoch + write.margin}
 	}
 	return nil
 }

@@ -37,7 +37,7 @@ func TestOnlyAnEarlierEpochOfTheSameClientIsRefused(t *testing.T) {
 			t.Errorf("step %d: %v, expected %v", index, err, step.expected)
 		}
 	}
-	for _, malformed := range []string{"client=a", "epoch=1", "client=a&epoch=-1"} {
+	for _, malformed := range []string{"client=a", "epoch=1", "client=a&epoch=-1", "client=a&epoch=1&margin=x", "client=a&epoch=1&margin=18446744073709551615"} {
 		if admitQuery(t, &table, "alice", malformed) == nil {
 			t.Errorf("%q was admitted", malformed)
 		}

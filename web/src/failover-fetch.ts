@@ -3,7 +3,7 @@ import { type Bytes, concatBytes } from "./bytes.js";
 import { EnvelopeScanner } from "./envelope-scanner.js";
 import { Deferred } from "./events.js";
 import type { ServerUrls } from "./server-urls.js";
-import { beginWrite } from "./write-epoch.js";
+import { beginWrite, type Write } from "./write-epoch.js";
 
 /** The base of each request's URL, which `createFailoverFetch` replaces. */
 export const placeholderUrl = "https://server.invalid";
@@ -31,6 +31,7 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
     input: RequestInfo | URL,
     init: RequestInit,
     hasReplacedId: boolean,
+    superseded?: Write,
   ): Promise<Response> => {
     const serverUrl = urls.getFirst();
     const { pathname } = new URL(input instanceof Request ? input.url : input);
@@ -47,7 +48,7 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
     const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
     const write = new Headers(init.headers).has("Rollcall-Write-Epoch")
       ? undefined
-      : beginWrite(urls.primaryUrl, pathname);
+      : beginWrite(urls.primaryUrl, pathname, superseded);
     const url = serverUrl + pathname + (write?.query ?? "");
     try {
       const response = await fetchUntilSilent(url, init, avoidUrl, detectSilence);
@@ -56,7 +57,7 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
         // One replacement suffices, because only the server has seen the new ID.
         if (!isReplaced || !hasReplacedId) {
           await response.body?.cancel();
-          return await sendRequest(input, init, hasReplacedId || isReplaced);
+          return await sendRequest(input, init, hasReplacedId || isReplaced, write);
         }
       }
       if (response.status >= 500 || earlyRefusalStatuses.includes(response.status)) write?.abandon();

@@ -1,6 +1,10 @@
 // Keeps a write that this program has given up from undoing its later writes; see "Retries" in docs/api.md.
 
 const readProcedurePattern = /\/(Get|List|Watch|Compare|Diagnose)\w+$/;
+/** A superseded write is repeated with a margin, which grows by `marginFactor` with each refusal. */
+const minMargin = 16;
+const maxMargin = 2 ** 16;
+const marginFactor = 4;
 
 let clientId: string | undefined;
 let currentEpoch = 0;
@@ -19,6 +23,8 @@ function getClientId(serverUrl: string): string {
 export interface Write {
   /** The query of the request's URL, with its question mark. */
   readonly query: string;
+  /** Only an epoch that exceeds the write's by more than this supersedes it, so it outlasts the failures of other writes. */
+  readonly margin: number;
   /** Must be called if the result is unknown. */
   readonly abandon: () => void;
   /**
@@ -28,13 +34,17 @@ export interface Write {
   readonly handleStaleEpoch: () => boolean;
 }
 
-/** Returns undefined if the procedure at `pathname` changes nothing. `serverUrl` is the configured one. */
-export function beginWrite(serverUrl: string, pathname: string): Write | undefined {
+/**
+ * Returns undefined if the procedure at `pathname` changes nothing. `serverUrl` is the configured one, and `superseded`
+ * the previous attempt of the same write.
+ */
+export function beginWrite(serverUrl: string, pathname: string, superseded?: Write): Write | undefined {
   if (readProcedurePattern.test(pathname)) return undefined;
   const id = getClientId(serverUrl);
   const epoch = currentEpoch;
+  const margin = superseded ? Math.min(Math.max(minMargin, superseded.margin * marginFactor), maxMargin) : 0;
   const abandon = (): void => {
-    currentEpoch = Math.max(currentEpoch, epoch + 1);
+    currentEpoch = Math.max(currentEpoch, epoch + margin + 1);
   };
   const handleStaleEpoch = (): boolean => {
     const isForeign = epoch === currentEpoch && id === getClientId(serverUrl);
@@ -42,7 +52,8 @@ export function beginWrite(serverUrl: string, pathname: string): Write | undefin
     return isForeign;
   };
   // Whoever knows the client ID could use up a predictable request ID.
-  return { query: `?client=${id}&epoch=${epoch}&request=${createRandomId()}`, abandon, handleStaleEpoch };
+  const query = `?client=${id}&epoch=${epoch}&request=${createRandomId()}${margin > 0 ? `&margin=${margin}` : ""}`;
+  return { query, margin, abandon, handleStaleEpoch };
 }
 
 /** Returns the `write_epoch` of a Join that the application requests now. Epoch 0 supersedes no write, and is omitted. */

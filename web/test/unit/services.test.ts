@@ -224,6 +224,33 @@ test("repeats a write that it still awaits if another's failure has made its epo
   assert.deepEqual(epochs, [epochs[0], Number(epochs[0]) + 1]);
 });
 
+test("repeats a write with a margin that outlasts the failures of others", async (context) => {
+  let latestEpoch = 0;
+  const getQuery = (url = "") => new URLSearchParams(url.split("?")[1]);
+  const handleFailure: Handler = (response) => {
+    latestEpoch = Number(getQuery(response.req.url).get("epoch"));
+    response.writeHead(504).end();
+  };
+  const failing = createServices({ serverUrl: await startNode(context, handleFailure), token: "token" });
+  const failWrites = async (count: number) => {
+    for (let index = 0; index < count; index++) await assert.rejects(failing.rooms.banUser({}));
+  };
+  const lastEpochs: number[] = [];
+  const serverUrl = await startNode(context, (response) => {
+    const query = getQuery(response.req.url);
+    const lastEpoch = Number(query.get("epoch")) + Number(query.get("margin"));
+    lastEpochs.push(lastEpoch);
+    void failWrites(20).then(() => {
+      const isStale = latestEpoch > lastEpoch && lastEpochs.length < 10;
+      response.writeHead(isStale ? 503 : 500, isStale ? { "Rollcall-Stale-Epoch": "1" } : {}).end();
+    });
+  });
+  await assert.rejects(createServices({ serverUrl, token: "token" }).rooms.banUser({}), { code: Code.Unknown });
+  assert.equal(lastEpochs.length, 3);
+  await failWrites(1);
+  assert.equal(latestEpoch, Number(lastEpochs[2]) + 1, "the next write must supersede the abandoned attempt");
+});
+
 test("raises the epoch after a refusal that may answer only a browser's second copy of a write", async (context) => {
   const statuses = [429, 401, 408, 403];
   const epochs: number[] = [];
