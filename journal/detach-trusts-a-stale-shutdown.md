@@ -6,10 +6,8 @@
 
 **Cause.** A report of a shutdown counted at any age.
 
-**Fix.** Such reports count only while every other member is reachable, since one of those would show a new majority.
+**First fix.** Such reports counted only while every other member was reachable. The others could still start again behind a cut.
 
-**Cost.** Without a mirror, one killed node makes the detach of another need `--accept-loss`.
+**Fix.** [No shutdown counts any more](detach-after-a-mirror-outage.md).
 
-**Still open.** If all others shut down and start again behind a cut, the node cannot know it. That is part of [a known issue](../test/known-issues/detach-after-a-mirror-outage).
-
-**Test.** The case "leader stops last after one kill" of `TestDetachRefusesOnlyANodeThatMayLackUnmirroredWrites`, which had expected the detach to succeed.
+**Test.** The case "leader stops last after one kill" of `TestDetachRefusesUnlessEveryQuorumIncludesTheNode`.

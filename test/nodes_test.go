@@ -158,7 +158,8 @@ func runNodeRecipes(t *testing.T, firstExecutable string) {
 	}
 	first.editConfig(func(c *config.Config) { c.Nodes = config.Nodes{} })
 	first.expectFailure("rollcall node detach", "serve")
-	first.runCommand("node", "detach")
+	first.expectFailure("writes that no mirror has", "node", "detach")
+	first.runCommand("node", "detach", "--accept-loss")
 	first.restartServer()
 	first.waitForOutput("Before the nodes", "room", "show", privateRoomID, "--as", "alice")
 	first.addMember(call, "dave")
@@ -201,6 +202,7 @@ func TestServerWithoutPeersDetachesItsLastLeaderButNoKilledFollower(t *testing.T
 	leader.runCommand("user", "suspend", "@oscar:north.test")
 	followers[0].process.Kill()
 	leader.runCommand("user", "suspend", "@mallory:north.test")
+	leader.waitForOutput("Removed", "node", "remove", followers[0].readNodeAddress())
 	requireSuccess(t, followers[1].process.Stop())
 	requireSuccess(t, leader.process.Stop())
 	followers[0].expectFailure("writes that no mirror has", "node", "detach")
@@ -208,4 +210,25 @@ func TestServerWithoutPeersDetachesItsLastLeaderButNoKilledFollower(t *testing.T
 	leader.editConfig(func(c *config.Config) { c.Nodes = config.Nodes{} })
 	leader.restartServer()
 	leader.waitForOutput("@mallory:north.test", "user", "suspensions")
+}
+
+func (o *operator) readNodeAddress() string {
+	loaded, err := config.Load(o.resolvePath("rollcall.toml"))
+	requireSuccess(o.t, err)
+	return loaded.Nodes.Address
+}
+
+func TestDetachRefusesANodeThatMissedAMirrorOutage(t *testing.T) {
+	t.Parallel()
+	first, south := startTwoOperators(t, executable)
+	leader, followers := startThreeNodes(t, first)
+	survivor := followers[0]
+	leader.runCommand("user", "suspend", "@oscar:north.test")
+	requireSuccess(t, survivor.process.Stop())
+	requireSuccess(t, south.process.Stop())
+	leader.runCommand("user", "suspend", "@mallory:north.test")
+	leader.process.Kill()
+	followers[1].process.Kill()
+	requireSuccess(t, south.process.Start())
+	survivor.expectFailure("--accept-loss", "node", "detach")
 }

@@ -73,7 +73,7 @@ func (c *nodeRemoveCommand) Run(ctx context.Context, console *Console) error {
 
 type nodeDetachCommand struct {
 	configFlag
-	AcceptLoss bool `help:"Detach although the other nodes may have acknowledged writes that no mirror has."`
+	AcceptLoss bool `help:"Detach although the other nodes may have acknowledged writes that neither this node nor a mirror has."`
 }
 
 func (c *nodeDetachCommand) Run(console *Console) error {

@@ -94,7 +94,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 		batch.PutGroupState(encodeMessage(n.group))
 		n.compactLog(batch)
 		err := n.options.Store.Apply(batch)
-		if err == nil && slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }) {
+		if err == nil && slices.ContainsFunc(entries, isMemberChange) {
 			err = n.options.Store.Sync() // The guard waits for the stored members before any entry is applied again.
 		}
 		if err != nil {

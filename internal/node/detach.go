@@ -1,70 +1,81 @@
 package node
 
-// NodeState.may_lack_unmirrored_writes makes Detach refuse. A node can be killed at any time, so it stores that field
-// while its server acknowledges writes without a mirror, and clears it in a shutdown after which the others cannot commit.
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
 
-// SetLacksMirror sets whether the server is ready while no mirror is connected.
-func (l *Leadership) SetLacksMirror(lacksMirror bool) { l.lacksMirror.Store(lacksMirror) }
+	"go.etcd.io/raft/v3/raftpb"
 
-// trackUnmirroredWrites updates NodeState.may_lack_unmirrored_writes.
-func (n *Node) trackUnmirroredWrites() error {
-	mayLackWrites := n.log.state.MayLackUnmirroredWrites
-	switch isLeaderReady, lacksMirror := n.getLeaderReadiness(); {
-	case n.guard.isVerified && !n.canOthersCommit():
-		mayLackWrites = false
-	case lacksMirror:
-		mayLackWrites = true
-	case n.guard.isVerified && isLeaderReady && !n.isStopping:
-		mayLackWrites = false
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Detach makes the store of a stopped node that of a server with one node. It applies the whole log, since the other nodes
+// may have committed it. They may also have committed more, even if this node last knew itself as the leader, so the
+// server then restores the rest from its mirrors. The mirrors may lack it too, so without acceptsLoss Detach refuses
+// a store that fails checkComplete.
+func Detach(target *store.Store, acceptsLoss bool) error {
+	state, group, err := readState(target)
+	if err != nil {
+		return err
 	}
-	if mayLackWrites == n.log.state.MayLackUnmirroredWrites {
+	if group.Applied.Index == 0 {
+		return errors.New("the database does not belong to a node of a cluster")
+	}
+	var unapplied []*raftpb.Entry
+	if log := (&raftLog{store: target, state: state}); log.hasEntry(group.Applied) {
+		unapplied, err = log.Entries(group.Applied.Index+1, state.LastIndex+1, math.MaxUint64)
+	}
+	if err == nil && !acceptsLoss {
+		err = checkComplete(target, state, group, unapplied)
+	}
+	if err != nil {
+		return err
+	}
+	batch := target.NewBatch()
+	for _, entry := range unapplied {
+		if hasWrites(entry) {
+			if err := batch.AddEntry(entry.GetData()); err != nil {
+				return err
+			}
+		}
+	}
+	batch.DeleteNodeState()
+	batch.RequireRestore()
+	return errors.Join(target.Apply(batch), target.Sync())
+}
+
+// checkComplete returns nil only if the node's log has every committed entry, because every quorum includes the node. How the
+// node stopped proves nothing, since the others can start again without it. A change of the members needs its vote too, so
+// unapplied has the first one that group lacks.
+func checkComplete(target *store.Store, state *pb.NodeState, group *pb.GroupState, unapplied []*raftpb.Entry) error {
+	if _, err := target.DetectNodeCopy(); err != nil {
+		return err
+	}
+	hasCopyMark, err := target.HasNodeCopyMark()
+	if err != nil {
+		return err
+	}
+	voterCount, isVoter := 0, false
+	for _, member := range group.Members {
+		voterCount += countTrue(member.IsVoter)
+		isVoter = isVoter || member.IsVoter && member.NodeId == state.NodeId
+	}
+	var cause string
+	switch {
+	case !isVoter || slices.ContainsFunc(unapplied, isMemberChange):
+		cause = "stopped before a change of the nodes was complete"
+	case voterCount > 2:
+		cause = fmt.Sprintf("is one of %d, and the others can commit without it", voterCount)
+	case hasCopyMark:
+		cause = "has a copied data_directory, or has not caught up since an election with one"
+	default:
 		return nil
 	}
-	n.log.state.MayLackUnmirroredWrites = mayLackWrites
-	return n.saveLog(n.options.Store.NewBatch(), true)
+	return fmt.Errorf("node %s %s, so it may lack acknowledged writes that no mirror has; start all nodes, stop and `rollcall node remove` one at a time "+
+		"until two remain, then stop both and detach the leader; or pass --accept-loss if the other disks are lost", state.Address, cause)
 }
 
-func (n *Node) getLeaderReadiness() (isReady, lacksMirror bool) {
-	if l := n.getLeadership(); l != nil {
-		return *l.unreadyReason.Load() == "", l.lacksMirror.Load()
-	}
-	if p := n.findLeaderPeer(); p != nil {
-		return p.report.UnreadyReason == "", p.report.LacksMirror
-	}
-	return false, false
-}
-
-// canOthersCommit reports whether a quorum without this node may commit an entry that it lacks. A learner may become a voter at any time.
-func (n *Node) canOthersCommit() bool {
-	voterCount, learnerCount, countsShutdowns := 0, 0, n.isStopping && !n.mayBePartitioned()
-	for _, member := range n.group.Members {
-		switch {
-		case member.NodeId == n.log.state.NodeId || countsShutdowns && n.hasShutDown(n.peers[member.Address]):
-		case member.IsVoter:
-			voterCount++
-		default:
-			learnerCount++
-		}
-	}
-	return voterCount+learnerCount > (len(n.listVoters())+learnerCount)/2
-}
-
-// mayBePartitioned reports whether a member is silent without having shut down. One that did shut down may then have started
-// again without this node's knowledge.
-func (n *Node) mayBePartitioned() bool {
-	for _, member := range n.group.Members {
-		if p := n.peers[member.Address]; member.NodeId != n.log.state.NodeId && !n.hasShutDown(p) && (p == nil || !n.isReachable(p)) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasShutDown reports whether p, which may be nil, has announced its shutdown and stores no entry that this node lacks.
-// Silence alone may be a partition. A node that is stopping begins no Leadership, but still follows another node's.
-func (n *Node) hasShutDown(p *peer) bool {
-	if p == nil || !p.report.GetIsStopping() || p.report.Term > n.log.state.Term || p.report.LastEntry.GetIndex() > n.log.state.LastIndex {
-		return false
-	}
-	return !n.isReachable(p) || p.writer == nil || n.isGroupStopping() && !n.hearsLeader()
-}
+func isMemberChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }

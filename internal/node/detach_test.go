@@ -5,18 +5,31 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-func TestDetachRefusesOnlyANodeThatMayLackUnmirroredWrites(t *testing.T) {
+// requireDetach cuts the power of m, and checks whether Detach needs acceptsLoss.
+func (g *testGroup) requireDetach(m *machine, isRefused bool) {
+	m.cutPower()
+	opened, err := store.Open(store.Options{Directory: dataDirectory, FS: m.files})
+	requireNoError(g.t, err)
+	if err = Detach(opened, false); (err != nil) != isRefused {
+		g.t.Errorf("Detach returned %v, expected isRefused=%t", err, isRefused)
+	} else if isRefused {
+		requireNoError(g.t, Detach(opened, true))
+	}
+	requireNoError(g.t, opened.Close())
+}
+
+func TestDetachRefusesUnlessEveryQuorumIncludesTheNode(t *testing.T) {
 	// The indexes are of the leader, which is 0, and its followers. The steps run in the order of the fields.
 	for name, test := range map[string]struct {
-		nodeCount                              int
-		hasConnectedMirror                     bool
-		killed, stoppedInTurn, stoppedTogether []int
-		catchesUpWithMirror                    bool
-		detached                               int
-		isRefused                              bool
+		nodeCount                                       int
+		removed, killed, stoppedInTurn, stoppedTogether []int
+		detached                                        int
+		isRefused                                       bool
 	}{
 		"leader stops first":               {nodeCount: 3, stoppedInTurn: []int{0}, isRefused: true},
 		"leader is killed":                 {nodeCount: 3, killed: []int{0}, isRefused: true},
@@ -24,14 +37,17 @@ func TestDetachRefusesOnlyANodeThatMayLackUnmirroredWrites(t *testing.T) {
 		"follower is killed":               {nodeCount: 3, killed: []int{1}, detached: 1, isRefused: true},
 		"followers may be partitioned":     {nodeCount: 3, killed: []int{1, 2}, stoppedInTurn: []int{0}, isRefused: true},
 		"three of five nodes remain":       {nodeCount: 5, stoppedInTurn: []int{1, 0}, isRefused: true},
-		"leader stops last":                {nodeCount: 3, stoppedInTurn: []int{1, 2, 0}},
-		"leader stops second":              {nodeCount: 3, stoppedInTurn: []int{1, 0, 2}},
+		"leader stops last":                {nodeCount: 3, stoppedInTurn: []int{1, 2, 0}, isRefused: true},
+		"leader stops second":              {nodeCount: 3, stoppedInTurn: []int{1, 0, 2}, isRefused: true},
 		"leader stops last after one kill": {nodeCount: 3, killed: []int{1}, stoppedInTurn: []int{2, 0}, isRefused: true},
-		"all stop together":                {nodeCount: 3, stoppedTogether: []int{0, 1, 2}},
+		"all stop together":                {nodeCount: 3, stoppedTogether: []int{0, 1, 2}, isRefused: true},
 		"others lack a quorum":             {nodeCount: 2, stoppedInTurn: []int{0}},
 		"one of two nodes is killed":       {nodeCount: 2, killed: []int{1}, detached: 1},
-		"mirror is connected":              {nodeCount: 3, hasConnectedMirror: true, stoppedInTurn: []int{0}},
-		"leader has caught up":             {nodeCount: 3, stoppedInTurn: []int{0}, catchesUpWithMirror: true},
+		"leader after a removal":           {nodeCount: 3, removed: []int{1}},
+		"follower after a removal":         {nodeCount: 3, removed: []int{1}, detached: 2},
+		"removed node":                     {nodeCount: 3, removed: []int{1}, detached: 1, isRefused: true},
+		"two of five nodes are removed":    {nodeCount: 5, removed: []int{1, 2}, isRefused: true},
+		"three of five nodes are removed":  {nodeCount: 5, removed: []int{1, 2, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithGroup(t, test.nodeCount, func(g *testGroup, leader *machine, followers []*machine) {
@@ -45,8 +61,13 @@ func TestDetachRefusesOnlyANodeThatMayLackUnmirroredWrites(t *testing.T) {
 						machines[index].cutPower()
 					}
 				}
-				leader.getLeadership().SetLacksMirror(!test.hasConnectedMirror)
 				leader.commitRows("a")
+				for _, index := range test.removed {
+					address := machines[index].node.options.Address
+					stopMachines(index)
+					time.Sleep(2 * silenceTimeout)
+					requireNoError(g.t, leader.node.RemoveNode(g.t.Context(), address))
+				}
 				time.Sleep(time.Second)
 				for _, index := range test.killed {
 					machines[index].cutPower()
@@ -56,24 +77,33 @@ func TestDetachRefusesOnlyANodeThatMayLackUnmirroredWrites(t *testing.T) {
 				}
 				stopMachines(test.stoppedTogether...)
 				for index, m := range machines {
-					if !test.catchesUpWithMirror && !slices.Contains(slices.Concat(test.killed, test.stoppedInTurn, test.stoppedTogether), index) {
+					if !slices.Contains(slices.Concat(test.removed, test.killed, test.stoppedInTurn, test.stoppedTogether), index) {
 						m.cutPower()
 					}
 				}
 				// A start without the other nodes changes nothing.
-				detached := machines[test.detached]
-				detached.start()
+				machines[test.detached].start()
 				time.Sleep(2 * guardTimeout)
-				detached.cutPower()
-				opened, err := store.Open(store.Options{Directory: dataDirectory, FS: detached.files})
-				requireNoError(g.t, err)
-				if err = Detach(opened, false); (err != nil) != test.isRefused {
-					g.t.Errorf("Detach returned %v, expected isRefused=%t", err, test.isRefused)
-				} else if test.isRefused {
-					requireNoError(g.t, Detach(opened, true))
-				}
-				requireNoError(g.t, opened.Close())
+				g.requireDetach(machines[test.detached], test.isRefused)
 			})
 		})
 	}
+}
+
+func TestDetachRefusesOneOfTwoNodesWithAnUnappliedMemberChange(t *testing.T) {
+	runWithGroup(t, 2, func(g *testGroup, leader *machine, followers []*machine) {
+		followers[0].cutPower()
+		requireNoError(g.t, leader.node.call(g.t.Context(), func() error {
+			return leader.node.raft.ProposeConfChange(newMemberChange(raftpb.ConfChangeAddNode, drawID(), "node2:1"))
+		}))
+		time.Sleep(time.Second)
+		g.requireDetach(leader, true)
+	})
+}
+
+func TestDetachRefusesOneOfTwoNodesWithACopyMark(t *testing.T) {
+	runWithGroup(t, 2, func(g *testGroup, _ *machine, followers []*machine) {
+		requireNoError(g.t, followers[0].node.options.Store.MarkNodeCopy())
+		g.requireDetach(followers[0], true)
+	})
 }

@@ -6,11 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -211,37 +209,4 @@ func CheckDetached(source *store.Store) error {
 			ErrMisconfigured, state.Address)
 	}
 	return err
-}
-
-// Detach makes the store of a stopped node that of a server with one node. It applies the whole log, since the other nodes
-// may have committed it. They may also have committed more, even if this node last knew itself as the leader, so the
-// server then restores the rest from its mirrors. Without acceptsLoss, it refuses a store if that is known not to be enough.
-func Detach(target *store.Store, acceptsLoss bool) error {
-	state, group, err := readState(target)
-	if err != nil {
-		return err
-	}
-	if group.Applied.Index == 0 {
-		return errors.New("the database does not belong to a node of a cluster")
-	}
-	if state.MayLackUnmirroredWrites && !acceptsLoss {
-		return fmt.Errorf("node %s stopped while its server had no connected mirror, and did not see the other nodes shut down, so they may have acknowledged writes that no mirror has; "+
-			"start all nodes, stop the followers and then the leader with SIGTERM, and detach the leader, or pass --accept-loss if the other disks are lost", state.Address)
-	}
-	batch, log := target.NewBatch(), &raftLog{store: target, state: state}
-	var entries []*raftpb.Entry
-	if log.hasEntry(group.Applied) {
-		entries, err = log.Entries(group.Applied.Index+1, state.LastIndex+1, math.MaxUint64)
-	}
-	for _, entry := range entries {
-		if hasWrites(entry) {
-			err = errors.Join(err, batch.AddEntry(entry.GetData()))
-		}
-	}
-	if err != nil {
-		return err
-	}
-	batch.DeleteNodeState()
-	batch.RequireRestore()
-	return errors.Join(target.Apply(batch), target.Sync())
 }

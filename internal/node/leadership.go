@@ -35,9 +35,8 @@ type Leadership struct {
 	overlay *store.Overlay
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	// isVerified, lacksMirror and unreadyReason are set by the code that uses Store, and are sent in this node's reports.
+	// isVerified and unreadyReason are set by the code that uses Store, and are sent in this node's reports.
 	isVerified    atomic.Bool
-	lacksMirror   atomic.Bool
 	unreadyReason atomic.Pointer[string]
 
 	// Node.Run owns the fields below. The counts are of entries with writes, and of read indexes.

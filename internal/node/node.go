@@ -200,9 +200,6 @@ func (n *Node) runRound(first func() error) error {
 	if n.staged != nil {
 		defer func() { n.staged.Discard(); n.staged = nil }()
 	}
-	if err == nil && n.raft != nil {
-		err = n.trackUnmirroredWrites()
-	}
 	for err == nil && n.raft != nil && n.raft.HasReady() {
 		err = n.handleReady(n.raft.Ready())
 	}
@@ -246,10 +243,6 @@ func (n *Node) tick() error {
 		}
 		if err := n.advanceGuard(); err != nil {
 			return err
-		}
-		// No write may follow the exit of the first node, so that any node can be detached.
-		if n.getLeadership() != nil && n.isGroupStopping() {
-			n.resignLeadership()
 		}
 		if err := n.completeResignation(); err != nil {
 			return err

@@ -260,7 +260,7 @@ func TestDetachedNodeFoundsNewGroup(t *testing.T) {
 		if err := CheckDetached(opened); !errors.Is(err, ErrMisconfigured) {
 			g.t.Errorf("got %v for a node's store, expected ErrMisconfigured", err)
 		}
-		requireNoError(g.t, errors.Join(Detach(opened, false), CheckDetached(opened)))
+		requireNoError(g.t, errors.Join(Detach(opened, true), CheckDetached(opened)))
 		if needsRestore, err := opened.NeedsRestore(); !needsRestore {
 			g.t.Errorf("NeedsRestore is false with the error %v, expected true for a store that may lack committed entries", err)
 		}

@@ -185,7 +185,6 @@ func (n *Node) sendReports() {
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()
-		report.LacksMirror = l.lacksMirror.Load()
 	}
 	message := n.newMessage()
 	for _, p := range n.peers {

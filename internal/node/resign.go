@@ -50,24 +50,10 @@ func (n *Node) resignForProblem() bool {
 }
 
 func (n *Node) resignTo(successor *peer) {
-	n.resignLeadership()
-	n.raft.TransferLeader(successor.report.NodeId)
-}
-
-func (n *Node) resignLeadership() {
 	n.endLeadership()
 	n.endedTerm, n.endedAt = n.raft.BasicStatus().GetTerm(), n.now
 	n.publishLeader()
-}
-
-// isGroupStopping reports whether the group has several members, and all have announced their shutdown.
-func (n *Node) isGroupStopping() bool {
-	for _, member := range n.group.Members {
-		if p := n.peers[member.Address]; p != nil && !p.report.GetIsStopping() {
-			return false
-		}
-	}
-	return n.isStopping && len(n.group.Members) > 1
+	n.raft.TransferLeader(successor.report.NodeId)
 }
 
 // hasResigned reports whether the node is Raft's leader in a term in which it serves no more. It then sends no heartbeat, so

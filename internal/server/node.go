@@ -35,8 +35,6 @@ const (
 	minNodeCount = 3
 	// drainDuration, twice over, and the transfer of the leadership fit in the 10 s that service managers allow by default.
 	drainDuration = 3 * time.Second
-	// shutdownReportDelay lets nodes that stop together exchange their reports, and store the result.
-	shutdownReportDelay = 250 * time.Millisecond
 )
 
 var (
@@ -234,5 +232,4 @@ func (s *server) drainNode(ctx context.Context) {
 	for local.GetStatus().IsLeaderUnready && s.Clock.Now() < deadline && s.Clock.Sleep(ctx, relinkDelay) == nil {
 	}
 	s.edge.DrainConnections(ctx, drainDuration, errDraining)
-	_ = s.Clock.Sleep(ctx, shutdownReportDelay) // Without the reports, node.Detach refuses.
 }

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -32,7 +31,6 @@ func (s *server) probeCore(ctx context.Context) {
 			startedAt := s.nodes.probes.beginOperation()
 			reason := describeError(current.engine.CheckReady())
 			s.nodes.probes.endOperation(startedAt)
-			current.leadership.SetLacksMirror(reason == "" && !slices.ContainsFunc(current.mirror.ListMirrors(), (*pb.MirrorStatus).GetIsConnected))
 			current.leadership.SetUnreadyReason(reason)
 		}
 	}

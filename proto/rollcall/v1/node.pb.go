@@ -304,9 +304,7 @@ type NodeReport struct {
 	// The latest purge request that the node has applied, if it has also served it. Version 0.2 sends none.
 	ServedPurgeRequest []byte `protobuf:"bytes,40,opt,name=served_purge_request,json=servedPurgeRequest,proto3" json:"served_purge_request,omitempty"`
 	// The node has served the purge requests of all entries up to this one. It may have served later ones too.
-	PurgedEntry *LogPosition `protobuf:"bytes,45,opt,name=purged_entry,json=purgedEntry,proto3" json:"purged_entry,omitempty"`
-	// Set by a leader that is ready while no mirror is connected. Version 0.2 never sets it.
-	LacksMirror   bool `protobuf:"varint,50,opt,name=lacks_mirror,json=lacksMirror,proto3" json:"lacks_mirror,omitempty"`
+	PurgedEntry   *LogPosition `protobuf:"bytes,45,opt,name=purged_entry,json=purgedEntry,proto3" json:"purged_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,13 +472,6 @@ func (x *NodeReport) GetPurgedEntry() *LogPosition {
 	return nil
 }
 
-func (x *NodeReport) GetLacksMirror() bool {
-	if x != nil {
-		return x.LacksMirror
-	}
-	return false
-}
-
 // NodeState is what a node stores of itself.
 type NodeState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -501,11 +492,9 @@ type NodeState struct {
 	// The log has outranked another branch, which may have continued in this node's term.
 	HasOutrankedBranch bool `protobuf:"varint,11,opt,name=has_outranked_branch,json=hasOutrankedBranch,proto3" json:"has_outranked_branch,omitempty"`
 	// The nodes.device_url that each other node last reported, by its nodes.address.
-	DeviceUrls map[string]string `protobuf:"bytes,12,rep,name=device_urls,json=deviceUrls,proto3" json:"device_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The server had no connected mirror when the node last knew, and the other nodes could commit without it.
-	MayLackUnmirroredWrites bool `protobuf:"varint,13,opt,name=may_lack_unmirrored_writes,json=mayLackUnmirroredWrites,proto3" json:"may_lack_unmirrored_writes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	DeviceUrls    map[string]string `protobuf:"bytes,12,rep,name=device_urls,json=deviceUrls,proto3" json:"device_urls,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeState) Reset() {
@@ -620,13 +609,6 @@ func (x *NodeState) GetDeviceUrls() map[string]string {
 		return x.DeviceUrls
 	}
 	return nil
-}
-
-func (x *NodeState) GetMayLackUnmirroredWrites() bool {
-	if x != nil {
-		return x.MayLackUnmirroredWrites
-	}
-	return false
 }
 
 // GroupState is the part of the replicated state that describes the group.
@@ -962,7 +944,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8e\x06\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf1\x05\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -989,8 +971,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
 	"termStarts\x120\n" +
 	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\x12;\n" +
-	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\x12!\n" +
-	"\flacks_mirror\x182 \x01(\bR\vlacksMirror\"\xb5\x04\n" +
+	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntryJ\x04\b2\x103\"\xfe\x03\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -1009,11 +990,10 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	" \x01(\x04R\tlastIndex\x120\n" +
 	"\x14has_outranked_branch\x18\v \x01(\bR\x12hasOutrankedBranch\x12G\n" +
 	"\vdevice_urls\x18\f \x03(\v2&.rollcall.v1.NodeState.DeviceUrlsEntryR\n" +
-	"deviceUrls\x12;\n" +
-	"\x1amay_lack_unmirrored_writes\x18\r \x01(\bR\x17mayLackUnmirroredWrites\x1a=\n" +
+	"deviceUrls\x1a=\n" +
 	"\x0fDeviceUrlsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa5\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\r\x10\x0e\"\xa5\x01\n" +
 	"\n" +
 	"GroupState\x122\n" +
 	"\aapplied\x18\x01 \x01(\v2\x18.rollcall.v1.LogPositionR\aapplied\x122\n" +
