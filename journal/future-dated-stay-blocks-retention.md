@@ -14,7 +14,6 @@ mirror's clock has checked, and only such an event expires ahead of an earlier o
 
 **Cost.** The sweep also reads the streams that have nothing expired. A call event has 3 more bytes, which release 0.2 ignores.
 
-**Open.** An unmarked stay is still deleted [late after a clock that was ahead](../test/known-issues/future-dated-stay-blocks-retention), and
-[early if nothing unexpired precedes it](../test/known-issues/backdated-stay-expires-early).
+Each server now also [checks an unmarked date at its arrival](unconfirmed-dates-checked-at-arrival.md).
 
 **Tests.** `TestFutureDatedStayDelaysNoLaterStaysExpiry`, `TestBackdatedStayIsKeptWhileTheConfirmedTimeLags` and `TestUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod`.

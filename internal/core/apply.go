@@ -100,6 +100,7 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 		return nil, err
 	}
 	e.applyEvent(r, signed, fromLocal)
+	e.checkEventDate(signed, true)
 	e.replication.PushEvent(r.Room, signed)
 	return signed, nil
 }
@@ -159,6 +160,8 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 			r.control.ObserveEvent(received)
 		} else if received.Stream.Origin == e.options.ServerName && received.Stream.Class == event.ClassControl {
 			r.restoreSource = o
+		} else {
+			e.checkEventDate(received, lane != federation.LaneHistory && o.IsBeyondStated(received))
 		}
 		return isNew
 	})

@@ -107,3 +107,62 @@ func verifyExpiryAfterFutureDatedStay(t *testing.T, hasPeerClock bool) {
 		f.expectCallEventCounts(roomID, b.getUserID("future"), map[string]int{"a": 2})
 	})
 }
+
+func TestFutureDatedStayDelaysNoUnconfirmedStaysExpiry(t *testing.T) {
+	verifyExpiryAfterFutureDatedStay(t, false)
+}
+
+func TestFirstUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod(t *testing.T) {
+	const period = 8 * time.Minute
+	runFederation(t, abc[:2], func(f *testFederation) {
+		// Without a worker, b dates its events as release 0.2 does.
+		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
+		a.retentionPeriod, b.clock = new(period), wallClock
+		a.restart()
+		b.restart()
+		time.Sleep(3 * time.Second)
+		roomID := f.shareRoom("b", "a")
+		wallClock.offsetNs.Store(int64(-2 * period))
+		b.visitCall("backdated", roomID)
+		time.Sleep(period / 2)
+		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 2})
+	})
+}
+
+func TestServerWithoutPeersKeepsItsBackdatedStayForOnePeriod(t *testing.T) {
+	const period = 8 * time.Minute
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, wallClock := f.servers["a"], &adjustableWallClock{Clock: f.clock}
+		a.retentionPeriod, a.clock = new(period), wallClock
+		a.restart()
+		time.Sleep(3 * time.Second)
+		roomID := f.shareRoom("a")
+		wallClock.offsetNs.Store(int64(-2 * period))
+		a.visitCall("backdated", roomID)
+		time.Sleep(period - period/8)
+		f.expectCallEventCounts(roomID, a.getUserID("backdated"), map[string]int{"a": 2})
+		time.Sleep(period / 4)
+		f.expectCallEventCounts(roomID, a.getUserID("backdated"), map[string]int{"a": 0})
+	})
+}
+
+func TestFetchedBackdatedStayLastsAsLongAsAnEarlierPushedOne(t *testing.T) {
+	const period = 8 * time.Minute
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
+		a.retentionPeriod, b.clock = new(period), wallClock
+		a.restart()
+		b.restart()
+		time.Sleep(3 * time.Second)
+		roomID := f.shareRoom("b", "a")
+		wallClock.offsetNs.Store(int64(-2 * period))
+		b.visitCall("pushed", roomID)
+		a.crash()
+		b.visitCall("fetched", roomID)
+		a.start()
+		time.Sleep(period / 2)
+		f.expectCallEventCounts(roomID, b.getUserID("fetched"), map[string]int{"a": 2})
+		time.Sleep(period)
+		f.expectCallEventCounts(roomID, b.getUserID("fetched"), map[string]int{"a": 0})
+	})
+}

@@ -45,12 +45,14 @@ type ConfirmedClock struct {
 	queryDelay      time.Duration
 }
 
-// loadReference sets storedReference, unless no peer has ever answered.
+// loadReference sets storedReference. It confirms nothing if no peer has ever answered.
 func (c *ConfirmedClock) loadReference(now clock.Time, source *store.Store) error {
 	stored, err := source.ReadReferenceTime()
-	if err == nil {
-		c.storedReference = TimeReference{counted: stored, countedAt: now}
+	if err != nil {
+		return err
 	}
+	counted, err := source.ReadConfirmedTime()
+	c.storedReference = TimeReference{counted: stored, countedAt: now, ownCount: counted, ownCountAt: now}
 	return err
 }
 
@@ -131,12 +133,21 @@ type TimeReference struct {
 	isAwaitingPeer bool
 	// isConfirmed is set once a peer has answered in this run. A server without peers sets neither field.
 	isConfirmed bool
+	// ownCount is the counted time of the ConfirmedClock at ownCountAt. No peer may have confirmed it, so it dates no event.
+	ownCount   time.Time
+	ownCountAt clock.Time
 }
+
+func (c *ConfirmedClock) hasPeers() bool { return c.HasPeers != nil && c.HasPeers() }
 
 func (c *ConfirmedClock) getReference() TimeReference {
 	stored := c.storedReference
-	stored.isAwaitingPeer = c.HasPeers != nil && c.HasPeers()
-	return cmp.Or(c.reference, stored)
+	stored.isAwaitingPeer = c.hasPeers()
+	reference := cmp.Or(c.reference, stored)
+	if !c.counted.IsZero() {
+		reference.ownCount, reference.ownCountAt = c.counted, c.countedAt
+	}
+	return reference
 }
 
 // dateArrivals must follow each advance, so that no sweep sees a step of the time that the arrivals lack.
@@ -157,4 +168,13 @@ func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
 	if confirmed, isKnown := r.getTimeAt(now); isKnown && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
 		body.ConfirmedAtMs = confirmed.UnixMilli()
 	}
+}
+
+// CompareDate compares the dates in body, a call event, with the latest of this server's clocks. isFutureDated is false
+// until a mirror has answered, because all of those clocks may be behind.
+func (r TimeReference) CompareDate(body *pb.Event, now clock.Time, wall time.Time) (isBackdated, isFutureDated bool) {
+	stated, _ := r.getTimeAt(now)
+	presentMs := max(wall.UnixMilli(), stated.UnixMilli(), r.ownCount.Add(now.Sub(r.ownCountAt)).UnixMilli())
+	isBackdated = max(body.CreatedAtMs, body.ConfirmedAtMs) < presentMs-maxClockDifference.Milliseconds()
+	return isBackdated, !r.isAwaitingPeer && body.CreatedAtMs > presentMs+maxClockDifference.Milliseconds()
 }

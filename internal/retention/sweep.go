@@ -9,6 +9,7 @@ package retention
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"slices"
 	"time"
 
@@ -70,6 +71,8 @@ type sweep struct {
 	now    time.Time
 	// expiredBeforeMs is zero unless this pass applies the retention period.
 	expiredBeforeMs int64
+	// arrivedBeforeMs is expiredBeforeMs for the times of arrival.
+	arrivedBeforeMs int64
 	// maxConfirmedAtMs is the latest ConfirmedAtMs that counts, so that a mirror's wrong clock cannot end retention.
 	maxConfirmedAtMs int64
 	// maxPresentMs is the latest date that is not in the future. Unlike now, it includes an unconfirmed downtime.
@@ -137,7 +140,7 @@ func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, 
 
 func (s *sweep) run(ctx context.Context) error {
 	if s.expiredBeforeMs != 0 {
-		if err := s.store.ExpireArrivals(s.expiredBeforeMs, s.maxConfirmedAtMs); err != nil {
+		if err := errors.Join(s.store.ExpireArrivals(s.arrivedBeforeMs, s.maxConfirmedAtMs), s.store.ExpireFutureDates(s.expiredBeforeMs)); err != nil {
 			return err
 		}
 	}
@@ -179,13 +182,26 @@ func (s *sweep) isExpired(candidate *event.Event) bool {
 	return s.expiredBeforeMs != 0 && s.getPeriodStartMs(candidate) < s.expiredBeforeMs
 }
 
-// isRecentArrival reports whether candidate has an unconfirmed date, and has been stored for less than the period.
+// isRecentArrival reports whether candidate has a recorded arrival, and has been stored for less than the period.
 func (s *sweep) isRecentArrival(candidate *event.Event) bool {
-	if !candidate.Body.IsDateUnconfirmed {
+	if candidate.Body.IsDateConfirmed {
 		return false
 	}
 	isRecent, err := s.store.HasArrival(candidate.ID)
 	return isRecent || err != nil // The error has failed the store.
+}
+
+// isKnownRecent reports whether candidate shows that the later events of its stream are within the period. A date that is
+// in the future, or was at its arrival, shows nothing.
+func (s *sweep) isKnownRecent(candidate *event.Event) bool {
+	if s.isRecentArrival(candidate) {
+		return true
+	}
+	if s.isExpired(candidate) || s.getPeriodStartMs(candidate) > s.maxPresentMs {
+		return false
+	}
+	wasFutureDated, _ := s.store.HasFutureDate(candidate.ID) // An error has failed the store.
+	return !wasFutureDated
 }
 
 // sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
@@ -194,9 +210,9 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	hasRecentEvent := map[event.Stream]bool{}
 	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
 		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned)
-		// An event is no older than those before it, which outweighs a date that no peer has confirmed. A date in the future shows nothing.
-		if !isExpired && s.getPeriodStartMs(scanned) <= s.maxPresentMs {
-			hasRecentEvent[scanned.Stream] = true
+		// An event is no older than those before it, which outweighs a date that no peer has confirmed.
+		if s.expiredBeforeMs != 0 && !hasRecentEvent[scanned.Stream] {
+			hasRecentEvent[scanned.Stream] = s.isKnownRecent(scanned)
 		}
 		isExpired = isExpired && (scanned.Body.IsDateConfirmed || !hasRecentEvent[scanned.Stream])
 		if (isErased || isExpired) && staysByID[scanned.MembershipID] == nil {

@@ -218,6 +218,10 @@ func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error)
 	sweptAt, err := w.Store.ReadSweepTime()
 	if s.now.Sub(sweptAt).Abs() >= w.getCycleInterval() {
 		s.expiredBeforeMs = s.now.Add(-w.Period).UnixMilli()
+		s.arrivedBeforeMs = s.expiredBeforeMs
+		if !w.ConfirmedClock.hasPeers() { // Nothing corrects a counted time that is ahead, and it has dated the arrivals.
+			s.arrivedBeforeMs = w.ConfirmedClock.counted.Add(-w.Period).UnixMilli()
+		}
 		presentMs := max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli())
 		s.maxPresentMs, s.maxConfirmedAtMs = presentMs+maxClockDifference.Milliseconds(), presentMs+w.Period.Milliseconds()
 	}

@@ -12,6 +12,7 @@ const (
 	arrivalTimePrefix        = "h/time/"
 	undatedArrivalPrefix     = "h/undated/"
 	provisionalArrivalPrefix = "h/provisional/"
+	futureDatePrefix         = "h/future/"
 
 	arrivalBatchLength = 4096
 )
@@ -21,6 +22,27 @@ func encodeArrivalKey(prefix string, id event.ID) string { return prefix + strin
 // PutArrival records an event for DateArrivals.
 func (b *Batch) PutArrival(id event.ID) {
 	b.putRow([]byte(encodeArrivalKey(undatedArrivalPrefix, id)), nil)
+}
+
+// PutFutureDate records that an event's date, createdAtMs, was in the future at its arrival.
+func (b *Batch) PutFutureDate(id event.ID, createdAtMs int64) {
+	b.putTime(encodeArrivalKey(futureDatePrefix, id), time.UnixMilli(createdAtMs))
+}
+
+// HasFutureDate reports whether an event of PutFutureDate has yet to be deleted by ExpireFutureDates.
+func (s *Store) HasFutureDate(id event.ID) (bool, error) {
+	value, err := s.getRow([]byte(encodeArrivalKey(futureDatePrefix, id)))
+	return value != nil, err
+}
+
+// ExpireFutureDates deletes the rows of PutFutureDate whose date precedes firstMs.
+func (s *Store) ExpireFutureDates(firstMs int64) error {
+	return s.updateArrivals(futureDatePrefix, func(batch *Batch, suffix string, timeMs int64) bool {
+		if timeMs < firstMs {
+			batch.deleteRow([]byte(futureDatePrefix + suffix))
+		}
+		return timeMs < firstMs
+	})
 }
 
 // DateArrivals gives the time now to each arrival that has none. Unless isConfirmed, that time is provisional. The next
