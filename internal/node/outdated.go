@@ -1,11 +1,13 @@
 package node
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -19,7 +21,17 @@ const OutdatedProblem = "it can neither lead nor restart until it is upgraded, b
 
 // isOutdated reports whether the release of p, which may be nil, would fail on the store's rooms once it is elected.
 func (n *Node) isOutdated(p *peer) bool {
-	return p != nil && p.report.GetRoomVersion() < event.LatestRoomVersion && n.options.Store.ReadHasLatestRooms()
+	return p != nil && p.report.GetRoomVersion() < event.LatestRoomVersion && (n.options.Store.ReadHasLatestRooms() || n.hasUnappliedLatestRooms())
+}
+
+// hasUnappliedLatestRooms reports whether the next leader would commit the first room of event.LatestRoomVersion. This node may get
+// that entry only from an outdated leader, but it stores it before it acknowledges the entry of that leader's term.
+func (n *Node) hasUnappliedLatestRooms() bool {
+	if n.leadership != nil || n.findLeaderPeer() != nil {
+		return false // Only an election needs the result, and the status would read the log at each tick.
+	}
+	entries, _ := n.log.Entries(n.group.Applied.Index+1, n.log.state.LastIndex+1, math.MaxUint64) // A read error fails the store.
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return hasWrites(entry) && store.AddsLatestRooms(entry.GetData()) })
 }
 
 // isAheadOfUpgradedNodes reports whether entry is beyond the logs of this node and of each reachable voter that can lead.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 const (
@@ -77,6 +78,19 @@ func (s *Store) ReadHasLatestRooms() bool {
 		s.hasReadFormat.Store(true)
 	}
 	return s.hasLatestRooms.Load()
+}
+
+// AddsLatestRooms reports whether entry, from Overlay.TakeEntries, makes HasLatestRooms true once it is applied.
+func AddsLatestRooms(entry []byte) bool {
+	for reader := batchrepr.Read(entry); ; {
+		_, key, value, hasWrite, _ := reader.Next() // Batch.AddEntry returns the error.
+		if !hasWrite {
+			return false
+		}
+		if string(key) == formatVersionKey && string(value) == strconv.Itoa(latestRoomsFormatVersion) {
+			return true
+		}
+	}
 }
 
 // raiseFormat makes the store's format version at least version, which is above FormatVersion.
