@@ -15,6 +15,6 @@ Clearing the room at such an end was rejected, because a client could let its le
 **Cost.** Other rejoins with an expired token need a new connection and token. They include those of SDK 0.1, which names no previous membership.
 
 **Later.** A suspension that began and ended within those 60 s, while the device had no membership, left the exemption in place. A suspension or revocation now closes such connections with a retryable error,
-so a lobby of that user reconnects once. It misses a connection whose node has no link to the leader at that moment, which keeps its 60 s.
+so a lobby of that user reconnects once. That [missed a node without a link](missed-denial-keeps-a-rejoin.md).
 
 **Test.** `TestRejoinContinuesOnlyALiveOrJustExpiredMembership` in `edge`, `TestLiftedDenialForbidsARejoinWithAnExpiredToken` in `simulation`, and `TestJoinChecksTheTokenOfItsConnection` in `gateway`.

@@ -52,3 +52,21 @@ func TestRejoinContinuesOnlyALiveOrJustExpiredMembership(t *testing.T) {
 		})
 	}
 }
+
+func TestRejoinContinuesAMembershipOnlyOnTheLinkThatAttachedIt(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		d, a := c.addDevice("a"), c.servers["a"]
+		requireResult := func(step string, expected bool) {
+			join := &pb.Join{RoomId: testRoomID, IsRejoin: true, PreviousPublicKey: d.entry.Content.PublicKey}
+			if actual := d.session.ContinuesMembership(join); actual != expected {
+				c.Errorf("%s: ContinuesMembership returned %t, expected %t", step, actual, expected)
+			}
+		}
+		a.link.Close(errNoCore)
+		requireResult("without a link", false)
+		a.connectCore()
+		requireResult("before the new core's answer", false)
+		a.applyBatch(&pb.CoreBatch{Outputs: []*pb.SessionOutput{d.newAttachment(0)}})
+		requireResult("after the new core's attachment", true)
+	})
+}

@@ -45,13 +45,15 @@ type session struct {
 
 	// mutex guards the fields below, and orders the writes to connection.
 	mutex sync.Mutex
-	// link is the one on which the core knows this session.
-	link *Link
+	// link is the one on which the core knows this session, and attachedLink that of the last Attachment.
+	link, attachedLink *Link
 	// outbox is set from an Attachment to the next Detachment. attachedJoin is the Join that the Attachment answered.
 	outbox       *outbox
 	attachedJoin *pb.Join
 	// rejoinDeadline ends the time in which a rejoin continues the membership of attachedJoin. It is unlimited until a detachment.
 	rejoinDeadline clock.Time
+	// expiredTokenJoin is the last Join that needed ContinuesMembership.
+	expiredTokenJoin *pb.Join
 	// isJoining is set from a Join to the core's answer, and isResuming with it if that Join is a resume.
 	isJoining, isResuming bool
 	// join is the last Join, and pendingRequestIDs the requests that the core has yet to answer.
@@ -87,7 +89,7 @@ func (s *session) ensureLink() *Link {
 // being refused. A device that has stopped reading would miss a refusal, and its keep-alives count only once a
 // core has its Join (P6). The caller must hold s.mutex.
 func (s *session) hasTransferableJoin() bool {
-	return s.isJoining && s.outbox == nil && s.edge.options.HasOtherEdges
+	return s.isJoining && s.outbox == nil && s.edge.options.HasOtherEdges && !s.hasExpiredToken(s.join)
 }
 
 // createResume returns the Join that the attached device would have written with its last keep-alive, except for its age_ms.
@@ -220,7 +222,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	link := s.ensureLink()
-	if link == nil && (request.GetJoin() == nil || s.outbox != nil || !s.edge.options.HasOtherEdges) {
+	if link == nil && (request.GetJoin() == nil || s.outbox != nil || !s.edge.options.HasOtherEdges) || link != s.attachedLink && s.hasExpiredToken(request) {
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
@@ -321,6 +323,7 @@ func (s *session) failRequests(cause error) {
 func (s *session) attachOutbox(attachment *pb.Attachment) {
 	r, now := s.edge.ensureRoom(attachment.RoomId), s.edge.options.Clock.Now()
 	s.mutex.Lock()
+	s.attachedLink = s.link
 	// An answer to an earlier Join is followed by that of the last one.
 	if s.isClosed || s.outbox != nil || s.join.GetRequestId() != attachment.RequestId || s.join == nil {
 		s.mutex.Unlock()
