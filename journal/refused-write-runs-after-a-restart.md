@@ -8,6 +8,6 @@
 
 **Fix.** That change is reverted. Only a durable record of the refusal can tell a second copy from a new request.
 
-**Cost.** A suspended user's refused writes again add log records and take slots for request IDs, within that user's request rate.
+**Cost.** A suspended user's refused writes again add log records and take slots for request IDs, up to [a bound](suspended-writes-grow-the-log.md).
 
 **Test.** `TestWriteRefusedForASuspensionStaysRefusedAfterARestart` in `core`.

@@ -151,6 +151,8 @@ type Engine struct {
 	timeReference atomic.Pointer[retention.TimeReference]
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
 	roomCountBounds map[string]int
+	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
+	suspendedWriteCounts map[string]int
 
 	nextUnloadAt clock.Time
 	// retainedRoomCount is the rooms that the last unloading during the replay has left.
@@ -183,6 +185,8 @@ func New(options Options) (*Engine, error) {
 		revokedUnitCounts: make(map[store.RoomHash]int),
 		loads:             make(map[string]*roomLoad),
 		waiting:           make(map[string][]func()),
+
+		suspendedWriteCounts: make(map[string]int),
 	}
 	e.pipeline = e.newPipeline()
 	e.graphs = e.newGraphPool()

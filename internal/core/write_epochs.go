@@ -3,19 +3,57 @@ package core
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// maxSuspendedWriteCount bounds the writes of a suspended user that add to the log and evict others' values from the store.
+const maxSuspendedWriteCount = 100
+
 // admitWrite refuses the API write of ctx if it is superseded or a duplicate. It must run in the turn that executes the
 // write, so that no later write runs in between, and the epoch is durable whenever the write is.
 func (e *Engine) admitWrite(ctx context.Context) error {
+	if userID := writeepoch.GetUserID(ctx); userID != "" {
+		if denial := e.requestHooks.CheckAccess(userID, ""); denial != nil {
+			return e.admitSuspendedWrite(ctx, userID, denial)
+		}
+		delete(e.suspendedWriteCounts, userID)
+	}
 	err := writeepoch.AdmitAttempt(ctx, e.raiseWriteValue)
 	return cmp.Or(e.err, err)
+}
+
+// admitSuspendedWrite is admitWrite for a suspended user. A final refusal needs a record, without which a second copy of the
+// write could run after a reinstatement. So a write beyond maxSuspendedWriteCount gets RATE_LIMITED, which promises nothing.
+func (e *Engine) admitSuspendedWrite(ctx context.Context, userID string, denial error) error {
+	mayRecord, hasNewValue := e.suspendedWriteCounts[userID] < maxSuspendedWriteCount, false
+	err := writeepoch.AdmitAttempt(ctx, func(digest writeepoch.Digest, value uint64) (previous uint64) {
+		if mayRecord {
+			previous = e.raiseWriteValue(digest, value)
+		} else {
+			previous = e.readWriteValue(digest)
+		}
+		hasNewValue = hasNewValue || value > previous
+		return previous
+	})
+	if hasNewValue && mayRecord {
+		e.suspendedWriteCounts[userID]++
+	} else if hasNewValue {
+		err = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Minute, "%v, and has since sent over %d changes", denial, maxSuspendedWriteCount)
+	}
+	return cmp.Or(e.err, err)
+}
+
+func (e *Engine) readWriteValue(digest writeepoch.Digest) uint64 {
+	value, err := e.getStore().ReadWriteValue(digest[:])
+	e.checkStore(err)
+	return value
 }
 
 // RefuseSupersededWrite returns the refusal of the API write of ctx, whose epoch is stale. That is

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/url"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
@@ -177,5 +179,32 @@ func TestWriteRefusedForASuspensionStaysRefusedAfterARestart(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		r.expectRenameResult(t, r.roomID, "epoch=0&request=1", writeepoch.ErrSuperseded)
 		r.expectRenameResult(t, r.roomID, "epoch=1&request=2", writeepoch.ErrDuplicate)
+	})
+}
+
+func TestSuspendedUserGetsABoundedNumberOfRecords(t *testing.T) {
+	const expectedRecordCount = 100
+	runModeratedRoom(t, func(r moderatedRoom) {
+		epoch := uint64(0)
+		for range 2 {
+			r.expectRenameResult(t, r.roomID, fmt.Sprintf("epoch=%d&request=executed%[1]d", epoch), nil)
+			firstEpoch := epoch
+			r.setAccess("@owner:a", true)
+			for index := range 3 * expectedRecordCount {
+				epoch++
+				ctx := newWriteContext(fmt.Sprintf("epoch=%d&request=%[1]d", epoch))
+				_, err := r.engine.SetRoomName(ctx, r.roomID, "@owner:a", "name")
+				isRecorded := must(r.engine.options.Store.ReadWriteValue(writeepoch.GetEpoch(ctx).Digest)) == epoch
+				if err == nil || apierror.IsFinal(err) != isRecorded || isRecorded != (index < expectedRecordCount) {
+					t.Fatalf("write %d of the suspended user returned %v, and isRecorded is %t", index, err, isRecorded)
+				}
+			}
+			r.expectRenameResult(t, r.roomID, fmt.Sprintf("epoch=%d&request=executed%[1]d", firstEpoch), writeepoch.ErrDuplicate)
+			storedEpoch := newWriteContext(fmt.Sprint("epoch=", firstEpoch+expectedRecordCount))
+			if _, err := r.engine.SetRoomName(storedEpoch, r.roomID, "@owner:a", "name"); !apierror.IsFinal(err) {
+				t.Errorf("a write that needs no record returned %v, expected a final refusal", err)
+			}
+			r.setAccess("@owner:a", false)
+		}
 	})
 }

@@ -83,6 +83,8 @@ type Write struct {
 	client, request Digest
 	// The write raises its client's epoch to epoch, and is superseded by one above epoch + margin.
 	epoch, margin uint64
+	// userID is empty for a write of the operator.
+	userID string
 }
 
 // ParseWrite decodes the query of a write by userID.
@@ -105,10 +107,11 @@ func ParseWrite(userID string, query url.Values) (Write, error) {
 }
 
 func newWrite(userID, clientID, requestID string, epoch uint64) Write {
+	write := Write{epoch: epoch, userID: userID}
 	if len(clientID) >= minSharedIDLength {
 		userID = "" // One program may hold the tokens of several users.
 	}
-	write := Write{client: sha256.Sum256(fmt.Appendf(nil, "%q%q", userID, clientID)), epoch: epoch}
+	write.client = sha256.Sum256(fmt.Appendf(nil, "%q%q", userID, clientID))
 	if requestID != "" {
 		write.request = sha256.Sum256(fmt.Appendf(nil, "%q%q%q", userID, clientID, requestID))
 	}
@@ -145,6 +148,14 @@ type writeKey struct{}
 // WithWrite returns a context that carries write to AdmitAttempt.
 func WithWrite(ctx context.Context, write Write) context.Context {
 	return context.WithValue(ctx, writeKey{}, &write)
+}
+
+// GetUserID returns the user of the write of ctx, or "" if it is the operator's or states no epoch.
+func GetUserID(ctx context.Context) string {
+	if write, hasWrite := ctx.Value(writeKey{}).(*Write); hasWrite {
+		return write.userID
+	}
+	return ""
 }
 
 // GetEpoch returns the client of the write of ctx and the last epoch that does not supersede it, or nil if it states none.
