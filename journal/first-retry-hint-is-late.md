@@ -9,7 +9,7 @@
 **Fix.** A handshake that has waited 3 s yields to later ones. The rate of admissions is the same, and the others get their notice after 7 s as before.
 
 **Rejected.** A shorter wait: the SDKs of release 0.2 back off only after 5.5 s. No admission after 3 s: a burst of joins, or of resumes without a mark, would leave capacity unused.
-So a dial is still admitted late if no other has arrived in the last 3 s. That [stays open](../test/known-issues/late-retry-hint-after-a-burst).
+So a dial was still admitted late if no other had arrived in the last 3 s, until [a later fix](late-retry-hint-after-a-burst.md).
 
 **Test.** `TestJoinerHasARosterOrARetryHintInTime`.
 

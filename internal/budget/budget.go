@@ -10,6 +10,7 @@ package budget
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"sort"
 	"sync"
@@ -63,6 +64,8 @@ const (
 	// maxPromptHandshakeWait is the wait after which a Handshake yields to later ones. P5: a joiner needs up to five round
 	// trips and two writes more for its roster or its retry hint, whereas a refused handshake is a hint itself.
 	maxPromptHandshakeWait = 3 * time.Second
+	// maxHandshakeWait is the wait after which those round trips can exceed P5's 10 s, so that a Handshake is refused at its turn.
+	maxHandshakeWait = 4500 * time.Millisecond
 	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn. Both are
 	// multiplied by the rate.
 	burstDuration   = 20 * time.Millisecond
@@ -175,16 +178,29 @@ type waiter struct {
 
 func (w waiter) Run() { close(w.admitted) }
 
-// Wait returns when it is the caller's turn, or with the error of ctx.
+var errLateHandshake = fmt.Errorf("the handshake has waited for over %v: %w", maxHandshakeWait, context.DeadlineExceeded)
+
+// Wait returns when it is the caller's turn, or with the error of ctx. For a Handshake whose turn comes too late, it returns
+// an error that wraps context.DeadlineExceeded.
 func (b *Budget) Wait(ctx context.Context, class Class, cost int) error {
-	waiting := waiter{ctx: ctx, admitted: make(chan struct{})}
-	b.Submit(class, cost, waiting, b.options.Clock.Now())
+	waiting, queuedAt := waiter{ctx: ctx, admitted: make(chan struct{})}, b.options.Clock.Now()
+	b.Submit(class, cost, waiting, queuedAt)
 	select {
 	case <-waiting.admitted:
+		// P6: the handshake may be an absent device's, whose grace period could end before its redial.
+		if class == Handshake && b.options.Clock.Now().Sub(queuedAt) > maxHandshakeWait && !b.hasAbsentDevices() {
+			return errLateHandshake
+		}
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (b *Budget) hasAbsentDevices() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.absentCount > 0
 }
 
 func (b *Budget) refill(now clock.Time) {

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -313,4 +314,26 @@ func TestSlowTasksRunOnSeveralThreads(t *testing.T) {
 		}
 		time.Sleep(taskCount * taskDuration)
 	})
+}
+
+func TestLateHandshakeIsRefusedUnlessADeviceIsAbsent(t *testing.T) {
+	for _, test := range []struct {
+		class                    Class
+		queuedCount, absentCount int
+		expected                 error
+	}{
+		{Handshake, 4000, 0, nil}, {Handshake, 5000, 0, context.DeadlineExceeded}, {Handshake, 5000, 1, nil},
+		{Request, 5000, 0, nil}, {Resume, 5000, 0, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRecorder(1000)
+			r.budget.SetDeviceCount(1, test.absentCount)
+			r.submitTasks(Confirmation, test.queuedCount)
+			// The cost is too high for the minimum share to admit it before those tasks.
+			if err := r.budget.Wait(t.Context(), test.class, 2000); !errors.Is(err, test.expected) {
+				t.Errorf("%+v: Wait returned %v after %v", test, err, time.Since(r.start))
+			}
+			time.Sleep(time.Second)
+		})
+	}
 }

@@ -7,7 +7,13 @@ import (
 	"time"
 )
 
-// P5: no later dial takes the turn of one that has waited too long.
-func TestJoinerOfABurstHasARosterOrARetryHintInTime(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) { f.verifyTimelyRetryHints(2 * time.Millisecond) })
+// P5: the server cannot tell a joiner's late dial from that of its absent device.
+func TestJoinerOfABurstInAGracePeriodHasARetryHintInTime(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		f.limitPacketBudget(200)
+		f.join(serverA, "absent").host.PowerOff()
+		f.restartServer(serverA, nil)
+		time.Sleep(3 * time.Second)
+		f.verifyRetryHintsAtLatency(2*time.Millisecond, 490*time.Millisecond)
+	})
 }

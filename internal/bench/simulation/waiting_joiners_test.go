@@ -56,13 +56,29 @@ func TestJoinerHasARosterOrARetryHintInTime(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) { f.verifyTimelyRetryHints(20 * time.Millisecond) })
 }
 
+// P5: no later dial takes the turn of one that has waited too long.
+func TestJoinerOfABurstHasARosterOrARetryHintInTime(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) { f.verifyTimelyRetryHints(2 * time.Millisecond) })
+}
+
 // verifyTimelyRetryHints starts 600 distant joiners, dialInterval apart.
 func (f *fixture) verifyTimelyRetryHints(dialInterval time.Duration) {
 	f.limitPacketBudget(200)
+	f.verifyRetryHintsAtLatency(dialInterval, 400*time.Millisecond)
+}
+
+func TestJoinerOfABurstHasARetryHintInTimeAtTheLongestRoundTrip(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		f.limitPacketBudget(200)
+		f.verifyRetryHintsAtLatency(2*time.Millisecond, 490*time.Millisecond)
+	})
+}
+
+func (f *fixture) verifyRetryHintsAtLatency(dialInterval, latency time.Duration) {
 	var lateCount atomic.Int32
 	var checks sync.WaitGroup
 	for index := range 600 {
-		joiner := f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: index%10 > 0, latency: 400 * time.Millisecond})
+		joiner := f.startDevice(deviceOptions{id: fmt.Sprint("joiner", index), isListener: index%10 > 0, latency: latency})
 		checks.Go(func() {
 			for range 100 {
 				time.Sleep(100 * time.Millisecond)

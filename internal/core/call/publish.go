@@ -94,7 +94,9 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 		leases.Leases = m.takeChangedLeases()
 	}
 	for edge := range m.edges {
-		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(len(m.memberships)/len(m.edges) + 1), AbsentCount: uint32(m.CountAbsentMemberships() / len(m.edges))}
+		// It is rounded up, because a single absent device may dial any edge.
+		absentCount := (m.CountAbsentMemberships() + len(m.edges) - 1) / len(m.edges)
+		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(len(m.memberships)/len(m.edges) + 1), AbsentCount: uint32(absentCount)}
 		switch {
 		case edge.isSynchronized:
 			batch.Rooms, batch.Renewals, batch.Leases = m.roomUpdates, renewals, leases
