@@ -1,12 +1,26 @@
-# After a server's pause, two devices added members that had left
+# After a server's pause, devices and streams added members that had left
 
 **Found by** a model developer, on real servers at 8b06ebb, in one of two runs with five pauses of 14 s each.
 
-**How it showed.** 0.3 s after its server resumed, each of two devices added a member of another server that had left 13 s earlier.
+**How it showed.** 0.3 s after its server resumed, each of two devices added a member of another server that had left 13 s earlier (P3).
 
-**Cause, from the code and not traced.** The pause falls between a frame's encoding and its write. The device buffers that late frame until a recent one arrives. But the resumed server can answer
-a keep-alive before it has read its peer's backlog, so a recent frame does not prove that the roster is current.
+There were four gaps in [the earlier fix](stale-additions.md).
 
-**Not fixed, and no fix was tried.** The buffer could wait for a recent confirmation of each added member's origin. It would need a bound, since a dead origin never sends one, and it holds keys too.
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| The first batch after the catch-up marked the replica as recent before its removals had reached every room | A repeated violation came at the end of the catch-up. A build with logging saw one such write, in a run without a violation | The mark follows the rooms |
+| A pause between the check and the stamp made an old frame look recent | That build saw one stall there | A frame that may add a member is stamped with the time of the check |
+| After a pause inside the write, the answer to a keep-alive ended the device's wait before the catch-up | That build saw one pause there | If the socket did not take an addition before the replica became stale, that device's writes wait for the next seal |
+| The catch-up ended after 2 s, before a distant peer had a new link | At a round trip of 800 ms, eight pauses gave 8 late additions on devices and 1,184 on new streams. With the fix there were none | After a stall, a peer that was heard until then and has shown members gets eight round trips, up to 6 s |
 
-**Test.** The expected failure `paused-write-adds-a-leaver` shows that sequence of frames on the Go SDK's buffer.
+The first is the likely cause of the report, which had suspected the third. No violation occurred in a run with logging.
+
+**Rejected.** A wait in the SDKs for each origin's confirmation needs a bound for a dead origin, and helps no stream. A longer catch-up for every peer would cost each stall 6 s while one server is down.
+
+**Cost.** If a peer with a round trip of over 250 ms is lost during a pause, the server is unready for up to 6 s instead of 2 s.
+
+**Not covered.** No server can recall bytes that a pause holds inside a write. A stream's reader must time out after 3 s, as both SDKs do, and an SDK of release 0.2 applies a late frame.
+A connection that is closed between such a frame and the catch-up ends the device's wait with its last message. A second stall before a peer's first renewal has the former 2 s.
+
+**Tests.** `internal/edge/stale_test.go`, `TestFrameIsStampedWithItsCreationTime` and `TestPausedServerAwaitsTheLeavesOfADistantPeer`.
+They replace `TestUnconfirmedFrameReleasesNoLateAddition`, whose sequence of frames a server no longer sends.

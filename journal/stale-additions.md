@@ -10,6 +10,6 @@
 and the two changes cancel in the outbox.
 
 **Cost.** Such a device's keys and keep-alive answers wait too. While every fsync takes over 4 s, a join therefore mutes its call, which before took about 6 s.
-A pause in the microseconds between the check and the socket's write is not covered.
+A pause between the check and the socket's write needed [another fix](paused-write-adds-a-leaver.md).
 
 **Test.** `TestDeviceIsSentNoDepartedMemberAfterASlowCommit`.

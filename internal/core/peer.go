@@ -1,9 +1,12 @@
 package core
 
 import (
+	"time"
+
 	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 const (
@@ -23,6 +26,10 @@ type peer struct {
 	// queuedSize is the bytes of the peer's messages that wait for loads. queueDrained is nil unless a lane waits for it to fall.
 	queuedSize   int
 	queueDrained chan struct{}
+	// renewalLag is the age at which the last renewal arrived, which is at least a round trip.
+	renewalLag time.Duration
+	// catchUpDeadline ends the wait for the peer's leaves after a stall.
+	catchUpDeadline clock.Time
 }
 
 func (e *Engine) ensurePeer(name string) *peer {

@@ -16,6 +16,13 @@ import (
 
 // This file connects the engine to the state machine of package recovery.
 
+const (
+	// catchUpRoundTripCount covers a new link, the exchange of summaries, a fetch and a renewal.
+	catchUpRoundTripCount = 8
+	// maxCatchUpDuration leaves the devices three round trips of P5's allowance.
+	maxCatchUpDuration = limits.ConvergenceTimeout - 4*time.Second
+)
+
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.
 func (e *Engine) MarkRecovered() {
 	_ = e.update(func() error { // A stopped engine has nothing to recover.
@@ -82,9 +89,32 @@ func (e *Engine) detectStall(gap time.Duration) {
 			e.calls.RecordNodeLoss()
 		} else {
 			e.stepRecovery(recovery.Stalled{Duration: gap})
+			e.setCatchUpDeadlines(gap)
 		}
 		e.replication.ExpireOrigins()
 	}
+}
+
+// setCatchUpDeadlines gives each peer that was heard until a stall of the duration gap the time that its round trip requires.
+func (e *Engine) setCatchUpDeadlines(gap time.Duration) {
+	for _, p := range e.peers {
+		if gap >= limits.LinkTimeout && e.now.Sub(p.ConfirmedAt)-gap <= limits.LinkTimeout {
+			p.catchUpDeadline = e.now.Add(min(catchUpRoundTripCount*p.renewalLag, maxCatchUpDuration))
+		}
+	}
+}
+
+// isAwaitingLeaves reports whether a roster shows members of a peer that has not renewed them since a stall, and still has
+// time to. P3: they may have left, and a new stream or a write that the stall delayed would add them.
+func (e *Engine) isAwaitingLeaves() bool {
+	for _, r := range e.rooms {
+		for _, remote := range r.ListRemoteOrigins() {
+			if p := e.peers[remote.Peer.Name]; p != nil && e.now < p.catchUpDeadline && remote.Entries.CountShown() > 0 && !remote.Entries.IsCovered() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // newLeaseUpdate returns one that has only the timeline of the recovery.
@@ -111,7 +141,8 @@ func decodeTimeline(update *pb.LeaseUpdate) *recovery.Timeline {
 
 // advanceRecovery runs at each tick.
 func (e *Engine) advanceRecovery() {
-	if e.recovery.GetPhase() == recovery.CatchingUp {
+	// The first catch-up of a run also delays its leases and renewals, so it is never prolonged.
+	if e.recovery.GetPhase() == recovery.CatchingUp && (!e.recovery.HasCaughtUp() || !e.isAwaitingLeaves()) {
 		e.stepRecovery(recovery.PeerStatus{IsAnyAwaited: e.isAwaitingPeer()})
 	}
 	e.calls.DecideResumes()

@@ -86,7 +86,8 @@ func (e *Engine) applyInput(from *sender, input inbound.Input) error {
 }
 
 func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, kind replication.RenewalKind, dating clock.Dating) error {
-	e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(e.now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs))).Seconds())
+	p.renewalLag = e.now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs)))
+	e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(p.renewalLag.Seconds())
 	return e.replication.HandleRenewal(p.Peer, renewal, kind, dating)
 }
 

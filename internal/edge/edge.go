@@ -55,6 +55,8 @@ type Edge struct {
 	overload       overloadState
 	pendingResumes pendingResumes
 	leases         leaseReplica
+	// rostersSealedAt is the clock.Time of the last seal whose changes all rooms have.
+	rostersSealedAt atomic.Int64
 	// promptReportAt is the clock.Time up to which the rate limit on prompt reports is used; see
 	// promptReportSpacing.
 	promptReportAt atomic.Int64

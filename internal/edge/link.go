@@ -213,6 +213,8 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 			e.ensureRoom(update.RoomId).applyUpdate(update, batch.IsComplete, convertTime)
 		}
 	}
+	// An earlier store would release the writes that wait for the removals of this batch.
+	e.rostersSealedAt.Store(e.leases.sealedAt.Load())
 	if batch.IsComplete {
 		l.isSynchronized.Store(true)
 	}

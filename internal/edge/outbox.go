@@ -216,12 +216,15 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		r.trimChanges(now)
 		own.keyLimiters.releaseIfIdle(now)
 	}
-	if !s.isBlocked && r.hasStaleAddition(own, now) {
+	if !s.isBlocked && r.hasStaleAddition(s, now) {
 		s.isBlocked, own.dueAt = true, never
 		own.writeBy(now.Add(staleRetryDelay), own.class, now)
 	}
 	if s.isBlocked {
 		return
+	}
+	if s.mayHaveLateAddition || own.version < max(r.oldestVersion, r.lastAddedVersion) {
+		s.mayHaveLateAddition, frame.CreatedAt = true, now
 	}
 	switch {
 	case own.version < r.oldestVersion:

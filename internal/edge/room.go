@@ -33,7 +33,9 @@ type room struct {
 	// version counts the updates from 1. changes has those after oldestVersion, in order.
 	version, oldestVersion uint64
 	changes                []change
-	byID                   map[event.MembershipID]*member
+	// lastAddedVersion is the last version that added a member.
+	lastAddedVersion uint64
+	byID             map[event.MembershipID]*member
 	// byHandle names members as devices do. A handle is never reused.
 	byHandle   memberTable
 	lastHandle uint32
@@ -186,7 +188,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		r.lastHandle++
 		changed = &member{origin: r.ensureOrigin(entry.ServerName), userID: entry.UserId, prefix: id.GetPrefix(), handle: r.lastHandle, addedVersion: r.version, addedAt: now}
 		changed.origin.memberCount++
-		r.byID[id] = changed
+		r.byID[id], r.lastAddedVersion = changed, r.version
 		r.byHandle.addMember(changed)
 		// A sender can answer a join before the joiner is attached. With several edges, the leader's relay holds such keys.
 		if r.edge.isOnlyEdgeOf(changed.origin.server) {

@@ -16,14 +16,25 @@ const (
 	staleRetryDelay = 100 * time.Millisecond
 )
 
-// hasStaleAddition reports whether the next write to own would add a member from a replica that a pause or a slow
-// disk has made old. The whole write must then wait, since its confirmations and keys depend on its roster.
-func (r *room) hasStaleAddition(own *outbox, now clock.Time) bool {
-	sealedAt := clock.Time(r.edge.leases.sealedAt.Load())
-	if own.version == r.version || sealedAt == 0 || now.Sub(sealedAt) <= maxReplicaAge {
+// isReplicaStale reports whether a pause or a slow disk has made the rosters old.
+func (e *Edge) isReplicaStale(now clock.Time) bool {
+	sealedAt := clock.Time(e.rostersSealedAt.Load())
+	return sealedAt != 0 && now.Sub(sealedAt) > maxReplicaAge
+}
+
+// hasStaleAddition reports whether the next write to s would add a member from a stale replica, or would make the device
+// apply a late frame that does. The whole write must then wait, since its confirmations and keys depend on its roster.
+func (r *room) hasStaleAddition(s *session, now clock.Time) bool {
+	if !r.edge.isReplicaStale(now) {
 		return false
 	}
-	return own.version < r.oldestVersion || slices.ContainsFunc(r.changes, func(logged change) bool {
+	own := s.outbox
+	return s.mayHaveLateAddition || own.version < r.oldestVersion || own.version < r.lastAddedVersion && slices.ContainsFunc(r.changes, func(logged change) bool {
 		return !logged.member.isRemoved && logged.member.addedVersion > own.version
 	})
+}
+
+// checkAdditionFlushed clears s.mayHaveLateAddition if the socket took every frame before the replica became stale. It needs s.mutex.
+func (s *session) checkAdditionFlushed() {
+	s.mayHaveLateAddition = s.mayHaveLateAddition && (!s.connection.IsWritable() || s.edge.isReplicaStale(s.edge.options.Clock.Now()))
 }

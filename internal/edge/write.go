@@ -42,6 +42,8 @@ type sessionOutput struct {
 	writeTasks [budget.Update + 1]writeTask
 	// isBlocked is set while a write waits for the socket.
 	isBlocked bool
+	// mayHaveLateAddition is set from the encoding of a frame that may add a member until checkAdditionFlushed.
+	mayHaveLateAddition bool
 	// timerAt is when the earliest timer of writeWithin fires, or zero.
 	timerAt     clock.Time
 	segmentSize int
@@ -134,6 +136,7 @@ func (s *session) HandleWritable() {
 	s.mutex.Lock()
 	wasBlocked := s.isBlocked
 	s.isBlocked = false
+	s.checkAdditionFlushed()
 	s.mutex.Unlock()
 	if wasBlocked {
 		s.requestWrite(budget.Key, s.edge.options.Clock.Now())
@@ -174,6 +177,7 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 	s.edge.metrics.countWrite(frame.kind, packetCount)
 	s.edge.options.Budget.ObserveWrite(s.userID, s.connection, now)
 	s.connection.Write(frame.Frame)
+	s.checkAdditionFlushed()
 	frame.Keys = nil
 	return packetCount
 }

@@ -49,6 +49,8 @@ type Frame struct {
 	Keys                 []byte
 	NeedsAcknowledgement bool
 	Pace, RedialInterval time.Duration
+	// CreatedAt, unless zero, is the time of the stamp, so that a pause before Write counts in the frame's age.
+	CreatedAt clock.Time
 }
 
 // Connection is the outbound side of one device. Its methods are safe for concurrent use and never block.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
@@ -192,6 +193,9 @@ func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 	c.timingMutex.Lock()
 	notBefore := c.echo.BoundPeerTime(now)
 	c.timingMutex.Unlock()
+	if frame.CreatedAt != 0 && frame.CreatedAt < now {
+		now, notBefore = frame.CreatedAt, clock.Dating{WrittenAt: notBefore, PeerSentAt: now}.ConvertTime(frame.CreatedAt)
+	}
 	size, err := c.codec.writeFrame(output, outboundFrame{Frame: frame, sentAt: int64(now), notBefore: int64(notBefore)})
 	if err == nil {
 		c.gateway.metrics.framesSent.Inc()
