@@ -13,6 +13,7 @@ import {
   type MembershipId,
   parseFrameHeader,
 } from "@rollcall/client";
+import { decodeHeader } from "../../src/sframe.js";
 
 /** How long a frame waits for its key, which takes another path than the frame. */
 const keyTimeoutMs = 2_000;
@@ -20,6 +21,10 @@ const keyTimeoutMs = 2_000;
 const departedRetentionMs = 10_000;
 const maxPendingSenderCount = 16_384;
 const maxPendingFramesPerSender = 4;
+const maxMessageIdCount = 16_384;
+
+/** The decrypted messages, oldest first. A call's replay windows cover neither its exported keys nor the next call. */
+const messageIds = new Set<string>();
 
 /** The outcome of a sender's latest frame. */
 export interface Reception {
@@ -113,7 +118,7 @@ export class FrameReceiver {
     // The SDK refuses the frames of a member that a moderator has removed, and the page does not announce them.
     const isReportable = plaintext !== undefined || departure?.reason === LeaveReason.HANG_UP;
     const sender = this.members.get(frame.sender) ?? (isReportable ? departure?.member : undefined);
-    if (!sender) return;
+    if (!sender || (plaintext?.length && !recordMessage(frame))) return;
     const { keyIndex, receivedAtMs } = frame;
     if (this.members.has(sender.id) && receivedAtMs >= (this.receptions.get(sender.id)?.receivedAtMs ?? 0)) {
       this.receptions.set(sender.id, { keyIndex, receivedAtMs, isDecrypted: plaintext !== undefined });
@@ -132,6 +137,16 @@ export class FrameReceiver {
     this.#pendingFrames.set(frame.sender, [...frames, frame]);
     return true;
   }
+}
+
+/** Returns whether the authenticated `frame` is new to this page. */
+function recordMessage({ sender, data }: Frame): boolean {
+  const { keyId, counter } = decodeHeader(data);
+  const id = `${sender} ${keyId} ${counter}`;
+  if (messageIds.has(id)) return false;
+  const [oldestId] = messageIds.add(id);
+  if (oldestId && messageIds.size > maxMessageIdCount) messageIds.delete(oldestId);
+  return true;
 }
 
 /** Ignores the keys' validity, as a departed device could. */
