@@ -9,6 +9,14 @@ import (
 	"time"
 )
 
+const (
+	// minUploadRate is in bytes per second, and maxUploadDuration is the server's timeout for reading a request.
+	minUploadRate     = 4 << 10
+	maxUploadDuration = time.Minute
+	// maxUploadFrameSize bounds an HTTP/2 frame. A server acknowledges only whole frames, and its silence fails the connection.
+	maxUploadFrameSize = 4 << 10
+)
+
 var errSilentNode = errors.New("the server has answered neither the request nor /healthz")
 
 // probeNode runs beside a pending request to serverURL, until ctx ends, and calls handleProgress for each answer to a
@@ -35,6 +43,12 @@ func (a *authorizedClient) getResponseTimeout() time.Duration {
 	return watchStartTimeout
 }
 
+// getUploadDuration returns how long a probe may wait behind the body of request. The reads of that body do not show its
+// progress, since the transport and the socket buffer it.
+func getUploadDuration(request *http.Request) time.Duration {
+	return min(time.Duration(max(request.ContentLength, 0)/minUploadRate)*time.Second, maxUploadDuration)
+}
+
 // sendWithProbes returns the prepared response to request, or errSilentNode. While it waits for over failoverTimeout, later
 // requests go to another URL. It probes only for a request without a deadline, and not during the body of a stream.
 func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {
@@ -42,7 +56,7 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 	defer time.AfterFunc(failoverTimeout, func() { a.addresses.Avoid(serverURL) }).Stop()
 	handleProgress := func() {}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		timeout := pingInterval + a.getResponseTimeout()
+		timeout := pingInterval + a.getResponseTimeout() + getUploadDuration(request)
 		timer := time.AfterFunc(timeout, func() { cancel(errSilentNode) })
 		defer timer.Stop()
 		handleProgress = func() { timer.Reset(timeout) }
@@ -53,7 +67,11 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 		defer probes.Wait()
 		defer stopProbes()
 	}
-	response, err := pool.RoundTrip(request.WithContext(ctx))
+	request = request.WithContext(ctx)
+	if request.ContentLength > maxUploadFrameSize {
+		request.Body = uploadBody{request.Body}
+	}
+	response, err := pool.RoundTrip(request)
 	if err == nil {
 		if !isStream(response) {
 			// The answer to a probe can wait behind this body, on the same connection or link.
@@ -81,4 +99,11 @@ type progressBody struct {
 func (b progressBody) Read(buffer []byte) (int, error) {
 	b.handleProgress()
 	return b.ReadCloser.Read(buffer)
+}
+
+// uploadBody returns at most maxUploadFrameSize bytes from each Read, which the transport sends as one frame.
+type uploadBody struct{ io.ReadCloser }
+
+func (b uploadBody) Read(buffer []byte) (int, error) {
+	return b.ReadCloser.Read(buffer[:min(len(buffer), maxUploadFrameSize)])
 }

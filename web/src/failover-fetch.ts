@@ -14,6 +14,10 @@ const failoverTimeoutMs = 3_000;
 const responseTimeoutMs = 15_000;
 /** Replaces `responseTimeoutMs` if the server has other URLs. It covers a node's wait for an election. */
 const responseFailoverTimeoutMs = 5_000;
+/** In bytes per second. */
+const minUploadRate = 4 << 10;
+/** The server's timeout for reading a request. */
+const maxUploadDurationMs = 60_000;
 /** Three of the server's keep-alive intervals. */
 const watchTimeoutMs = 3_000;
 /** A server of an earlier release lacks this header, and its idle stream is silent. */
@@ -43,7 +47,7 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
       init.signal?.addEventListener("abort", avoidUrl, { once: true });
       detectSilence = createWatchDetector(timeoutMs);
     } else if (!new Headers(init.headers).has("Connect-Timeout-Ms")) {
-      detectSilence = createProbingDetector(serverUrl, timeoutMs);
+      detectSilence = createProbingDetector(serverUrl, timeoutMs + getUploadDurationMs(init));
     }
     const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
     const write = new Headers(init.headers).has("Rollcall-Write-Epoch")
@@ -90,6 +94,12 @@ function createWatchDetector(startTimeoutMs: number): SilenceDetector {
     const timer = setTimeout(() => onSilence(message), timeoutMs);
     return () => clearTimeout(timer);
   };
+}
+
+/** Returns how long a probe may wait behind `body`, whose progress `fetch` does not report. */
+function getUploadDurationMs({ body }: RequestInit): number {
+  const size = ArrayBuffer.isView(body) ? body.byteLength : 0;
+  return Math.min(Math.floor(size / minUploadRate) * 1_000, maxUploadDurationMs);
 }
 
 /** A request may take any time while its node answers probes, which replace the HTTP/2 pings that a script cannot send. */

@@ -69,6 +69,13 @@ describe("createServices", { concurrency: true }, () => {
     );
   }
 
+  test("does not fail a large request behind which the probes wait", async (context) => {
+    const { admin } = await startServer(context, (response) => {
+      if (response.req.method !== "HEAD") setTimeout(answer, 10_000, response);
+    });
+    await admin.publishDirectory({ directory: new Uint8Array(200 << 10) });
+  });
+
   const interrupt =
     (status: number, contentType: string, body: string): Handler =>
     (response) =>
