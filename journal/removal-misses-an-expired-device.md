@@ -17,6 +17,6 @@
 ## A home server of release 0.2
 
 A model tester showed that the removal of one expired device was acknowledged, and the device still rejoined there. That release ignores the target's marker, but refuses a rejoin whose previous membership a removal names.
-So in a room of version 2, the removal now also names the device's last 16 ended memberships. That costs a scan of up to 16,384 events of each call stream of the home server. The test is `TestRemovalNamesAnExpiredMembershipForVersion02`.
+So in a room of version 2, the removal now also names the device's last 16 ended memberships. That costs [a shared scan](device-removals-stall-the-server.md) of up to 16,384 events of each call stream of the home server. The test is `TestRemovalNamesAnExpiredMembershipForVersion02`.
 
 [It stays open](../test/known-issues/old-home-ignores-a-device-removal) for a membership that the scan does not find. A count marker would reach that one, but would also refuse the rejoins of the user's other devices.

@@ -220,6 +220,7 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		e.getWrites().PutLeave(r.hash, applied)
 		r.leaves.addLeave(applied.MembershipID)
+		r.leaveIndexes[applied.Stream.Origin].addEvent(applied)
 		e.calls.RemoveMembership(applied.MembershipID, content.CallLeave.Reason)
 	default:
 		e.observeControlEvent(r, writer, applied, source)

@@ -25,6 +25,8 @@ type room struct {
 	hash    store.RoomHash
 	control *graph.Graph
 	leaves  leaveFilter
+	// leaveIndexes is keyed by server name.
+	leaveIndexes map[string]*leaveIndex
 
 	// catchUp is nil unless a load or a replay may have left a ban unapplied.
 	catchUp *roomCatchUp
@@ -108,6 +110,7 @@ func (e *Engine) markTimed(r *room) { e.timedRooms[r] = struct{}{} }
 
 func (e *Engine) unloadIdleRooms() {
 	for _, r := range e.rooms {
+		r.expireLeaveIndexes()
 		if e.isIdle(r) {
 			e.unloadRoom(r)
 		}

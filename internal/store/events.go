@@ -81,22 +81,6 @@ func (s *Store) FindControlEvent(room RoomHash, id event.ID) (*event.Event, erro
 	return decodeEvent(value)
 }
 
-// ListDeviceLeaves returns the call leaves of one device in stream, after the sequence number after.
-func (s *Store) ListDeviceLeaves(room RoomHash, stream event.Stream, after uint64, userID, deviceID string) (leaves []*event.Event, err error) {
-	prefix, encodedUserID := encodeStreamKey(prefixEvent, room, stream), []byte(userID)
-	err = s.scanRows(prefix, binary.BigEndian.AppendUint64(bytes.Clone(prefix), after+1), func(_, value []byte) (bool, error) {
-		if !bytes.Contains(value, encodedUserID) { // This avoids decoding most events.
-			return true, nil
-		}
-		stored, err := decodeEvent(value)
-		if err == nil && stored.Body.Sender == userID && stored.Body.GetCallLeave().GetDeviceId() == deviceID {
-			leaves = append(leaves, stored)
-		}
-		return true, err
-	})
-	return leaves, err
-}
-
 // HasEvent reports whether the log has an event.
 func (s *Store) HasEvent(room RoomHash, candidate *event.Event) (bool, error) {
 	value, err := s.getRow(encodeEventKey(room, candidate))

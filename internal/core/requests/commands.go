@@ -222,11 +222,18 @@ func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID str
 func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, deviceID string) (*pb.Receipt, error) {
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
-		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
+		build := func(r *Room, targetID string) (*pb.Event, error) {
 			if err := cmp.Or(r.CheckEntries(), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err
 			}
-			return r.buildRemoval(userID, targetID, deviceID, s.listEndedPrefixes(r, targetID, deviceID)), nil
+			endedPrefixes, err := r.listEndedPrefixes(targetID, deviceID)
+			if err != nil {
+				return nil, err
+			}
+			return r.buildRemoval(userID, targetID, deviceID, endedPrefixes), nil
+		}
+		return s.commitWithLeaveIndex(ctx, roomID, func() (*pb.Receipt, error) {
+			return s.commitModeration(ctx, roomID, userID, typedID, joined, build)
 		})
 	}
 	result := &pb.ModerationResult{}

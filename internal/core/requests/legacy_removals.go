@@ -1,39 +1,52 @@
 package requests
 
 import (
-	"cmp"
-	"slices"
+	"context"
+	"errors"
 
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	// maxLeaveScanCount bounds the events of one stream that listEndedPrefixes reads in a turn.
-	maxLeaveScanCount = 16384
-	// maxEndedPrefixCount bounds the result of listEndedPrefixes. A rejoin names an older membership if its device missed the last ones.
-	maxEndedPrefixCount = 16
-)
+// incompleteIndexError is the error of an attempt that needs the rest of the leave index of serverName.
+type incompleteIndexError struct{ serverName string }
+
+func (e incompleteIndexError) Error() string {
+	return "the leave index of server " + e.serverName + " is incomplete"
+}
 
 // listEndedPrefixes returns the ID prefixes of the last ended memberships of deviceID, if the server of userID may run version 0.2.
 // That version ignores the device marker of a removal, and refuses a rejoin only if the removal names its previous membership.
-func (s *Service) listEndedPrefixes(r *Room, userID, deviceID string) (prefixes []uint64) {
+func (r *Room) listEndedPrefixes(userID, deviceID string) ([]uint64, error) {
 	home := r.FindOrigin(event.GetServerName(userID))
 	if deviceID == "" || home == nil || home == r.Own || r.getState().GetVersion() != event.RoomVersion {
-		return nil
+		return nil, nil
 	}
-	var leaves []*event.Event
-	for _, position := range home.Streams {
-		if position.Stream.Class == event.ClassCall {
-			after := max(position.Highest, maxLeaveScanCount) - maxLeaveScanCount
-			found, err := s.host.GetStore().ListDeviceLeaves(store.HashRoomID(r.ID), position.Stream, after, userID, deviceID)
-			s.host.CheckStore(err)
-			leaves = append(leaves, found...)
+	prefixes, isComplete := r.ListEndedPrefixes(userID, deviceID)
+	if !isComplete {
+		return nil, incompleteIndexError{event.GetServerName(userID)}
+	}
+	return prefixes, nil
+}
+
+// commitWithLeaveIndex calls commit until it does not fail with an incompleteIndexError. After each such failure it completes that
+// index, one step in each turn, so that other inputs run in between.
+func (s *Service) commitWithLeaveIndex(ctx context.Context, roomID string, commit func() (*pb.Receipt, error)) (*pb.Receipt, error) {
+	for {
+		receipt, err := commit()
+		incomplete, isIncomplete := errors.AsType[incompleteIndexError](err)
+		if !isIncomplete {
+			return receipt, err
+		}
+		for isPending := true; isPending; {
+			err := s.host.Run(ctx, func() error {
+				r, err := s.host.FindRoom(roomID)
+				isPending = r != nil && r.AdvanceLeaveIndex(incomplete.serverName)
+				return err
+			})
+			if err != nil {
+				return nil, err
+			}
 		}
 	}
-	slices.SortStableFunc(leaves, func(a, b *event.Event) int { return cmp.Compare(a.Body.CreatedAtMs, b.Body.CreatedAtMs) })
-	for _, leave := range leaves[max(len(leaves)-maxEndedPrefixCount, 0):] {
-		prefixes = append(prefixes, leave.MembershipID.GetPrefix())
-	}
-	return prefixes
 }
