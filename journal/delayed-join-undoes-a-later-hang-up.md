@@ -12,7 +12,13 @@ by both the device's and the server's clock ends with `REPLACED`. Retention and 
 
 **Cost.** About 90 bytes of log, one row and one point read for each join.
 
-**Open.** If either wall clock [steps back](../test/known-issues/clock-step-admits-a-delayed-join), the earlier join is still admitted: trusting one clock alone would refuse new joins after a step.
-Keeping the monotonic bounds of each ended membership in memory would decide it, except after a restart or failover. That was not built.
-
 **Test.** `TestDelayedJoinDoesNotFollowANewerOneThatHasEnded` in `simulation`, and `TestErasureDeletesTheTimeOfTheLastJoin` in `core`.
+
+## After a step of a wall clock
+
+A model acting as tester showed that the earlier join was still admitted if either wall clock had stepped back.
+The server now also keeps the monotonic bounds of each device's last ended membership in memory, for at least 10 minutes or 16,384 leaves. They refuse a join that was certainly decided earlier.
+That costs up to about 3 MB. The tests are `TestDelayedJoinUndoesNoHangUpAfterAClockStep` and `TestJoinRightAfterAHangUpIsAdmittedAfterAClockStep`.
+
+[It stays open](../test/known-issues/clock-step-admits-a-delayed-join) once that memory is gone. After a restart, two runs give the server the same inputs: a delayed join after a step of the device's clock,
+and a new join after the server's clock stepped back while it was down. The second must be admitted. A new leader could inherit the bounds, but that needs a new message between nodes, and was not built.

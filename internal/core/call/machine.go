@@ -122,6 +122,8 @@ type Machine struct {
 	loadReports        map[string]map[departureReport]bool
 	loadReportCount    int
 
+	endedDecisions endedDecisions
+
 	// unjoinedLeaveCounts counts by user the leaves without a join, until unjoinedLeavesResetAt.
 	unjoinedLeaveCounts   map[string]int
 	unjoinedLeavesResetAt clock.Time
@@ -170,6 +172,7 @@ func (m *Machine) Tick() {
 		// A new map, because a cleared map keeps the capacity of its largest burst.
 		m.unjoinedLeaveCounts, m.unjoinedLeavesResetAt = make(map[string]int), m.now.Add(unjoinedLeavePeriod)
 	}
+	m.endedDecisions.expireDecisions(m.now)
 	m.expireParkedJoins()
 	m.countGrace()
 	m.markSilence()
