@@ -28,5 +28,11 @@ No message crosses the cut, so A, B and the device each have the same inputs in 
 - [An end of the call](../test/known-issues/unordered-removal-ends-a-rejoin): D is that end. In the test A also restarts, which leaves only D's wall time. A clock that lagged at D and was corrected while A was down gives run 2 the bytes of run 1.
 - [A reversed kick](../test/known-issues/reversed-kick-ends-a-rejoin): D is the kick and the invite. The user's leave and join on B have the same parents in both runs.
 
-If neither server has restarted, A could state D's age on its monotonic clock. That would decide these cases on a direct link, but not after a restart or through a third server. It was not built.
+A could state D's age on its monotonic clock at the heal. That was rejected, and not built:
+
+- It makes access depend on B's clock counting every second of the cut. In run 2, let the join be at 0 s, D at 30 s and the heal at 100 s, and let B's machine be frozen with its clock from 50 to 90 s.
+  B reads 60 s at the heal, subtracts D's age of 70 s, dates D before the join, and keeps the removed device. The baseline admits no removed device under any clock.
+- Dating both from the last message before the cut has the same fault if A's clock stops. Requiring both dates still fails if both stop, as on one host.
+- It decides nothing after a restart or failover of either server, as in the first test, or if a third server delivers D first.
+
 A reversed kick now also forbids a rejoin if it arrives between the expiry and that rejoin. Before, run 2 was admitted in that order.
