@@ -23,8 +23,10 @@ func (d *testDevice) downgradeExpiry() {
 	time.Sleep(time.Second)
 }
 
-// In a legacyExpiryCase, a removal of the phone precedes the expired membership.
+// In a legacyExpiryCase, a removal of the phone precedes the expired membership, unless omitsEarlierRemoval is set.
 type legacyExpiryCase struct {
+	omitsEarlierRemoval bool
+
 	laterRemoval *pb.RemoveFromCallRequest
 	// isRejoin means that version 0.2 admitted the expired membership as a rejoin, despite the removal.
 	isRejoin bool
@@ -44,6 +46,23 @@ func TestExpiryOfVersion02IsOrderedAgainstDeviceRemovals(t *testing.T) {
 	})
 }
 
+// An earlier removal refuses the rejoin by itself, so only these cases show that the later decision is the cause.
+func TestExpiryOfVersion02RefusesARejoinOnlyAfterItsRemoval(t *testing.T) {
+	const removed = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	cases := map[string]legacyExpiryCase{
+		"no later decision":         {},
+		"removal of another device": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "laptop"}},
+		"removal of the device":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
+		"removal before a reload":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
+		"removal of the user":       {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
+	}
+	for name, testCase := range cases {
+		testCase.omitsEarlierRemoval = true
+		cases[name] = testCase
+	}
+	runLegacyExpiryCases(t, cases)
+}
+
 func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {
@@ -51,7 +70,9 @@ func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
 				a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
 				decidedAt := time.Now()
 				time.Sleep(2 * time.Second)
-				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
+				if !testCase.omitsEarlierRemoval {
+					must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
+				}
 				if time.Sleep(2 * time.Second); !testCase.isRejoin {
 					decidedAt = time.Now()
 				}

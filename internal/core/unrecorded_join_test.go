@@ -165,6 +165,7 @@ func (s *testServer) lockRoom(roomID string) {
 // P6: the user joined the public room after the kick, and a lock removes no member.
 func TestOwnLockEnforcesNoKickThatPrecedesAnUnrecordedJoin(t *testing.T) {
 	for name, afterLock := range map[string]func(*testDevice){
+		"no change": func(*testDevice) {},
 		"update": func(device *testDevice) {
 			device.send(&pb.ClientMessage{RequestId: 2, Body: &pb.ClientMessage_Update{Update: &pb.Update{ApplicationData: []byte("muted")}}})
 		},
@@ -181,6 +182,9 @@ func TestOwnLockEnforcesNoKickThatPrecedesAnUnrecordedJoin(t *testing.T) {
 				b.lockRoom(device.roomID)
 				afterLock(device)
 				time.Sleep(15 * time.Second)
+				if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+					t.Errorf("the membership ended with %v after the lock, expected no end", reason)
+				}
 				f.expectRoster(device.roomID, abc[1:2], device.userID)
 				f.expectRevertedRefusal(nil, b.joinRoom("guest", device.roomID))
 				b.applyMemberAction("u", device.roomID, device.userID, requests.ActionLeave)

@@ -293,9 +293,7 @@ func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
 			if ownKey == key || ownKey < 0 || step.operation == opLeave || h.isAncestor(index, winnerIndex) || h.isAncestor(winnerIndex, index) || step.isPermitted(values) {
 				continue
 			}
-			// The state also lists a level that has lost to the lower, concurrent one at the event's parents.
-			isUndercut := winner.operation == opLevel && step.values[key] < value && step.values[key] == resolved[key]
-			if isUndercut || h.hasConcurrentGrant(index, key, values) {
+			if h.isUndercut(winnerIndex, index, resolved) || h.hasConcurrentGrant(index, key, values) {
 				continue
 			}
 			if forbiddenCount++; h.sets.contains(h.current, nodeIndex(index)) {
@@ -304,6 +302,23 @@ func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
 		}
 	}
 	return forbiddenCount
+}
+
+// isUndercut reports whether the event at levelIndex is a level that has lost to a lower, concurrent one, which is the value
+// both in resolved and at the parents of the event at index. The state still lists the loser, but it revokes nothing.
+func (h *history) isUndercut(levelIndex, index int, resolved roomValues) bool {
+	key, value := h.steps[levelIndex].getEffect()
+	if h.steps[levelIndex].operation != opLevel || resolved[key] >= value || resolved[key] != h.steps[index].values[key] {
+		return false
+	}
+	for lowerIndex, lower := range h.steps {
+		lowerKey, lowerValue := lower.getEffect()
+		// An ancestor of index is no descendant of levelIndex, which is concurrent with index.
+		if lowerKey == key && lowerValue == resolved[key] && h.isAncestor(lowerIndex, index) && !h.isAncestor(lowerIndex, levelIndex) {
+			return true
+		}
+	}
+	return false
 }
 
 // hasConcurrentGrant reports whether a concurrent event outweighs revokerKey in values for the event at index: an invite
@@ -363,6 +378,12 @@ func TestUncontestedEventsHold(t *testing.T) {
 	if totalCount < 4*historySeedCount || forbiddenCount < historySeedCount {
 		t.Errorf("%d generated events were uncontested and %d forbidden, expected at least %d and %d", totalCount, forbiddenCount, 4*historySeedCount, historySeedCount)
 	}
+}
+
+// This is the only seed below 18,000 for which isUndercut exempts an event.
+func TestUndercutLevelRevokesNoEvent(t *testing.T) {
+	const seed = 14994
+	generateHistory(t, event.LatestRoomVersion, seed).expectRevocations(seed)
 }
 
 // Servers of earlier releases share rooms of version 2, so its resolution must not change. This also shows that

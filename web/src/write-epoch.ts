@@ -6,8 +6,19 @@ const minMargin = 16;
 const maxMargin = 2 ** 16;
 const marginFactor = 4;
 
+/** A browser tab remains one client after a reload, since the requests of its previous page may still be in the network. */
+const storageKey = "rollcall write epoch";
+
+interface SavedClient {
+  readonly clientId: string;
+  readonly replacementIds: readonly (readonly [string, string])[];
+  readonly unusedEpoch: number;
+}
+
 let clientId: string | undefined;
 let currentEpoch = 0;
+/** Supersedes every write that this client has begun. The next page starts with it, because an unload abandons the pending ones. */
+let unusedEpoch = 0;
 /** Replaces `clientId` at the server URLs where another party has raised its epoch. */
 const replacementIds = new Map<string, string>();
 
@@ -15,8 +26,30 @@ function createRandomId(): string {
   return crypto.getRandomValues(new BigUint64Array(2)).join("-");
 }
 
+/** Restores the state of the tab's previous page and returns its client ID, or undefined if there is none. */
+function loadClient(): string | undefined {
+  try {
+    const saved = JSON.parse(sessionStorage.getItem(storageKey) ?? "null") as SavedClient | null;
+    if (typeof saved?.clientId !== "string" || !Number.isSafeInteger(saved.unusedEpoch)) return undefined;
+    for (const [serverUrl, id] of saved.replacementIds) replacementIds.set(serverUrl, id);
+    currentEpoch = unusedEpoch = saved.unusedEpoch;
+    return saved.clientId;
+  } catch {
+    return undefined; // Workers and Node have no sessionStorage, and a sandboxed frame may not use it.
+  }
+}
+
+function saveClient(): void {
+  try {
+    sessionStorage.setItem(storageKey, JSON.stringify({ clientId, replacementIds: [...replacementIds], unusedEpoch }));
+  } catch {
+    // Without sessionStorage, or if it is full, the next page does not supersede this write.
+  }
+}
+
+/** Must precede the first use of `currentEpoch`. */
 function getClientId(serverUrl: string): string {
-  clientId ??= createRandomId();
+  clientId ??= loadClient() ?? createRandomId();
   return replacementIds.get(serverUrl) ?? clientId;
 }
 
@@ -43,6 +76,8 @@ export function beginWrite(serverUrl: string, pathname: string, superseded?: Wri
   const id = getClientId(serverUrl);
   const epoch = currentEpoch;
   const margin = superseded ? Math.min(Math.max(minMargin, superseded.margin * marginFactor), maxMargin) : 0;
+  unusedEpoch = Math.max(unusedEpoch, epoch + margin + 1);
+  saveClient();
   const abandon = (): void => {
     currentEpoch = Math.max(currentEpoch, epoch + margin + 1);
   };
@@ -58,5 +93,6 @@ export function beginWrite(serverUrl: string, pathname: string, superseded?: Wri
 
 /** Returns the `write_epoch` of a Join that the application requests now. Epoch 0 supersedes no write, and is omitted. */
 export function getJoinEpoch(serverUrl: string): { clientId: string; epoch: bigint } | undefined {
-  return currentEpoch > 0 ? { clientId: getClientId(serverUrl), epoch: BigInt(currentEpoch) } : undefined;
+  const id = getClientId(serverUrl);
+  return currentEpoch > 0 ? { clientId: id, epoch: BigInt(currentEpoch) } : undefined;
 }

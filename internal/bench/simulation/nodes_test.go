@@ -448,7 +448,10 @@ func mayAwaitWipedNodes(faults []scenario.Fault, at scenario.Seconds) bool {
 // isExcused reports whether violation may come from a wrong assumption of the checker about when a majority votes.
 func isExcused(faults []scenario.Fault, violation check.Example) bool {
 	at := scenario.Seconds(violation.AtS)
-	if violation.Rule == check.RuleFalselyMirrored && mayLackMajority(faults, at) {
+	if !mayLackMajority(faults, at) {
+		return false
+	}
+	if violation.Rule == check.RuleFalselyMirrored {
 		return true // The server may have had a majority sooner than the checker requires, and so have reached a mirror.
 	}
 	return !slices.Contains(timelessRules, violation.Rule) && mayAwaitWipedNodes(faults, at)
@@ -469,6 +472,13 @@ func TestOverlappingNodeSchedules(t *testing.T) {
 				for _, example := range report.Examples {
 					if !isExcused(s.Faults, example) {
 						f.Fatalf("%s: violations %v\n%s%s\n%s", s.Name, report.ViolationsByRule, FormatScenario(s), example.Message, strings.Join(example.Timeline, "\n"))
+					}
+				}
+				// The examples are only the first violations of each rule.
+				for number, second := range report.Seconds {
+					start := scenario.Seconds(number)
+					if second.ViolationCount > 0 && !mayLackMajority(s.Faults, start) && !mayLackMajority(s.Faults, start+1) {
+						f.Fatalf("%s: second %d has %d violations of %v, and no overlap of faults\n%s", s.Name, number, second.ViolationCount, report.ViolationsByRule, FormatScenario(s))
 					}
 				}
 			})
