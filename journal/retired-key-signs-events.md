@@ -32,5 +32,17 @@ server writes nothing at all.
 So only a person can decide that a key was stolen, and that late events under it are to be lost. A moderator does that by a demotion, which in version 3 revokes whatever is signed in that user's name at older parents. A
 retirement that an operator requests after a theft would also cover the creator, and could start from that commit. It needs a new room version.
 
-**Review,** by reasoning. The argument holds for a revoked server too, because an honest `m` may have acknowledged a join that depends on the event. It does not cover an event under the old key that *descends* from one under
-the new key, which no server that uses only its newest key writes. Rejecting those would protect each ban that follows such an event, since an unban must descend from its ban. It was not built: it changes which events are valid, and so needs a new room version too.
+**Review,** by reasoning. The argument holds for a revoked server too, because an honest `m` may have acknowledged a join that depends on the event.
+
+## Rejecting an old key after a new one
+
+That argument does not cover an event under the old key that *descends* from one of its server's events under a newer key. Rejecting those would protect each ban that follows such an event, since an unban must descend from its ban.
+A model developer applied the rule to the stores of real servers, and did not build it:
+
+- **Honest servers write such events.** A server rotated its key and wrote a ban. Its machine was rolled back to before the rotation, and its operator then restored the key file. Links read that file at once, so the mirror
+  returned the ban. Events keep the previous key until the next reload of the file, within 1 s, so that no due leave waits. In 2 of 4 runs the server wrote 5 and 6 acknowledged bans in that time, under the old key and descending from the new one. The rule would drop them (P1).
+  To prevent that, a server would have to write no control event without its current key.
+- **Servers can disagree on which key is newer,** by reasoning. A thief of the authority's key rotates a server's key, and writes an event. `replace-authority` then lists the thief's key as retired, and the server's own as current.
+  The server's next event is invalid under the thief's directory and valid under the new one. Servers install that one by one, so the room would split.
+- **It changes which events are valid,** so it needs a new room version, and protects no room until all servers have upgraded.
+- **It leaves the known issue's own case.** There the server has written nothing under its new key. A thief can also name older parents, and so lift any earlier ban.
