@@ -108,9 +108,22 @@ Another model, which had written none of them, read each changed or deleted test
 
 Model testers reviewed the edits after 9e9b469. Three were weaker, and were restored: the joiners of one call (85ef78e) and rejoins without a context (91bb64c) as expected failures, and a test in real Firefox (5f1aeaa).
 
+## The remaining weaker tests, and the edits up to 5710495
+
+Another model, which had written none of them, reviewed these.
+
+| Change | Verdict |
+| --- | --- |
+| `expectRevocations` exempts a level that [has lost to a lower one](revocation-ignores-concurrent-grants.md) | The old rule was wrong, since such a level never took effect. The exemption compared only values, and is **narrowed**: the lower level must be an event that is concurrent with it, and an ancestor of the victim. 18,000 seeds pass. It applies only in seed 14994, which is now `TestUndercutLevelRevokesNoEvent`, so the 1,000 seeds of CI meet the old rule |
+| `TestLockEnforcesNoKickThatPrecedesAnUnrecordedJoin` locks from another server | Its earlier form fails only because its fixture erases the server's own name, which makes its lock look foreign. It passes with that name put back into that one comparison. **Corrected:** the regular test of the own lock now has that form's case and assertion |
+| The [two excuses](checker-excuses.md#overlapping-faults-of-nodes) for overlapping faults of nodes | **Corrected.** The second began before the overlap, and now holds only within it, as their predecessor did. The test also read only three violations of each rule, and now requires every violation to lie within a second of an overlap. Seeds 1 to 250 pass |
+| 816f907 replaced the test of a suspended user's writes | Right, since the old one required [a bug](refused-write-runs-after-a-restart.md). It had lost two assertions: that the refusal is final, and that a copy of an executed write is a duplicate. `TestSuspendedUserGetsABoundedNumberOfRecords` has both, and was written by this reviewer |
+| 5710495 moved two cases of an expiry of release 0.2 to an expected failure | Their assertions are unchanged, but the rest was **weaker, and is corrected**. No regular case admitted a rejoin, and the earlier removal alone explained the refusals for a device. `TestExpiryOfVersion02RefusesARejoinOnlyAfterItsRemoval` has five cases without that removal |
+| "leader stops last after one kill" expects `Detach` to refuse | As strict. The node cannot tell that kill from a cut behind which the others commit. The case fails without `mayBePartitioned`, and six others still require a success |
+| The simulation's expected failures use `-count 3` (f72ffcb) | No assertion is lost, and a fix must now pass three times. CI no longer notices a test that fails in only some runs, or for a second reason in one of them |
+| `TestStatusFailsWhileTheKeyFileLacksTheCurrentKey` (59fbc00) | It fails without the health check: `status` succeeds |
+
 ## Still weaker
 
-- `expectRevocations` exempts a level that [has lost to a lower one](revocation-ignores-concurrent-grants.md).
-- `TestLockEnforcesNoKickThatPrecedesAnUnrecordedJoin` locks from another server. Its earlier form still fails, probably because its fixture has no local server.
-- Overlapping faults of nodes have [two excuses](checker-excuses.md#overlapping-faults-of-nodes).
+- During an overlap of faults of nodes, the two excuses apply to every server, where P8 exempts only the one without a majority. A violation names its server only in its text.
 - `TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead` runs only in version 2, since its events are not slow in version 3.
