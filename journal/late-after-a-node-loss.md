@@ -24,6 +24,10 @@ that still has no link after 4 s is not awaited again, unless the disk has lost 
 **What remains.** Beside a node that kept running, one silent mirror makes it 10.3 s. The attempt above shows the write that a shorter wait for the node loses. Only a leader has links,
 so overlapping that wait would need a second, read-only way to reach the mirrors, which was not built. And if no mirror answers, a device whose lease may have fired resumes 8 s after the election, at 13.2 s, because its leave may be lost. P4 wins in both.
 
+**Failed attempt.** A model developer counted those 8 s from the start of the nodes, if the wait for the mirrors had lasted 4 s. The devices then resumed within 10 s, in 6 of 6 simulated runs. But with both disks rolled back, and the only witness
+returning after 9.5 or 11 s, a membership whose lease had fired was resumed. Today it ends in both cases, and is resumed if the witness needs 14 s. Until the witness returns, that start looks like an intact one, so every fix
+gives up P4 in those seconds. It was not kept, and `TestRolledBackBareMajorityWithoutMirrorsResumesNoDepartedDevice` fails with it.
+
 **Tests.** The three `TestBareMajorityServesWithinTheAllowanceWithout…`, and `test/known-issues/bare-majority-starts-late` and `bare-majority-resumes-late` for the rest.
 
 ## Keys arrive after their switch (K25)

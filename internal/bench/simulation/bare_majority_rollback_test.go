@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/limits"
+)
+
+// P4: the only witness of the rollback is a server of the room.
+func TestRolledBackBareMajorityWithoutMirrorsResumesNoDepartedDevice(t *testing.T) {
+	const witness = 3
+	for name, test := range map[string]struct{ latency, healDelay time.Duration }{
+		"distant witness": {latency: 490 * time.Millisecond},
+		"late witness":    {latency: defaultRoundTrip / 2, healDelay: limits.ConvergenceTimeout + time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, Options{ServerCount: 4, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+				f.createRoom()
+				absent, b, nodes := f.join(serverA, "absent"), f.join(witness, "b"), f.Servers[serverA].Nodes
+				time.Sleep(5 * time.Second)
+				for _, node := range nodes {
+					f.requireNoError(node.CopyData(0))
+				}
+				mirrors := f.Servers[serverB:witness]
+				for _, mirror := range mirrors {
+					mirror.CutPower()
+				}
+				f.join(serverA, "leaver").hangUp()
+				f.waitUntil(10*time.Second, f.verifyCall(absent, b))
+				departedID := absent.GetMembershipID()
+				for _, node := range nodes {
+					f.Network.Cut(node.Name, f.Servers[witness].Name)
+					f.Network.Cut(node.Name, absent.hostName)
+				}
+				time.Sleep(30 * time.Second)
+				for _, node := range nodes {
+					node.CutPower()
+					f.requireNoError(restoreFirstCopy(node))
+					f.Network.SetConditions(node.Name, f.Servers[witness].Name, memnet.Conditions{Latency: test.latency})
+					f.Network.Heal(node.Name, absent.hostName)
+				}
+				f.requireNoError(nodes[0].Start())
+				f.requireNoError(nodes[1].Start())
+				time.Sleep(test.healDelay)
+				f.Network.HealAll()
+				time.Sleep(15*time.Second - test.healDelay)
+				for _, mirror := range mirrors {
+					f.requireNoError(mirror.Start())
+				}
+				f.waitUntil(30*time.Second, f.verifyCall(absent, b))
+				if absent.GetMembershipID() == departedID {
+					f.Error("the membership whose lease had fired was resumed")
+				}
+			})
+		})
+	}
+}
