@@ -154,6 +154,7 @@ type Engine struct {
 	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
 	suspendedWriteCounts map[string]int
 
+	outageWait   outageWait
 	nextUnloadAt clock.Time
 	// retainedRoomCount is the rooms that the last unloading during the replay has left.
 	retainedRoomCount int
@@ -194,6 +195,9 @@ func New(options Options) (*Engine, error) {
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
 		Host: callHost{e}, Recovery: e.recovery, IsProbed: e.isProbed,
 	})
+	if inherited := options.InheritedLeases; inherited != nil {
+		e.outageWait.deadline = clock.Time(inherited.AsOfUs).Add(maxFailoverWait)
+	}
 	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
@@ -348,6 +352,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
 	isRepeating, isHealing := e.repeatRevertedEvents(r), e.advanceHeal(r)
-	isEntering := e.advanceEntryMarker(r)
-	return e.advanceRosterCatchUp(r) || isEntering || isCatchingUp || isBehind || isRepeating || isHealing
+	isEntering, hasOutageWaiters := e.advanceEntryMarker(r), e.advanceOutageWait(r)
+	return e.advanceRosterCatchUp(r) || isEntering || hasOutageWaiters || isCatchingUp || isBehind || isRepeating || isHealing
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -66,6 +67,7 @@ func (e *Engine) stepRecovery(input recovery.Input) {
 	}
 	if ready.IsServing {
 		e.options.Logger.Info("ready", "devices", e.calls.CountMemberships(), "absent_devices", e.calls.CountAbsentMemberships(), "rooms", len(e.rooms))
+		e.outageWait.startedAt = cmp.Or(e.outageWait.startedAt, e.now)
 		e.signalReadiness()
 		e.calls.ResumeJoins("")
 	}
@@ -91,6 +93,7 @@ func (e *Engine) detectStall(gap time.Duration) {
 			e.stepRecovery(recovery.Stalled{Duration: gap})
 			e.setCatchUpDeadlines(gap)
 		}
+		e.startStallWait(gap)
 		e.replication.ExpireOrigins()
 	}
 }

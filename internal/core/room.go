@@ -5,6 +5,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/paged"
@@ -43,6 +44,8 @@ type room struct {
 	entry         entryMarker
 	// rosterCatchUpStartedAt is zero unless the room has just been loaded or entered, and its roster may be incomplete.
 	rosterCatchUpStartedAt clock.Time
+	// awaitedClasses has the classes for which CheckOutageEvents has made a request or a join wait.
+	awaitedClasses []event.Class
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// isPublished is set once a seal has told the edges of the roster.

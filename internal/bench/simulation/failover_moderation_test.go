@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 func TestBanThatIsLiftedDuringAFailoverEndsNoLaterJoin(t *testing.T) {
@@ -33,5 +36,37 @@ func TestUnreachablePeerDelaysAJoinInAFailoverBriefly(t *testing.T) {
 		f.nodes[0].CutPower()
 		joiner := f.startDevice(deviceOptions{nodeIndex: 2, id: "joiner"})
 		f.waitUntil(maxFailoverDuration+limits.RecoveryTimeout, joiner.verifyResumed)
+	})
+}
+
+// requireCallEnd has a device join on serverB, which is cut off from serverA until healDelay has passed. It then ends the call on node.
+func (f *fixture) requireCallEnd(node *Server, healDelay time.Duration) {
+	for _, cut := range f.Servers[serverA].Nodes {
+		f.Network.Cut(cut.Name, f.Servers[serverB].Name)
+	}
+	defer time.AfterFunc(healDelay, f.Network.HealAll).Stop()
+	joiner := f.join(serverB, "joiner")
+	rooms := rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: node.httpClient, Token: f.issueToken(serverA, creatorName)}, node.URL)
+	f.waitUntil(10*time.Second, func() error {
+		_, err := rooms.EndCall(f.Context(), &pb.EndCallRequest{RoomId: f.roomID})
+		return err
+	})
+	f.waitUntil(5*time.Second, joiner.verifyRemoved(pb.LeaveReason_LEAVE_REASON_CALL_ENDED, client.Denial{}))
+}
+
+func TestCallEndAfterAFailoverEndsAnEarlierRemoteJoin(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.nodes[0].Crash()
+		f.requireCallEnd(f.nodes[2], 0)
+	})
+}
+
+func TestCallEndAfterAShortPauseEndsAnEarlierRemoteJoin(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		paused := f.Servers[serverA]
+		f.waitUntil(2*time.Second, f.verifyCall(f.join(serverA, "a"), f.join(serverB, "b")))
+		f.requireNoError(paused.Pause())
+		defer time.AfterFunc(1500*time.Millisecond, func() { _ = paused.Resume() }).Stop() // It cannot fail.
+		f.requireCallEnd(paused, 1700*time.Millisecond)
 	})
 }

@@ -118,8 +118,8 @@ func (m *Machine) startJoin(j *Join) {
 		m.parkJoin(j)
 		return
 	}
-	isHandled := m.shedIfBacklogged(known, j) || m.deferJoinAfterFailover(known, j) || m.reportEnded(known, j)
-	if isHandled {
+	isAnswered := m.shedIfBacklogged(known, j) || m.reportEnded(known, j)
+	if isAnswered {
 		return
 	}
 	if err := cmp.Or(m.host.CheckAccess(s.userID, s.deviceID), m.host.CheckLoad()); err != nil {

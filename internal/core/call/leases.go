@@ -38,7 +38,6 @@ func (m *Machine) inheritLeases(inherited *pb.LeaseUpdate) {
 	}
 	m.inheritedKeepAlives = indexKeepAlives(inherited)
 	m.inheritedAsOf, m.nodeLostAt = clock.Time(inherited.AsOfUs), m.options.StartedAt
-	m.failoverJoins.deadline = m.inheritedAsOf.Add(maxFailoverJoinDelay)
 }
 
 func indexKeepAlives(update *pb.LeaseUpdate) map[event.MembershipID]clock.Time {

@@ -123,7 +123,6 @@ type Machine struct {
 	loadReportCount    int
 
 	endedDecisions endedDecisions
-	failoverJoins  failoverJoins
 
 	// unjoinedLeaveCounts counts by user the leaves without a join, until unjoinedLeavesResetAt.
 	unjoinedLeaveCounts   map[string]int
@@ -174,7 +173,6 @@ func (m *Machine) Tick() {
 		m.unjoinedLeaveCounts, m.unjoinedLeavesResetAt = make(map[string]int), m.now.Add(unjoinedLeavePeriod)
 	}
 	m.endedDecisions.expireDecisions(m.now)
-	m.resumeFailoverJoins()
 	m.expireParkedJoins()
 	m.countGrace()
 	m.markSilence()

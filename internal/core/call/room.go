@@ -56,8 +56,6 @@ type RoomState interface {
 	IsResolving() bool
 	// IsCatchingUp reports whether the resolved state may lack a ban, so that no device may get a snapshot.
 	IsCatchingUp() bool
-	// MayLackControlEvents reports whether a participant that has been awaited for elapsed may still have control events to send.
-	MayLackControlEvents(elapsed time.Duration) bool
 	// GetExpectedRemoteCount returns the members of other servers that a peer has counted while their entries are still
 	// arriving, and otherwise 0.
 	GetExpectedRemoteCount() int

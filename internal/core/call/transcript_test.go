@@ -113,8 +113,6 @@ func (*transcript) HasReplacedExitAfter(string, [][]byte) bool                  
 func (*transcript) FindOwnMemberEvent(string, int64) []byte                       { return nil }
 func (*transcript) HasUserRemovalAfter(string, []uint64, []uint64, [][]byte) bool { return false }
 
-func (*transcript) MayLackControlEvents(time.Duration) bool { return false }
-
 func formatUserID(number uint64) string { return fmt.Sprintf("@u%d:a", number%10) }
 
 func newPublicKey(key byte) []byte { return bytes.Repeat([]byte{key}, event.PublicKeySize) }

@@ -72,9 +72,11 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 			if err = cmp.Or(r.checkRevertedAuthority(userID, body), err); err != nil {
 				// While the room's state is being resolved, err may be based on a stale state. The busy error
 				// makes the request run again afterwards.
-				return cmp.Or(r.CheckIdle(), err)
+				return cmp.Or(r.CheckIdle(), r.CheckOutageEvents(event.ClassControl), err)
 			}
-			committed, err = r.CommitEvent(body)
+			if committed, err = r.CommitEvent(body); apierror.IsFinal(err) {
+				return cmp.Or(r.CheckOutageEvents(event.ClassControl), err)
+			}
 			return err
 		})
 		return committed, err
@@ -223,7 +225,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
 		build := func(r *Room, targetID string) (*pb.Event, error) {
-			if err := cmp.Or(r.CheckEntries(), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
+			if err := cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err
 			}
 			endedPrefixes, err := r.listEndedPrefixes(targetID, deviceID)
@@ -239,7 +241,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", "", nil), r.CheckEntries()
+		return r.buildRemoval(userID, "", "", nil), cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall))
 	})
 	return attachResult(receipt, result), err
 }

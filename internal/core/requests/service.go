@@ -87,6 +87,8 @@ type RoomHost interface {
 	// CheckEntries returns a busy error while other servers' call entries are still arriving, because the room has
 	// just been loaded or entered.
 	CheckEntries() error
+	// CheckOutageEvents returns a busy error while events of class that other servers wrote during a failover or a stall are arriving.
+	CheckOutageEvents(class event.Class) error
 	// CheckHistory returns a retryable error while the store is known to lack events of the room.
 	CheckHistory() error
 	// CheckRoster fails while the roster omits members that are expected back within seconds.
