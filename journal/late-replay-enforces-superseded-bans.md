@@ -23,6 +23,6 @@ The records take their disk space twice until then. Nodes have one more kind of 
 The server now reads the staged events first, and spares a user whose last member event is its own join, if that join descends from every earlier replayed event. It had authorised that join after those bans.
 Any other ban, kick or removal of that user applies as before, also one from another lost branch. Sparing every user whose last event is a join would let another server forge one.
 
-**Limit.** After 5 s, another server's user is still hidden on this one until the events are attached. A local user whose join was concurrent with another replayed event [is removed](../test/known-issues/slow-replay-enforces-a-lifted-ban).
+**Limit.** [Some concurrent joins, and some of other servers' users](slow-replay-enforces-a-lifted-ban.md), are still excluded after 5 s.
 
 **Tests.** `TestLateMirrorEnforcesOnlyTheOutcomeOfItsRecords` on real processes, `TestNodeThatReturnsLateEnforcesNoSupersededBan`, `TestLateReplayAppliesNothingBeforeItsLastRecord`, and those in `internal/core/replayed_decisions_test.go` and `replayed_joins_test.go`.
