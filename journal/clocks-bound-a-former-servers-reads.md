@@ -25,7 +25,7 @@ In that comparison, an unban let a banned server's future-dated leave count up t
 
 No rule can decide that case once every limit is gone. Take a stay on `b` that precedes a kick on `a`, whose clock is an hour behind. Then take the same kick under a right clock, and a stay an hour later on a `b` that is cut off. Both runs
 can sign the same bytes, since the kick names no call event and the stay has the same control parents. D3 requires the stay in the first, and R10 forbids it in the second. Release 0.2 recorded nothing more, so the server withholds it and says so.
-Logging the limits to the mirrors would narrow this for a restored peer, and was not built. It adds a record for each room and peer at every lost link, and helps neither an upgraded peer nor a new one.
+A restored peer [gets a lower bound from its mirrors](restored-peer-withholds-earlier-stays.md). That helps neither an upgraded peer nor a new one.
 
 **Revoked servers.** A model developer found that the limits lost a stay, under correct clocks, if only a since revoked server had sent it to the former server. In a room that a revoked server
 was ever in, a peer now also serves what the dates allow beyond the limit. There, a ban whose clock was ahead reveals a cut-off server's later stays again.

@@ -131,6 +131,9 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 	for _, replayed := range record.Erasures {
 		e.erasures.ApplyErasure(replayed)
 	}
+	for _, readable := range record.ReadableRanges {
+		e.getWrites().PutReadableRange(readable)
+	}
 	e.applyDecisions(record.LogRecord)
 	e.deleteReplayedJoinTimes(record.events)
 	e.applyWrites()

@@ -22,6 +22,7 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 	}
 	for _, changed := range ready.ReadLimits {
 		e.getWrites().PutReadLimit(store.HashRoomID(changed.Reader.Room.ID), changed.Reader.Peer.Name, changed.Limit)
+		e.logReadableRange(changed)
 	}
 	for _, page := range ready.HistoryPages {
 		e.sendFrames(e.ensurePeer(page.Peer.Name), federation.LaneHistory, page.Frames)

@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // A read limit's row is empty if the limit is open. Otherwise it has its ControlEventCount in 8 bytes, and for each stream a
@@ -59,4 +62,31 @@ func (s *Store) FindReadLimit(room RoomHash, serverName string) (stream.ReadLimi
 		value = value[originEnd:]
 	}
 	return limit, err
+}
+
+// A readable range has one row for each stream, whose value is a StreamMark. Its key is that of the read limit, a zero
+// byte, the incarnation and the origin.
+func encodeReadableRangePrefix(room RoomHash, serverName string) []byte {
+	return append(encodeReadLimitKey(room, serverName), 0)
+}
+
+// PutReadableRange replaces the marks of the streams that readable names, and keeps the others.
+func (b *Batch) PutReadableRange(readable *pb.ReadableRange) {
+	room := HashRoomID(readable.RoomId)
+	for _, mark := range readable.Marks {
+		b.putMessage(append(append(encodeReadableRangePrefix(room, readable.ServerName), mark.Incarnation...), mark.Origin...), mark)
+	}
+}
+
+// ReadReadableRange returns the sequence numbers of PutReadableRange, by call stream.
+func (s *Store) ReadReadableRange(room RoomHash, serverName string) (map[event.Stream]uint64, error) {
+	prefix, sequences := encodeReadableRangePrefix(room, serverName), map[event.Stream]uint64{}
+	return sequences, s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
+		mark := &pb.StreamMark{}
+		err := proto.Unmarshal(value, mark)
+		named := event.Stream{Class: event.ClassCall, Origin: mark.Origin}
+		copy(named.Incarnation[:], mark.Incarnation)
+		sequences[named] = mark.Sequence
+		return true, err
+	})
 }

@@ -290,12 +290,18 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 			m.openReadLimit(reader)
 			page.Events = m.readEvents(reader, served, MaxPageSize)
 		case reader.getReadLimit().State == stream.ReadLimitClosed:
-			page.Events = m.readLimitedEvents(reader, served)
+			page.Events = m.readLimitedEvents(reader, served, reader.getReadLimit().Sequences)
 			if len(page.Events) == 0 && r.hasRevokedSource() {
 				page.Events, page.Withheld = m.readFormerEvents(reader, served)
 			}
 		default:
-			page.Events, page.Withheld = m.readFormerEvents(reader, served)
+			if sequences := r.history.ReadReadableRange(reader.Peer.Name); len(sequences) > 0 {
+				m.chargeWork(reader.Peer, len(sequences))
+				page.Events = m.readLimitedEvents(reader, served, sequences)
+			}
+			if len(page.Events) == 0 {
+				page.Events, page.Withheld = m.readFormerEvents(reader, served)
+			}
 		}
 		if acceptsDeletions {
 			page.Deletions = r.encodeDeletions(cursors)

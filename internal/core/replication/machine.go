@@ -43,6 +43,8 @@ type History interface {
 	WasAdmitted(serverName string) bool
 	// FindReadLimit returns the last of Ready.ReadLimits for the server.
 	FindReadLimit(serverName string) stream.ReadLimit
+	// ReadReadableRange returns a lower bound of the server's read limit, which outlasts a restore.
+	ReadReadableRange(serverName string) map[event.Stream]uint64
 	// BuildReadFilter returns which call events the server could read before its last user left, and the work that this took, in events.
 	BuildReadFilter(serverName string) (isReadable func(*event.Event) bool, cost int)
 	// IsSuspended reports whether the server has exceeded its quota of control events.

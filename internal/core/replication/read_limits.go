@@ -100,11 +100,11 @@ func (r *Room) findTargetedParticipant(decided *event.Event) *Origin {
 	return nil
 }
 
-// readLimitedEvents returns a history page for a former server whose read limit is closed.
-func (m *Machine) readLimitedEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent) {
+// readLimitedEvents returns a history page for a former server that may read each call stream up to sequences.
+func (m *Machine) readLimitedEvents(reader *Origin, cursors []stream.Watermark, sequences map[event.Stream]uint64) (events []*pb.SignedEvent) {
 	sizeLimit, cost := MaxPageSize, 0
 	for _, cursor := range cursors {
-		isLimited, lastSequence := !reader.mayAlwaysRead(cursor.Stream), reader.getReadLimit().Sequences[cursor.Stream]
+		isLimited, lastSequence := !reader.mayAlwaysRead(cursor.Stream), sequences[cursor.Stream]
 		if sizeLimit <= 0 || isLimited && cursor.Complete >= lastSequence {
 			continue
 		}

@@ -238,8 +238,14 @@ func (m *Machine) EnsureOrigin(r *Room, serverName string) *Origin {
 
 // SetParticipant records whether o has a joined user. It must be called after each change of the resolved state.
 func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
-	if o.IsParticipant && !isParticipant && o.getReadLimit().State == stream.ReadLimitOpen {
-		m.closeReadLimit(o)
+	if o.IsParticipant && !isParticipant {
+		switch limit := o.getReadLimit(); limit.State {
+		case stream.ReadLimitOpen:
+			m.closeReadLimit(o)
+		case stream.ReadLimitClosed:
+			m.setReadLimit(o, limit) // The owner logs a limit only after the exit.
+		default:
+		}
 	}
 	m.updateParticipant(o, isParticipant)
 	// The seal checks only the last state of a batch.

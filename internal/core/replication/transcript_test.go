@@ -64,7 +64,8 @@ func (s *transcript) IsCreated() bool                                { return s.
 func (s *transcript) WasAdmitted(name string) bool {
 	return s.room.FindOrigin(name) != nil && s.room.FindOrigin(name).IsParticipant
 }
-func (*transcript) FindReadLimit(string) stream.ReadLimit { return stream.ReadLimit{} }
+func (*transcript) FindReadLimit(string) stream.ReadLimit            { return stream.ReadLimit{} }
+func (*transcript) ReadReadableRange(string) map[event.Stream]uint64 { return nil }
 func (*transcript) BuildReadFilter(string) (func(*event.Event) bool, int) {
 	return func(*event.Event) bool { return false }, 0
 }

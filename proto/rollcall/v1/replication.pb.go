@@ -1990,12 +1990,13 @@ type LogRecord struct {
 	Expiries    []*Expiry              `protobuf:"bytes,4,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	Joins       []*JoinRecord          `protobuf:"bytes,5,rep,name=joins,proto3" json:"joins,omitempty"`
 	// Additions to the deletions in the server's own streams.
-	Deletions     []*StreamDeletion `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	Erasures      []*Erasure        `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	FetchMarkers  []*FetchMarker    `protobuf:"bytes,12,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
-	WriteValues   []*WriteValue     `protobuf:"bytes,13,rep,name=write_values,json=writeValues,proto3" json:"write_values,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deletions      []*StreamDeletion `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Erasures       []*Erasure        `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	FetchMarkers   []*FetchMarker    `protobuf:"bytes,12,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
+	WriteValues    []*WriteValue     `protobuf:"bytes,13,rep,name=write_values,json=writeValues,proto3" json:"write_values,omitempty"`
+	ReadableRanges []*ReadableRange  `protobuf:"bytes,20,rep,name=readable_ranges,json=readableRanges,proto3" json:"readable_ranges,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -2087,6 +2088,13 @@ func (x *LogRecord) GetFetchMarkers() []*FetchMarker {
 func (x *LogRecord) GetWriteValues() []*WriteValue {
 	if x != nil {
 		return x.WriteValues
+	}
+	return nil
+}
+
+func (x *LogRecord) GetReadableRanges() []*ReadableRange {
+	if x != nil {
+		return x.ReadableRanges
 	}
 	return nil
 }
@@ -2235,6 +2243,67 @@ func (x *FetchMarker) GetEnteringUserId() string {
 	return ""
 }
 
+// ReadableRange is call events that a former server could read while it was in a room: each stream up to its mark.
+type ReadableRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	ServerName    string                 `protobuf:"bytes,2,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	Marks         []*StreamMark          `protobuf:"bytes,3,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadableRange) Reset() {
+	*x = ReadableRange{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadableRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadableRange) ProtoMessage() {}
+
+func (x *ReadableRange) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadableRange.ProtoReflect.Descriptor instead.
+func (*ReadableRange) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *ReadableRange) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *ReadableRange) GetServerName() string {
+	if x != nil {
+		return x.ServerName
+	}
+	return ""
+}
+
+func (x *ReadableRange) GetMarks() []*StreamMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
 // LocalTombstone ends a local membership without an event: it never joined, or its lease had fired.
 type LocalTombstone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2246,7 +2315,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2327,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2340,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2319,7 +2388,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2400,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2413,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2433,7 +2502,7 @@ type FirstJoin struct {
 
 func (x *FirstJoin) Reset() {
 	*x = FirstJoin{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2514,7 @@ func (x *FirstJoin) String() string {
 func (*FirstJoin) ProtoMessage() {}
 
 func (x *FirstJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2527,7 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FirstJoin) GetDecidedAtMs() int64 {
@@ -2511,7 +2580,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2523,7 +2592,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2536,7 +2605,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2605,7 +2674,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2686,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2699,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2687,7 +2756,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2768,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2781,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2790,7 +2859,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2871,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2884,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -2983,7 +3052,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x86\x04\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xcb\x04\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
@@ -2996,7 +3065,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	" \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\x120\n" +
 	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasures\x12=\n" +
 	"\rfetch_markers\x18\f \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\x12:\n" +
-	"\fwrite_values\x18\r \x03(\v2\x17.rollcall.v1.WriteValueR\vwriteValuesJ\x06\b\xe8\a\x10\xe9\a\":\n" +
+	"\fwrite_values\x18\r \x03(\v2\x17.rollcall.v1.WriteValueR\vwriteValues\x12C\n" +
+	"\x0freadable_ranges\x18\x14 \x03(\v2\x1a.rollcall.v1.ReadableRangeR\x0ereadableRangesJ\x06\b\xe8\a\x10\xe9\a\":\n" +
 	"\n" +
 	"WriteValue\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
@@ -3008,7 +3078,12 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x06offers\x18\x04 \x03(\v2\x17.rollcall.v1.StreamMarkR\x06offers\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x05 \x01(\bR\tisDeleted\x12(\n" +
-	"\x10entering_user_id\x18\x06 \x01(\tR\x0eenteringUserId\"g\n" +
+	"\x10entering_user_id\x18\x06 \x01(\tR\x0eenteringUserId\"x\n" +
+	"\rReadableRange\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1f\n" +
+	"\vserver_name\x18\x02 \x01(\tR\n" +
+	"serverName\x12-\n" +
+	"\x05marks\x18\x03 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xc5\x03\n" +
@@ -3078,7 +3153,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -3105,23 +3180,24 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*LogRecord)(nil),          // 22: rollcall.v1.LogRecord
 	(*WriteValue)(nil),         // 23: rollcall.v1.WriteValue
 	(*FetchMarker)(nil),        // 24: rollcall.v1.FetchMarker
-	(*LocalTombstone)(nil),     // 25: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 26: rollcall.v1.Expiry
-	(*FirstJoin)(nil),          // 27: rollcall.v1.FirstJoin
-	(*JoinRecord)(nil),         // 28: rollcall.v1.JoinRecord
-	(*LastRemoval)(nil),        // 29: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 30: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 31: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 32: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 33: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 34: rollcall.v1.LeaveReason
+	(*ReadableRange)(nil),      // 25: rollcall.v1.ReadableRange
+	(*LocalTombstone)(nil),     // 26: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 27: rollcall.v1.Expiry
+	(*FirstJoin)(nil),          // 28: rollcall.v1.FirstJoin
+	(*JoinRecord)(nil),         // 29: rollcall.v1.JoinRecord
+	(*LastRemoval)(nil),        // 30: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 31: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 32: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 33: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 34: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 35: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	32, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	33, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -3137,7 +3213,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	33, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	34, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 23: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
@@ -3153,31 +3229,33 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	15, // 33: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	5,  // 34: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	20, // 35: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	33, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	33, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	30, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	25, // 39: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	26, // 40: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	28, // 41: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	34, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	34, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	31, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	26, // 39: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	27, // 40: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	29, // 41: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
 	3,  // 42: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
 	4,  // 43: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
 	24, // 44: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
 	23, // 45: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	5,  // 46: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	34, // 47: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	27, // 48: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	28, // 49: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	26, // 50: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	27, // 51: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	34, // 52: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	23, // 53: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	29, // 54: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	31, // 55: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	25, // 46: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
+	5,  // 47: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	5,  // 48: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	35, // 49: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	28, // 50: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	29, // 51: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	27, // 52: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	28, // 53: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	35, // 54: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	23, // 55: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	30, // 56: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	32, // 57: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3211,14 +3289,14 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[30].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
