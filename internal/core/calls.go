@@ -34,6 +34,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.IsRejoin, effect.ContinuedParents...)
 		e.calls.HandleRoomJoin(effect.Join, err)
 	case *call.Commit:
+		e.rooms[effect.Room.ID].keepUnrecordedJoinParents(effect.Body)
 		committed, err := e.commitEvent(e.rooms[effect.Room.ID], effect.Body)
 		var eventID event.ID
 		if err == nil {

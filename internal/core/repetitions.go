@@ -76,6 +76,22 @@ func (r *room) IsEndedByRevertedExclusion(entry *roster.Entry) bool {
 	return r.HasRevertedExclusion(entry.UserID) && !r.getState().MayFollowUnrecordedJoin(entry.UserID, r.ListEntryParents(entry.ID))
 }
 
+// keepUnrecordedJoinParents gives body the control parents of the entry that it updates, if a kick spares that entry. They
+// are the only record that the join preceded a lock.
+func (r *room) keepUnrecordedJoinParents(body *pb.Event) {
+	update := body.GetCallEntry()
+	if update.GetRevision() == 0 || !r.getState().HasRevertedRestrictions() {
+		return
+	}
+	if _, membership := r.getState().GetRevertedExclusion(body.Sender); membership == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED {
+		return
+	}
+	parentIDs := r.ListEntryParents(event.ComputeMembershipID(r.ID, body.Sender, update.DeviceId, update.PublicKey))
+	if r.getState().MayFollowUnrecordedJoin(body.Sender, parentIDs) {
+		body.ControlParents = parentIDs
+	}
+}
+
 // commitRepetitions leaves the rest to the next call if the graph becomes busy.
 func (e *Engine) commitRepetitions(r *room) {
 	found, err := r.control.FindRevertedEvents()
