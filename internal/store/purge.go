@@ -33,6 +33,11 @@ const (
 	PurgePollInterval = time.Second
 )
 
+// purgedPrefixes has the first byte of every key whose row describes a stay.
+var purgedPrefixes = []byte{
+	nodeEntryPrefix[0], stagedRecordPrefix[0], prefixEvent, arrivalTimePrefix[0], prefixJoinRecord, prefixTombstone, prefixLive, logRecordPrefix, prefixLeave, prefixExpiry,
+}
+
 // RequestPurge asks every node to purge what is deleted up to this batch.
 func (b *Batch) RequestPurge() { b.putRow([]byte(purgeRequestKey), []byte(rand.Text())) }
 
@@ -149,7 +154,7 @@ func (s *Store) rewriteFiles(ctx context.Context, timer clock.Clock) error {
 	if err := s.replaceLogs(ctx); err != nil {
 		return fmt.Errorf("replace the write-ahead logs: %w", err)
 	}
-	for _, prefix := range []byte{nodeEntryPrefix[0], prefixEvent, prefixLive, logRecordPrefix, prefixLeave} {
+	for _, prefix := range purgedPrefixes {
 		if err := s.db.Compact(ctx, []byte{prefix}, []byte{prefix + 1}, true); err != nil {
 			return fmt.Errorf("compact the prefix %c: %w", prefix, err)
 		}
