@@ -132,6 +132,9 @@ func (e *Engine) deleteStay(view originView, stay *retention.Stay, ranges map[*s
 	isInOneStream, isInRanges := true, true
 	for _, key := range stay.Events {
 		e.getWrites().DeleteEvent(room, key)
+		if stay.IsErased { // The arrivals of an expired stay have expired too.
+			e.getWrites().DeleteArrival(key.ID)
+		}
 		position := view.streams.Find(key.Stream)
 		isInOneStream, isInRanges = isInOneStream && key.Stream == stay.Events[0].Stream, isInRanges && key.Sequence <= position.Complete
 		if key.Sequence <= position.Complete {

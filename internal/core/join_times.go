@@ -33,9 +33,13 @@ func (e *Engine) deleteJoinTimesOfEvent(deleted *event.Event) {
 	e.deleteJoinTimes(deleted.RoomID, deleted.Body.Sender, deviceID, deleted.MembershipID)
 }
 
-// deleteJoinTimesInRange is deleteJoinTimes for each stored leave in the range deleted of the local stream named.
+// deleteJoinTimesInRange is deleteJoinTimes for each stored leave in the range deleted of the local stream named. It also
+// deletes the events' arrival times.
 func (e *Engine) deleteJoinTimesInRange(r *room, named event.Stream, deleted stream.Range) error {
 	return e.options.Store.ScanEventRange(r.hash, named, deleted, func(stored *event.Event) {
+		if !stored.Body.IsDateConfirmed {
+			e.getWrites().DeleteArrival(stored.ID)
+		}
 		if stored.Body.GetCallLeave() != nil {
 			e.deleteJoinTimesOfEvent(stored)
 		}

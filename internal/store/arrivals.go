@@ -24,6 +24,13 @@ func (b *Batch) PutArrival(id event.ID) {
 	b.putRow([]byte(encodeArrivalKey(undatedArrivalPrefix, id)), nil)
 }
 
+// DeleteArrival deletes the rows of PutArrival and PutFutureDate.
+func (b *Batch) DeleteArrival(id event.ID) {
+	for _, prefix := range []string{undatedArrivalPrefix, arrivalTimePrefix, provisionalArrivalPrefix, futureDatePrefix} {
+		b.deleteRow([]byte(encodeArrivalKey(prefix, id)))
+	}
+}
+
 // PutFutureDate records that an event's date, createdAtMs, was in the future at its arrival.
 func (b *Batch) PutFutureDate(id event.ID, createdAtMs int64) {
 	b.putTime(encodeArrivalKey(futureDatePrefix, id), time.UnixMilli(createdAtMs))
