@@ -98,6 +98,22 @@ func TestDeclinesDoNotKeepTheirServerOutOfTheRoom(t *testing.T) {
 	}
 }
 
+func TestFormerServerDeclinesAnInviteInVersion2(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		f.keepRoomVersion2()
+		a, b, roomID := f.servers["a"], f.servers["b"], f.inviteGuests(maxVersion2DeclineCount/2)
+		for index := range maxVersion2DeclineCount / 2 {
+			must(0, b.joinRoom(fmt.Sprint("guest", index), roomID))
+			b.leaveRoom(fmt.Sprint("guest", index), roomID)
+		}
+		b.restart()
+		time.Sleep(10 * time.Second)
+		must(b.engine.LeaveRoom(context.Background(), roomID, "@bob:b"))
+		time.Sleep(10 * time.Second)
+		a.expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+	})
+}
+
 func TestServerThatDeclinedInAnEmptyRoomLearnsOfTheNextJoin(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, c, roomID := f.servers["a"], f.servers["c"], f.inviteGuests(0)
