@@ -156,11 +156,12 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 	e.upgradeRoom(r)
 	e.replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
 		isNew := mayStore && e.applyEvent(r, received, source)
-		if !isNew {
+		switch {
+		case !isNew:
 			r.control.ObserveEvent(received)
-		} else if received.Stream.Origin == e.options.ServerName && received.Stream.Class == event.ClassControl {
+		case received.Stream.Origin == e.options.ServerName && received.Stream.Class == event.ClassControl:
 			r.restoreSource = o
-		} else {
+		default:
 			e.checkEventDate(received, lane != federation.LaneHistory && o.IsBeyondStated(received))
 		}
 		return isNew
