@@ -64,8 +64,9 @@ const (
 	// maxPromptHandshakeWait is the wait after which a Handshake yields to later ones. P5: a joiner needs up to five round
 	// trips and two writes more for its roster or its retry hint, whereas a refused handshake is a hint itself.
 	maxPromptHandshakeWait = 3 * time.Second
-	// maxHandshakeWait is the wait after which those round trips can exceed P5's 10 s, so that a Handshake is refused at its turn.
-	maxHandshakeWait = 4500 * time.Millisecond
+	// maxHandshakeWait is the wait after which a Handshake is refused at its turn. It is P5's 10 s less four round trips of 1 s,
+	// the join's own wait of 1 s, and MaxPace.
+	maxHandshakeWait = 4 * time.Second
 	// burstDuration is the size of the bucket, and maxDebtDuration how far it can be overdrawn. Both are
 	// multiplied by the rate.
 	burstDuration   = 20 * time.Millisecond

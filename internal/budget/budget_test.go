@@ -322,7 +322,7 @@ func TestLateHandshakeIsRefusedUnlessADeviceIsAbsent(t *testing.T) {
 		queuedCount, absentCount int
 		expected                 error
 	}{
-		{Handshake, 4000, 0, nil}, {Handshake, 5000, 0, context.DeadlineExceeded}, {Handshake, 5000, 1, nil},
+		{Handshake, 3900, 0, nil}, {Handshake, 4100, 0, context.DeadlineExceeded}, {Handshake, 5000, 1, nil},
 		{Request, 5000, 0, nil}, {Resume, 5000, 0, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {
