@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 const (
@@ -49,22 +51,32 @@ func getUploadDuration(request *http.Request) time.Duration {
 	return min(time.Duration(max(request.ContentLength, 0)/minUploadRate)*time.Second, maxUploadDuration)
 }
 
+// startProbes calls cancel with errSilentNode if neither a probe is answered nor handleProgress is called in time.
+func (a *authorizedClient) startProbes(cancel context.CancelCauseFunc, pool *http.Transport, serverURL string, uploadDuration time.Duration) (handleProgress, stopProbes func()) {
+	timeout := pingInterval + a.getResponseTimeout() + uploadDuration
+	timer := time.AfterFunc(timeout, func() { cancel(errSilentNode) })
+	handleProgress = func() { timer.Reset(timeout) }
+	// probeContext lacks the trace of the request, which must not see the connections of probes.
+	probeContext, cancelProbes := context.WithCancel(context.Background())
+	var probes sync.WaitGroup
+	probes.Go(func() { a.probeNode(probeContext, handleProgress, pool, serverURL) })
+	return handleProgress, func() {
+		cancelProbes()
+		probes.Wait()
+		timer.Stop()
+	}
+}
+
 // sendWithProbes returns the prepared response to request, or errSilentNode. While it waits for over failoverTimeout, later
-// requests go to another URL. It probes only for a request without a deadline, and not during the body of a stream.
+// requests go to another URL. It probes only for a request without a deadline.
 func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer time.AfterFunc(failoverTimeout, func() { a.addresses.Avoid(serverURL) }).Stop()
 	handleProgress := func() {}
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		timeout := pingInterval + a.getResponseTimeout() + getUploadDuration(request)
-		timer := time.AfterFunc(timeout, func() { cancel(errSilentNode) })
-		defer timer.Stop()
-		handleProgress = func() { timer.Reset(timeout) }
-		// probeContext lacks the trace of request, which must not see the connections of probes.
-		probeContext, stopProbes := context.WithCancel(context.Background())
-		var probes sync.WaitGroup
-		probes.Go(func() { a.probeNode(probeContext, handleProgress, pool, serverURL) })
-		defer probes.Wait()
+	_, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		var stopProbes func()
+		handleProgress, stopProbes = a.startProbes(cancel, pool, serverURL, getUploadDuration(request))
 		defer stopProbes()
 	}
 	request = request.WithContext(ctx)
@@ -86,8 +98,31 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 		}
 		return nil, err
 	}
+	if isStream(response) && !hasDeadline {
+		response.Body = probedBody{ReadCloser: response.Body, ctx: ctx, startProbes: func() (stopProbes func()) {
+			_, stopProbes = a.startProbes(cancel, pool, serverURL, 0)
+			return stopProbes
+		}}
+	}
 	response.Body = observedBody{response.Body, func() { cancel(nil) }}
 	return response, nil
+}
+
+// probedBody is the body of a stream. It probes only during Read, so a slow reader does not end the stream.
+type probedBody struct {
+	io.ReadCloser
+	// ctx is the context of the request, which the probes cancel.
+	ctx         context.Context
+	startProbes func() (stopProbes func())
+}
+
+func (b probedBody) Read(buffer []byte) (int, error) {
+	defer b.startProbes()()
+	count, err := b.ReadCloser.Read(buffer)
+	if err != nil && !errors.Is(err, io.EOF) && errors.Is(context.Cause(b.ctx), errSilentNode) {
+		err = connect.NewError(connect.CodeUnavailable, errSilentNode)
+	}
+	return count, err
 }
 
 // progressBody calls handleProgress before each Read, so after the headers and after each chunk.
