@@ -9,7 +9,6 @@
 **Fix.** A server with `[nodes]` allows HTTP to the same hosts as WebSockets. Listing the nodes' URLs was rejected, because an open page would lack a
 node that is added later.
 
-**Cost.** The policy is wider there, by hosts that a script could already reach by WebSocket. A page that was loaded before its server got `[nodes]`
-keeps the narrow policy until a reload.
+**Cost.** The policy is wider there, by hosts that a script could already reach by WebSocket. It now applies [to a server of one node too](page-loaded-before-growth.md).
 
 **Tests.** The first of `web/test/pages/nodes.test.ts`.

@@ -15,10 +15,10 @@ import (
 // elsewhere, because a link names its media forwarder.
 const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
-	"connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*"
+	"connect-src 'self' wss: ws://127.0.0.1:* ws://localhost:*" + nodeSources
 
 // nodeSources lets the SDK probe the other nodes of a server, and the page send them its requests. A page outlives any
-// list of nodes, so these are the hosts that contentSecurityPolicy already allows for WebSockets.
+// list of nodes, even a list of one, so these are the hosts that contentSecurityPolicy already allows for WebSockets.
 const nodeSources = " https: http://127.0.0.1:* http://localhost:*"
 
 // hostPattern excludes the separators and wildcards of a policy, which net/http accepts in a Host header.
@@ -31,8 +31,6 @@ var files embed.FS
 type Options struct {
 	// HasWildcardDomain allows its subdomains, which the SDK uses with a resume mark.
 	HasWildcardDomain bool
-	// HasOtherNodes allows every URL that a node can have.
-	HasOtherNodes bool
 }
 
 // NewHandler returns the handler of the pages, for the root of a server.
@@ -45,9 +43,6 @@ func NewHandler(options Options) http.Handler {
 	router := http.NewServeMux()
 	router.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		header, policy := writer.Header(), contentSecurityPolicy
-		if options.HasOtherNodes {
-			policy += nodeSources
-		}
 		if options.HasWildcardDomain && hostPattern.MatchString(request.Host) {
 			policy += " https://*." + request.Host
 		}

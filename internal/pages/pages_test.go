@@ -57,3 +57,16 @@ func TestOnlyAHostNameEntersThePolicy(t *testing.T) {
 		}
 	}
 }
+
+// A server of one node can get more while its page is open.
+func TestPolicyAllowsRequestsToNodesThatAreAddedLater(t *testing.T) {
+	response := httptest.NewRecorder()
+	NewHandler(Options{}).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/", nil))
+	_, sources, _ := strings.Cut(response.Header().Get("Content-Security-Policy"), "connect-src")
+	sources, _, _ = strings.Cut(sources, ";")
+	for _, expected := range []string{"https:", "http://127.0.0.1:*", "http://localhost:*"} {
+		if !strings.Contains(sources+" ", " "+expected+" ") {
+			t.Errorf("connect-src is %q, expected it to have %q", sources, expected)
+		}
+	}
+}

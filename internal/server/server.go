@@ -138,7 +138,7 @@ func Run(ctx context.Context, options Options) error {
 		Nodes:         nodes,
 		CheckReady:    s.checkReady,
 		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
-		Pages:         pages.NewHandler(pages.Options{HasWildcardDomain: s.Config.Devices.HasWildcardDomain, HasOtherNodes: s.nodes != nil}),
+		Pages:         pages.NewHandler(pages.Options{HasWildcardDomain: s.Config.Devices.HasWildcardDomain}),
 		Clock:         s.Clock,
 		Logger:        s.Logger,
 		Registerer:    registry,
