@@ -95,6 +95,9 @@ func (e *Engine) applyDecisions(record *pb.LogRecord) {
 	}
 }
 
+// maxWallOffsetAge covers the backlog of a new link. Later, either wall clock may have been corrected.
+const maxWallOffsetAge = 30 * time.Second
+
 // observeControlEvent dates a new control event for the joins that it may have overtaken. Another server's event
 // is later than that server's last confirmation, which covered all its earlier events.
 func (e *Engine) observeControlEvent(r *room, writer *replication.Origin, observed *event.Event, source eventSource) {
@@ -105,7 +108,11 @@ func (e *Engine) observeControlEvent(r *room, writer *replication.Origin, observ
 	case source == fromPeer && writer != r.Own:
 		notBefore = writer.Entries.GetConfirmedAt()
 	}
-	e.calls.ObserveControlEvent(r.call, observed, notBefore)
+	createdAtMs := observed.Body.CreatedAtMs
+	if p := e.peers[observed.Stream.Origin]; p != nil && writer != r.Own && e.now.Sub(p.wallOffsetAt) < maxWallOffsetAge {
+		createdAtMs -= p.wallOffset.Milliseconds()
+	}
+	e.calls.ObserveControlEvent(r.call, observed, createdAtMs, notBefore)
 }
 
 // findLeave returns the tombstone of a membership, or nil.

@@ -30,6 +30,9 @@ type peer struct {
 	renewalLag time.Duration
 	// catchUpDeadline ends the wait for the peer's leaves after a stall.
 	catchUpDeadline clock.Time
+	// wallOffset is that of the last link, which came up at wallOffsetAt.
+	wallOffset   time.Duration
+	wallOffsetAt clock.Time
 }
 
 func (e *Engine) ensurePeer(name string) *peer {
@@ -57,6 +60,9 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 	_ = e.update(func() error { // The links of a stopped engine are about to close.
 		p := e.ensurePeer(link.GetPeerName())
 		p.link = link
+		if reporter, isReporter := link.(federation.WallOffsetReporter); isReporter {
+			p.wallOffset, p.wallOffsetAt = reporter.GetWallOffset(), e.now
+		}
 		e.refreshRoomVersions()
 		e.replication.HandleLinkUp(p.Peer)
 		e.erasures.RepeatRequests(p.Peer)

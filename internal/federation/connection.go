@@ -12,6 +12,7 @@ import (
 	"math/big"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,6 +34,8 @@ type connection struct {
 	echo              clock.Echo
 	localKey, peerKey ed25519.PublicKey
 	peerHello         *pb.LinkHello
+	// wallOffset is the result of computeWallOffset.
+	wallOffset time.Duration
 	// relayName is empty on a direct path.
 	relayName string
 	// peerDirectoryVersion is the newest version that the peer is known to have or to have been sent.

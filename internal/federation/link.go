@@ -1,6 +1,10 @@
 package federation
 
-import "github.com/rollcall/rollcall/internal/platform/clock"
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
 
 // Lane is an ordered, reliable message stream inside a link. A lower Lane has priority, and its
 // messages never wait for a backlog of a higher one, in a queue, a socket buffer or a handler.
@@ -41,6 +45,13 @@ type Link interface {
 type QueueReporter interface {
 	// GetQueuedSize returns the bytes that wait in the send queue of lane.
 	GetQueuedSize(lane Lane) int
+}
+
+// WallOffsetReporter is a Link that has compared the wall clocks of its two ends.
+type WallOffsetReporter interface {
+	// GetWallOffset returns by how much the peer's wall clock was certainly ahead when the link was set up. It is negative
+	// for a clock that was behind, and zero if the clocks may agree.
+	GetWallOffset() time.Duration
 }
 
 // Message is the payload of one Send, and when that was called.

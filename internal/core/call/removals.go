@@ -45,15 +45,15 @@ func (r *Room) SetRemovalEpoch(eventID event.ID, writeEpoch *pb.WriteValue) {
 }
 
 // ObserveControlEvent must be called before a new control event is added to the graph of r. notBefore is a lower
-// bound of when it was signed, or zero. The event's wall time counts only if it lies between that bound and now.
-func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, notBefore clock.Time) {
+// bound of when it was signed, or zero. createdAtMs, its date on this server's wall clock, counts only if it lies between that bound and now.
+func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, createdAtMs int64, notBefore clock.Time) {
 	m.markLoadedHeadsOutdated(r)
 	userID, deviceMarker, reason := r.classifyRemoval(observed.Body)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || (userID != "" && event.GetServerName(userID) != m.options.ServerName) {
 		return
 	}
 	decidedAt := notBefore
-	if createdAt, isPast := m.convertFromWallTime(min(max(observed.Body.CreatedAtMs, 0), math.MaxInt64/1000) * 1000); isPast && (notBefore == 0 || createdAt > notBefore) {
+	if createdAt, isPast := m.convertFromWallTime(min(max(createdAtMs, 0), math.MaxInt64/1000) * 1000); isPast && (notBefore == 0 || createdAt > notBefore) {
 		decidedAt = createdAt
 	} else if notBefore == 0 {
 		return

@@ -1,0 +1,37 @@
+//go:build knownissues
+
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The case with an offset of 0 passes.
+func TestDelayedJoinUndoesNoCallEndOfALeaderWithAWrongClock(t *testing.T) {
+	for _, offset := range []time.Duration{0, -time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				for _, node := range f.nodes {
+					f.requireNoError(node.SetClockOffset(0))
+					f.Network.Cut("delayed", node.Name)
+				}
+				f.requireNoError(f.nodes[0].SetClockOffset(offset))
+				delayed := f.startDevice(deviceOptions{nodeIndex: 2, id: "delayed"})
+				time.Sleep(2 * time.Second)
+				f.endCall()
+				f.nodes[0].Crash()
+				time.Sleep(maxFailoverDuration)
+				f.Network.HealAll()
+				time.Sleep(15 * time.Second)
+				if delayed.GetState().Phase == client.Joined {
+					f.Fatalf("with an offset of %v, the delayed join was admitted", offset)
+				}
+				f.requireNoError(delayed.verifyRemoved(pb.LeaveReason_LEAVE_REASON_CALL_ENDED, client.Denial{})())
+			})
+		})
+	}
+}

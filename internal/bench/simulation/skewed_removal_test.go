@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// serverB is down while a moderator on serverA ends the call, 2 s after one join was requested and 2 s before another.
+func TestCallEndOfAPeerWithAWrongClockIsOrderedAgainstDelayedJoins(t *testing.T) {
+	for _, offset := range []time.Duration{0, -4 * time.Second, 3 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint(offset), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				f.join(serverB, "b")
+				f.requireNoError(f.Servers[serverA].SetClockOffset(f.Servers[serverB].wallOffset + offset))
+				var earlier, later *device
+				f.restartServer(serverB, func(*Server) error {
+					earlier = f.startDevice(deviceOptions{server: serverB, id: "earlier"})
+					time.Sleep(2 * time.Second)
+					f.endCall()
+					time.Sleep(2 * time.Second)
+					later = f.startDevice(deviceOptions{server: serverB, id: "later"})
+					time.Sleep(2 * time.Second)
+					return nil
+				})
+				f.waitUntil(15*time.Second, earlier.verifyRemoved(pb.LeaveReason_LEAVE_REASON_CALL_ENDED, client.Denial{}))
+				f.waitUntil(15*time.Second, f.verifyCall(later))
+			})
+		})
+	}
+}
