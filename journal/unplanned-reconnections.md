@@ -18,3 +18,8 @@
 
 **Not shown.** The original runs recorded no reasons, and could not be repeated. The runs before them had connections in TCP's backoff after the crash, which fits.
 The last two runs above also broke P3 and P5, and each removed one live device. Their generators lagged by up to 7 s, and the removals were not traced.
+
+**Later runs.** A model developer repeated `busy-hour-small-crash` 12 times with a server of three nodes, on one to four cores of a busy machine. The two runs whose generator lagged by 9 s passed. The others lagged by 14 s or more,
+and five of them removed live devices. One of those had a build that logged each dial and resume. Its server was ready after 0.7 s, and ended its grace period after 22.7 s, once resumes had been under 100 a second for 7 s.
+The three removed devices that were traced had each completed a WebSocket upgrade, and then been too starved to send `Hello` within the server's 10 s. Their own timers ran up to 8 s late.
+So that run shows devices that did not run, and no fault of the server. The two single removals at a lag of 7 s did not recur.
