@@ -6,13 +6,13 @@
 
 **Cause.** The TypeScript SDK kept its [client ID and epoch](failed-write-runs-at-the-heal.md) in memory, so the reloaded page was another client.
 
-**Fix.** Before each write, the SDK stores in `sessionStorage` its client IDs and an epoch that supersedes every write that it has begun. The tab's next page starts with those, so it also supersedes a write that was pending
-at the unload or at a crash. The tester's script passes, 2 of 2 runs. The Go SDK has no such store, and [the CLI has its file](abandoned-command-undoes-the-next.md).
+**Fix.** When a page unloads, the SDK stores in `sessionStorage` its client IDs and an epoch that supersedes every write that it has begun. The tab's next page starts with those, so it also supersedes a write that was pending
+at the unload. The tester's script passes, 2 of 2 runs. The Go SDK has no such store, and [the CLI has its file](abandoned-command-undoes-the-next.md).
 
 **Rejected.** `localStorage`. Tabs cannot update it atomically, nor tell another tab's pending write from an abandoned one, so a busy tab would [supersede the others' writes](parallel-commands-starve-a-ban.md).
 
-**Cost.** One small synchronous store for each write. A duplicated tab begins with the same ID, and the tab with the lower epoch then [takes a new one](known-client-id-blocks-writes.md) after one refusal.
+**Cost.** One small synchronous store for each unload. The first version stored before each write, which caused [a regression](copied-tab-joins-an-ended-call.md).
 
-**Not covered.** Another tab, a worker and a page that returns from the back-forward cache are other programs.
+**Not covered.** Another tab, a worker, a tab after a crash and a page that returns from the back-forward cache are other programs.
 
 **Test.** "a reloaded page supersedes the abandoned and the pending writes of its predecessor" in `web/test/unit/write-epoch.test.ts`.

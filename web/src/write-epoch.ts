@@ -6,7 +6,10 @@ const minMargin = 16;
 const maxMargin = 2 ** 16;
 const marginFactor = 4;
 
-/** A browser tab remains one client after a reload, since the requests of its previous page may still be in the network. */
+/**
+ * A browser tab remains one client after a reload, since the requests of its previous page may still be in the network.
+ * The item exists only between two pages, because a duplicated tab gets a copy of it, and must be another client.
+ */
 const storageKey = "rollcall write epoch";
 
 interface SavedClient {
@@ -26,30 +29,40 @@ function createRandomId(): string {
   return crypto.getRandomValues(new BigUint64Array(2)).join("-");
 }
 
-/** Restores the state of the tab's previous page and returns its client ID, or undefined if there is none. */
-function loadClient(): string | undefined {
-  try {
-    const saved = JSON.parse(sessionStorage.getItem(storageKey) ?? "null") as SavedClient | null;
-    if (typeof saved?.clientId !== "string" || !Number.isSafeInteger(saved.unusedEpoch)) return undefined;
-    for (const [serverUrl, id] of saved.replacementIds) replacementIds.set(serverUrl, id);
-    currentEpoch = unusedEpoch = saved.unusedEpoch;
-    return saved.clientId;
-  } catch {
-    return undefined; // Workers and Node have no sessionStorage, and a sandboxed frame may not use it.
-  }
+/** Restores the state of the tab's previous page, and removes it from the storage. */
+function takeClient(): void {
+  const item = sessionStorage.getItem(storageKey);
+  sessionStorage.removeItem(storageKey);
+  const saved = JSON.parse(item ?? "null") as SavedClient | null;
+  if (typeof saved?.clientId !== "string" || !Number.isSafeInteger(saved.unusedEpoch)) return;
+  for (const [serverUrl, id] of saved.replacementIds) replacementIds.set(serverUrl, id);
+  currentEpoch = unusedEpoch = saved.unusedEpoch;
+  clientId = saved.clientId;
 }
 
 function saveClient(): void {
+  sessionStorage.setItem(storageKey, JSON.stringify({ clientId, replacementIds: [...replacementIds], unusedEpoch }));
+}
+
+function accessStorage(access: () => void): void {
   try {
-    sessionStorage.setItem(storageKey, JSON.stringify({ clientId, replacementIds: [...replacementIds], unusedEpoch }));
+    access();
   } catch {
-    // Without sessionStorage, or if it is full, the next page does not supersede this write.
+    // Workers lack sessionStorage, a sandboxed frame may not use it, and it may be full. The next page is then a new client.
   }
 }
 
-/** Must precede the first use of `currentEpoch`. */
+if (typeof addEventListener === "function") {
+  accessStorage(takeClient);
+  addEventListener("pagehide", () => accessStorage(saveClient));
+  // A page that returns from the back-forward cache uses its client ID again.
+  addEventListener("pageshow", ({ persisted }) => {
+    if (persisted) accessStorage(() => sessionStorage.removeItem(storageKey));
+  });
+}
+
 function getClientId(serverUrl: string): string {
-  clientId ??= loadClient() ?? createRandomId();
+  clientId ??= createRandomId();
   return replacementIds.get(serverUrl) ?? clientId;
 }
 
@@ -77,7 +90,6 @@ export function beginWrite(serverUrl: string, pathname: string, superseded?: Wri
   const epoch = currentEpoch;
   const margin = superseded ? Math.min(Math.max(minMargin, superseded.margin * marginFactor), maxMargin) : 0;
   unusedEpoch = Math.max(unusedEpoch, epoch + margin + 1);
-  saveClient();
   const abandon = (): void => {
     currentEpoch = Math.max(currentEpoch, epoch + margin + 1);
   };

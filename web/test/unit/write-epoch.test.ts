@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import type { WriteEpoch } from "../../src/generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "../../src/index.js";
 import type * as writeEpoch from "../../src/write-epoch.js";
@@ -33,24 +33,43 @@ test("a Join supersedes only the writes that were abandoned before the applicati
   call.close();
 });
 
-test("a reloaded page supersedes the abandoned and the pending writes of its predecessor", async (context) => {
+/** Simulates the pages of one tab. Every page receives each event, and the newest one does last. */
+function simulateTab(context: TestContext) {
   const items = new Map<string, string>();
-  const value = { getItem: (key: string) => items.get(key) ?? null, setItem: items.set.bind(items) };
-  Object.defineProperty(globalThis, "sessionStorage", { value, configurable: true });
-  context.after(() => Reflect.deleteProperty(globalThis, "sessionStorage"));
-  let loadCount = 0;
-  // A new query gives a new instance of the module.
-  const loadPage = async () => (await import(`../../src/write-epoch.js?load=${loadCount++}`)) as typeof writeEpoch;
-  const parseWrite = (write?: writeEpoch.Write) => {
-    const query = new URLSearchParams(write?.query);
-    return { clientId: query.get("client"), epoch: BigInt(query.get("epoch") ?? -1) };
+  const sessionStorage = {
+    getItem: (key: string) => items.get(key) ?? null,
+    setItem: items.set.bind(items),
+    removeItem: items.delete.bind(items),
   };
+  const target = new EventTarget();
+  const globals = { sessionStorage, addEventListener: target.addEventListener.bind(target) };
+  for (const [name, value] of Object.entries(globals)) {
+    Object.defineProperty(globalThis, name, { value, configurable: true });
+    context.after(() => Reflect.deleteProperty(globalThis, name));
+  }
+  const sendEvent = (type: string) => target.dispatchEvent(Object.assign(new Event(type), { persisted: true }));
+  // A new query gives a new instance of the module.
+  const loadPage = async () =>
+    (await import(`../../src/write-epoch.js?load=${crypto.randomUUID()}`)) as typeof writeEpoch;
+  const reloadPage = () => {
+    sendEvent("pagehide");
+    return loadPage();
+  };
+  return { items, sendEvent, loadPage, reloadPage };
+}
 
+function parseWrite(write?: writeEpoch.Write) {
+  const query = new URLSearchParams(write?.query);
+  return { clientId: query.get("client"), epoch: BigInt(query.get("epoch") ?? -1) };
+}
+
+test("a reloaded page supersedes the abandoned and the pending writes of its predecessor", async (context) => {
+  const { items, sendEvent, loadPage, reloadPage } = simulateTab(context);
   const first = await loadPage();
   const abandoned = first.beginWrite(serverUrl, leavePath);
   abandoned?.abandon();
   const { clientId } = parseWrite(abandoned);
-  const second = await loadPage();
+  const second = await reloadPage();
   assert.deepEqual(second.getJoinEpoch(serverUrl), { clientId, epoch: 1n });
   const refused = second.beginWrite(serverUrl, leavePath);
   assert.deepEqual(parseWrite(refused), { clientId, epoch: 1n });
@@ -58,10 +77,27 @@ test("a reloaded page supersedes the abandoned and the pending writes of its pre
   assert.equal(refused?.handleStaleEpoch(), true);
   const pending = second.beginWrite(serverUrl, leavePath, refused);
   second.beginWrite(serverUrl, leavePath);
-  const third = await loadPage();
+  const third = await reloadPage();
   const expected = { clientId: parseWrite(pending).clientId, epoch: 2n + BigInt(pending?.margin ?? 0) };
   assert.deepEqual(parseWrite(third.beginWrite(serverUrl, leavePath)), expected);
 
+  sendEvent("pagehide");
   for (const key of items.keys()) items.set(key, "{");
   assert.equal(parseWrite((await loadPage()).beginWrite(serverUrl, leavePath)).epoch, 0n);
+});
+
+test("a page that gets the storage of a running page is another client", async (context) => {
+  const { sendEvent, loadPage, reloadPage } = simulateTab(context);
+  const { clientId } = parseWrite((await loadPage()).beginWrite(serverUrl, leavePath));
+  const checkCopy = async () => {
+    const copy = await loadPage();
+    assert.equal(copy.getJoinEpoch(serverUrl), undefined);
+    assert.notEqual(parseWrite(copy.beginWrite(serverUrl, leavePath)).clientId, clientId);
+  };
+  await checkCopy();
+  await reloadPage();
+  await checkCopy();
+  sendEvent("pagehide");
+  sendEvent("pageshow");
+  await checkCopy();
 });
