@@ -8,7 +8,7 @@
 
 **Fix.** Such a connection sends `Hello` in its own frame, which every release answers at once. The `Join` follows without waiting. The joiner decrypts after 6.8 to 7.0 s, with one connection.
 
-**Cost.** One more frame in each direction for each connection of a device with several URLs. Beyond its account's limit of connections, such a device resumes as one without `userId` does.
+**Cost.** One more frame in each direction for each connection of a device with several URLs. It caused [a regression at the account's limit of connections](rejoin-at-the-connection-limit.md).
 A node of release 0.2 that is too busy to write `Welcome` before it has the roster could still combine them, which was not seen.
 
 **Test.** `web/test/unit/failover.test.ts`.

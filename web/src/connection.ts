@@ -49,6 +49,7 @@ export interface ConnectionListener {
 export class Connection {
   isClosed = false;
   /** Set by the owner, as it processes this connection's frames. */
+  hasWelcome = false;
   hasSnapshot = false;
   hasFragments = false;
   keyRecordCount = 0;

@@ -132,6 +132,8 @@ export class Transport implements ConnectionListener {
   readonly #silence = new SilencePolicy();
   /** P8: the wait for such a roster needs no longer timeout, which would keep a joiner on a hung node. */
   #expectsFragmentedRoster = false;
+  /** Whether the last Hello got an error. At the account's limit of connections, a resume in its frame can still pass. */
+  #wasHelloRefused = false;
   /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
@@ -226,7 +228,7 @@ export class Transport implements ConnectionListener {
       value: { token: dial.token, deviceId: this.options.deviceId, acceptsFragments },
     });
     // Release 0.2 sends no fragments. Its Welcome shows that, but shares the roster's frame if Hello shares the Join's.
-    if (this.#expectsFragmentedRoster) connection.flush();
+    if (this.#expectsFragmentedRoster && !this.#wasHelloRefused) connection.flush();
     this.#silenceTimer.stop();
     this.#expectAnswer();
     void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());
@@ -235,7 +237,10 @@ export class Transport implements ConnectionListener {
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void {
     if (connection !== this.active) return;
     for (const { body } of frame.messages) {
+      if (body.case === "error" && !connection.hasWelcome) this.#wasHelloRefused = true;
       if (body.case !== "welcome") continue;
+      connection.hasWelcome = true;
+      this.#wasHelloRefused = false;
       this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
       connection.hasFragments = body.value.sendsFragments;
       this.#expectsFragmentedRoster &&= connection.hasFragments;

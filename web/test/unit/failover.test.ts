@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { second, Timer } from "../../src/clock.js";
+import { ErrorCode } from "../../src/generated/rollcall/v1/common_pb.js";
 import { ServerFrameSchema } from "../../src/generated/rollcall/v1/device_pb.js";
 import { Client } from "../../src/index.js";
 import { ServerUrls } from "../../src/server-urls.js";
@@ -292,4 +293,23 @@ test("only a distant Firefox keeps a connection to the node that it would dial n
     await clock.advance(0.25 * second);
     assert.deepEqual(preconnectedHosts, Array(expectedCount).fill(new URL(sockets[1]?.url ?? "").host));
   }
+});
+
+test("after a refused Hello, a device with several URLs sends its Join in the same frame", async () => {
+  const clock = new VirtualClock();
+  const { sockets, WebSocket } = createSocketClass();
+  const call = new Client({ ...options, clock, WebSocket, fallbackUrls: ["https://b.example"] }).startJoin("!room:a");
+  const frameCounts: number[] = [];
+  for (const isWelcomed of [false, true, false]) {
+    const socket = await waitUntil("a dial", 5_000, () => sockets[frameCounts.length]);
+    socket.dispatchEvent(new Event("open"));
+    await waitUntil("a Join", 5_000, () => socket.listMessages("join")[0]);
+    frameCounts.push(socket.frameCount);
+    if (isWelcomed) socket.deliver({ case: "welcome", value: { userId: options.userId } });
+    socket.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE } });
+    socket.dispatchEvent(new Event("close"));
+    await clock.advance(1.1 * second);
+  }
+  call.close();
+  assert.deepEqual(frameCounts, [2, 1, 2]);
 });
