@@ -2,7 +2,7 @@
 
 import { CallWindows } from "./webrtc/call-windows.js";
 import { FrameTransform } from "./webrtc/frame-transform.js";
-import type { CallEndMessage, TransformOptions } from "./webrtc/messages.js";
+import type { CallEndMessage, TransformOptions, WorkerMessage } from "./webrtc/messages.js";
 
 type EncodedFrame = RTCEncodedAudioFrame | RTCEncodedVideoFrame;
 
@@ -17,6 +17,13 @@ interface Transformer {
 
 const windowsByCall = new Map<number, CallWindows>();
 
+function requestKeyFrame(transformer: Transformer): void {
+  const { direction, port } = transformer.options;
+  if (direction === "decrypt") transformer.sendKeyFrameRequest?.().catch(() => undefined);
+  else if (transformer.generateKeyFrame) transformer.generateKeyFrame().catch(() => undefined);
+  else port.postMessage({ type: "keyFrameRequest" } satisfies WorkerMessage);
+}
+
 addEventListener("message", ({ data }: MessageEvent<CallEndMessage>) => windowsByCall.delete(data.callId));
 
 addEventListener("rtctransform", (event) => {
@@ -24,14 +31,13 @@ addEventListener("rtctransform", (event) => {
   const windows = windowsByCall.get(transformer.options.callId) ?? new CallWindows();
   windowsByCall.set(transformer.options.callId, windows);
   const transform = new FrameTransform(transformer.options, windows);
-  const isSender = transformer.options.direction === "encrypt";
   let hasDroppedFrame = false;
   const stream = new TransformStream<EncodedFrame, EncodedFrame>({
     async transform(frame, controller) {
       const data = await transform.transformFrame(new Uint8Array(frame.data), frame.getMetadata().payloadType);
       // The decoder lacks a reference frame, and would ask for a key frame only after a timeout.
       if (data && hasDroppedFrame && "type" in frame && frame.type !== "key") {
-        (isSender ? transformer.generateKeyFrame?.() : transformer.sendKeyFrameRequest?.())?.catch(() => undefined);
+        requestKeyFrame(transformer);
       }
       hasDroppedFrame = !data;
       if (!data) return;

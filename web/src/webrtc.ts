@@ -48,6 +48,13 @@ function getCallId(call: Call): number {
   return callId;
 }
 
+/** Chromium offers this only as an option of `setParameters`. After a failure, each receiver asks at its timeout. */
+function generateKeyFrame(sender: RTCRtpSender): void {
+  const parameters = sender.getParameters();
+  const encodingOptions = parameters.encodings.map(() => ({ keyFrame: true }));
+  sender.setParameters(parameters, { encodingOptions }).catch(() => undefined);
+}
+
 /** The page's end of one transform. */
 class Attachment {
   /** What `close` runs. */
@@ -89,6 +96,7 @@ class Attachment {
     port1.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
       if (message.type === "codecRequest") this.#answerCodecRequest(message.payloadType);
       else if (message.type === "missingKey") onMissingKey?.(message.data);
+      else if (message.type === "keyFrameRequest") generateKeyFrame(target as RTCRtpSender);
       else {
         const isGranted = call.claimWorkerTrack(message.sender, message.track);
         port1.postMessage({ type: "track", isGranted } satisfies PageMessage);

@@ -31,5 +31,7 @@ export type WorkerMessage =
   | { readonly type: "codecRequest"; readonly payloadType: number | undefined }
   /** Asks whether the worker, and not `Call.decrypt`, may pass on the frames of a sender's track. */
   | { readonly type: "trackClaim"; readonly sender: MembershipId; readonly track: number }
+  /** From a sender's worker that cannot make its encoder produce a key frame. */
+  | { readonly type: "keyFrameRequest" }
   /** `data` is the start of an SFrame. */
   | { readonly type: "missingKey"; readonly data: Bytes };

@@ -72,6 +72,20 @@ const peer = {
 
   getMembershipId: () => call.getMembershipId(),
 
+  updateEntry: (isSender: boolean) => call.update({ isSender }).then(() => undefined),
+
+  /** Returns the count of encoded key frames that no receiver has requested, for each video track. */
+  async countUnrequestedKeyFrames(): Promise<number[]> {
+    const counts: number[] = [];
+    for (const sender of [...connections.values()].flatMap((connection) => connection.getSenders())) {
+      (await sender.getStats()).forEach((report: Record<string, number | undefined> & RTCStats) => {
+        const { keyFramesEncoded, pliCount = 0 } = report;
+        if (keyFramesEncoded !== undefined) counts.push(keyFramesEncoded - pliCount);
+      });
+    }
+    return counts;
+  },
+
   leaveCall: () => call.leave().then(() => undefined),
 
   /** Sends one track for each of `mimeTypes`. It attaches each in a later task than the one that created it. */

@@ -179,6 +179,28 @@ test("a reused receiver decodes another sender only after setSender", async () =
   await closeDevices(source, target);
 });
 
+test("a sender that was a listener resumes with a key frame that no receiver has to request", async () => {
+  const [source, target] = [await joinDevice(), await joinDevice()];
+  const link = await connectDevices(source, target);
+  await waitForFrames(link);
+  const countKeyFrames = () => callPeer(source.page, "countUnrequestedKeyFrames");
+  await callPeer(source.page, "updateEntry", false);
+  await sleep(1_500);
+  const start = await countKeyFrames();
+  assert.equal(start.length, 3);
+  // A receiver's request can coincide with such a key frame, so one attempt may not raise a count.
+  await waitUntil("an unrequested key frame on each video track", 30_000, async () => {
+    await callPeer(source.page, "updateEntry", true);
+    await waitForFrames(link);
+    const counts = await countKeyFrames();
+    await callPeer(source.page, "updateEntry", false);
+    await sleep(1_500);
+    return counts.every((count, index) => count > (start[index] ?? Infinity));
+  });
+  assert.deepEqual(await readErrors(source), []);
+  await closeDevices(source, target);
+});
+
 test("a connection on which Chromium can ignore a transform is refused", async () => {
   const device = await joinDevice();
   for (const side of ["sender", "receiver"] as const) {
