@@ -61,6 +61,10 @@ func computeDecisionBound(join *pb.Join, writtenAt, now clock.Time) clock.Time {
 	return min(now.Add(time.Millisecond-getMinAge(join)), writtenAt.Add(maxRoundTrip))
 }
 
+// isDated is false for a rejoin of a device that does not state its decision's wall time. Nothing then shows that the
+// device's last join was the same decision.
+func (j *Join) isDated() bool { return !j.message.IsRejoin || j.decidedAt.wallTimeUs != 0 }
+
 // isBefore reports whether t precedes other, a decision of the same device. The device's wall clock can step, so
 // it decides only if the bounds on the server's clock overlap.
 func (t decisionTime) isBefore(other decisionTime) bool {
@@ -177,7 +181,7 @@ func (m *Machine) findEndReason(r *Room, j *Join) pb.LeaveReason {
 	} else if r != nil {
 		reason = cmp.Or(reason, m.findRemovalDuring(r, j.session, j.getDelay(m.now)))
 	}
-	if live != nil && j.decidedAt.isBefore(live.decidedAt) || live == nil && !j.message.IsRejoin && m.precedesLastJoin(j) {
+	if live != nil && j.decidedAt.isBefore(live.decidedAt) || live == nil && j.isDated() && m.precedesLastJoin(j) {
 		reason = cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	return reason
