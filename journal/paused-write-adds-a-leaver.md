@@ -20,7 +20,18 @@ The first is the likely cause of the report, which had suspected the third. No v
 **Cost.** If a peer with a round trip of over 250 ms is lost during a pause, the server is unready for up to 6 s instead of 2 s.
 
 **Not covered.** No server can recall bytes that a pause holds inside a write. A stream's reader must time out after 3 s, as both SDKs do, and an SDK of release 0.2 applies a late frame.
-A connection that is closed between such a frame and the catch-up ends the device's wait with its last message. A second stall before a peer's first renewal has the former 2 s.
+That is [a known issue](../test/known-issues/paused-write-reaches-an-old-client).
 
 **Tests.** `internal/edge/stale_test.go`, `TestFrameIsStampedWithItsCreationTime` and `TestPausedServerAwaitsTheLeavesOfADistantPeer`.
 They replace `TestUnconfirmedFrameReleasesNoLateAddition`, whose sequence of frames a server no longer sends.
+
+## Two further gaps
+
+A model developer found both in the code. They were shown by tests, and not run on real processes.
+
+| Cause | Fix | Tests |
+| --- | --- | --- |
+| The last messages of a connection that closed before the catch-up had a recent stamp, so the device applied the late addition | They repeat the stamp of a directly preceding addition | `TestClosingErrorHasTheCreationTimeOfThePreviousFrame`, `TestLastFrameAfterALateAdditionHasItsCreationTime` |
+| After a second stall, a peer that had yet to renew counted as lost, and got only 2 s. In the simulation a new stream then added the leaver | A peer that was still awaited gets its time again. A stall of under 3 s does not count towards that time | `TestTwicePausedServerAwaitsTheLeavesOfADistantPeer` |
+
+**Cost.** If a distant peer is lost, and the server pauses again within each wait of up to 6 s, it stays unready until that peer's members leave its rosters, after about 35 s. See `TestRepeatedlyPausedServerStopsAwaitingALostDistantPeer`.

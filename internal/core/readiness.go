@@ -99,10 +99,14 @@ func (e *Engine) detectStall(gap time.Duration) {
 }
 
 // setCatchUpDeadlines gives each peer that was heard until a stall of the duration gap the time that its round trip requires.
+// A peer that was still awaited after an earlier stall counts as heard.
 func (e *Engine) setCatchUpDeadlines(gap time.Duration) {
 	for _, p := range e.peers {
-		if gap >= limits.LinkTimeout && e.now.Sub(p.ConfirmedAt)-gap <= limits.LinkTimeout {
+		wasAwaited := e.now.Add(-gap) < p.catchUpDeadline
+		if gap >= limits.LinkTimeout && (wasAwaited || e.now.Sub(p.ConfirmedAt)-gap <= limits.LinkTimeout) {
 			p.catchUpDeadline = e.now.Add(min(catchUpRoundTripCount*p.renewalLag, maxCatchUpDuration))
+		} else if wasAwaited {
+			p.catchUpDeadline = p.catchUpDeadline.Add(gap)
 		}
 	}
 }

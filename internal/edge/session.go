@@ -371,7 +371,7 @@ func (s *session) Close() {
 		return
 	}
 	if len(s.messages) > 0 {
-		s.connection.Write(gateway.Frame{Messages: s.messages})
+		s.connection.Write(gateway.Frame{Messages: s.messages, CreatedAt: s.lastCreatedAt})
 	}
 	isJoinUnsent := s.hasTransferableJoin() && s.ensureLink() == nil
 	if isJoinUnsent {

@@ -162,3 +162,23 @@ func TestStaleReplicaAnswersKeepAlivesAfterAPunctualAddition(t *testing.T) {
 		})
 	}
 }
+
+// P3: the last frame lacks the leave, so it must not end the device's wait.
+func TestLastFrameAfterALateAdditionHasItsCreationTime(t *testing.T) {
+	runPausedCall(t, func(c *pausedCall) {
+		var createdAt, lastCreatedAt clock.Time
+		c.writeAddition(func(frame gateway.Frame) {
+			createdAt = frame.CreatedAt
+			c.timeSource.simulatePause()
+		})
+		s := c.viewer.session
+		s.mutex.Lock()
+		s.connection = hookedConnection{s.connection, func(frame gateway.Frame) { lastCreatedAt = frame.CreatedAt }}
+		s.mutex.Unlock()
+		s.Send(&pb.ServerMessage{Body: &pb.ServerMessage_NodeList{NodeList: &pb.NodeList{}}}, gateway.NoWrite)
+		s.Close()
+		if lastCreatedAt != createdAt || createdAt == 0 {
+			c.Errorf("the last frame has CreatedAt %d, expected %d", lastCreatedAt, createdAt)
+		}
+	})
+}

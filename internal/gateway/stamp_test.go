@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -24,6 +25,21 @@ func TestFrameIsStampedWithItsCreationTime(t *testing.T) {
 		expected := &pb.Stamp{SentAtUs: int64(clock.Epoch), NotBeforeUs: 59_990_000}
 		if stamp := d.receiveFrame().Stamp; !proto.Equal(stamp, expected) {
 			t.Errorf("stamp = %v, expected %v", stamp, expected)
+		}
+	})
+}
+
+// P3: a device applies a late addition once a recent frame follows it.
+func TestClosingErrorHasTheCreationTimeOfThePreviousFrame(t *testing.T) {
+	runForEachSubprotocol(t, func(t *testing.T, subprotocol string) {
+		h := startHarness(t)
+		d := h.connect(subprotocol, "phone")
+		time.Sleep(10 * time.Second)
+		h.getSession("phone").Write(Frame{Messages: emptyDelta, CreatedAt: clock.Epoch})
+		d.receiveFrame()
+		h.getSession("phone").Connection.Close(apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shutting down"))
+		if frame := d.receiveFrame(); frame.Messages[0].GetError() == nil || frame.Stamp.GetSentAtUs() != int64(clock.Epoch) {
+			t.Errorf("last frame = %v, expected an Error with sent_at_us %d", frame, clock.Epoch)
 		}
 	})
 }

@@ -33,6 +33,9 @@ type writer struct {
 	isDraining    bool
 	// isSealed refuses further output: the close frame is queued, or the socket has failed.
 	isSealed bool
+	// lastCreatedAt is the CreatedAt of the last frame. P3: a later stamp on the closing error would make the device apply
+	// that frame if it is late, although the leaves since then will never follow.
+	lastCreatedAt clock.Time
 	// handleWritable is nil until the session is open.
 	handleWritable func()
 }
@@ -73,7 +76,7 @@ func (c *connection) sendPong(payload []byte) {
 func (c *connection) sendLast(encoded []byte, reason closeReason) {
 	c.writeOutput(func(output *bytes.Buffer) (err error) {
 		if encoded != nil {
-			err = c.encodeFrame(output, Frame{Messages: encoded})
+			err = c.encodeFrame(output, Frame{Messages: encoded, CreatedAt: c.lastCreatedAt})
 		}
 		writeMessage(output, ws.OpClose, ws.NewCloseFrameBody(getCloseStatus(reason), ""))
 		c.isSealed, c.pong = true, nil
@@ -193,6 +196,7 @@ func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 	c.timingMutex.Lock()
 	notBefore := c.echo.BoundPeerTime(now)
 	c.timingMutex.Unlock()
+	c.lastCreatedAt = frame.CreatedAt
 	if frame.CreatedAt != 0 && frame.CreatedAt < now {
 		now, notBefore = frame.CreatedAt, clock.Dating{WrittenAt: notBefore, PeerSentAt: now}.ConvertTime(frame.CreatedAt)
 	}

@@ -62,3 +62,56 @@ func TestPausedServerResumesItsCallWithoutALostDistantPeer(t *testing.T) {
 		f.requireSameMembership(a, c)
 	})
 }
+
+// P3: the second pause begins before the leaver's server has a new link.
+func TestTwicePausedServerAwaitsTheLeavesOfADistantPeer(t *testing.T) {
+	for _, secondPauseDuration := range []time.Duration{2500 * time.Millisecond, 5 * time.Second, 11 * time.Second} {
+		t.Run(secondPauseDuration.String(), func(t *testing.T) {
+			simulate(t, Options{ServerCount: 3, RoundTrip: 950 * time.Millisecond}, func(f *fixture) {
+				f.createRoom()
+				a, b, leaver := f.join(serverB, "a"), f.join(serverA, "b"), f.join(serverA, "leaver")
+				f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b, leaver))
+				f.requireNoError(f.Servers[serverB].Pause())
+				time.Sleep(4 * time.Second)
+				leaver.hangUp()
+				time.Sleep(6 * time.Second)
+				f.requireNoError(f.Servers[serverB].Resume())
+				time.Sleep(1900 * time.Millisecond)
+				f.requireNoError(f.Servers[serverB].Pause())
+				time.Sleep(secondPauseDuration)
+				f.requireNoError(f.Servers[serverB].Resume())
+				resumedAt := time.Now()
+				if deviceIDs := f.listWatchedDevices(serverB); slices.Contains(deviceIDs, "leaver") {
+					f.Errorf("%v after the second pause the stream added %v, expected no leaver", time.Since(resumedAt), deviceIDs)
+				}
+				f.waitUntil(limits.ConvergenceTimeout-time.Since(resumedAt), f.verifyCall(a, b))
+				f.requireSameMembership(a, b)
+			})
+		})
+	}
+}
+
+// P5: a series of pauses does not prolong the wait for a lost peer beyond the lifetime of its members' entries.
+func TestRepeatedlyPausedServerStopsAwaitingALostDistantPeer(t *testing.T) {
+	simulate(t, Options{ServerCount: 3, RoundTrip: 950 * time.Millisecond}, func(f *fixture) {
+		f.createRoom()
+		a, b, c := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, b, c))
+		for index := range 6 {
+			f.requireNoError(f.Servers[serverA].Pause())
+			if index == 0 {
+				f.Servers[serverB].CutPower()
+			}
+			time.Sleep(4 * time.Second)
+			f.requireNoError(f.Servers[serverA].Resume())
+			resumedAt := time.Now()
+			err := f.Servers[serverA].WaitUntilReady(5 * time.Second)
+			if index == 5 {
+				f.requireNoError(err)
+			}
+			time.Sleep(5*time.Second - time.Since(resumedAt))
+		}
+		f.waitUntil(limits.ConvergenceTimeout, f.verifyCall(a, c))
+		f.requireSameMembership(a, c)
+	})
+}
