@@ -18,6 +18,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -325,9 +327,11 @@ func (e *Engine) runTimers() error {
 	e.replication.Tick()
 	e.advanceResync()
 	e.executeEffects()
-	for timed := range e.timedRooms {
-		if !e.runRoomTimers(timed) {
-			delete(e.timedRooms, timed)
+	for _, timed := range slices.Collect(maps.Keys(e.timedRooms)) {
+		// The deletion comes first, because a request that one timer resumes can start another with markTimed.
+		delete(e.timedRooms, timed)
+		if e.runRoomTimers(timed) {
+			e.markTimed(timed)
 		}
 	}
 	if e.now >= e.nextUnloadAt {
