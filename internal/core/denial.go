@@ -8,9 +8,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// findRoomDenial returns why the resolved state has userID outside the room, or nil if it does not.
+// findRoomDenial returns why the resolved state has userID outside the room, or nil if it does not. That can be a lifted ban.
 func (r *room) findRoomDenial(userID string) *pb.Denial {
-	switch member := r.getState().GetMemberEvent(userID); {
+	switch member := r.getState().GetRemovalEvent(userID); {
 	case member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN:
 		return &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_BANNED, ModeratorId: member.Sender, Reason: member.Reason}
 	case member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE:
@@ -28,8 +28,8 @@ func (r *room) explainRefusedJoin(userID string, err error) error {
 	if !isRefusal || refusal.Code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
 		return err
 	}
-	if denial := r.findRoomDenial(userID); denial.GetCause() == pb.DenialCause_DENIAL_CAUSE_BANNED {
-		return refusal.WithDenial(denial)
+	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+		return refusal.WithDenial(r.findRoomDenial(userID))
 	}
 	if r.getState().GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC {
 		return refusal.WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_NOT_INVITED})

@@ -16,7 +16,19 @@ type MemberEvent struct {
 
 // GetMemberEvent returns the event that sets the membership of userID, or the zero value if there is none.
 func (g *Graph) GetMemberEvent(userID string) MemberEvent {
+	return g.describeMemberEvent(g.findCurrent(userID))
+}
+
+// GetRemovalEvent is GetMemberEvent, but returns the ban in place of an unban, which removes nobody.
+func (g *Graph) GetRemovalEvent(userID string) MemberEvent {
 	index := g.findCurrent(userID)
+	if current := *g.nodes.At(index); g.isUnban(&current) {
+		index = current.auth[authTarget]
+	}
+	return g.describeMemberEvent(index)
+}
+
+func (g *Graph) describeMemberEvent(index nodeIndex) MemberEvent {
 	if index == noNode {
 		return MemberEvent{}
 	}
