@@ -11,6 +11,7 @@
 It replaces [the wait of joins alone](failover-join-precedes-a-lifted-ban.md).
 
 **Cost.** Those requests waited 0.1 to 1 s longer in the tester's runs, and wait 2 s if a server of the room is unreachable. After a failover, a backlog extends that to at most 7 s from the previous leader's last write.
-A pause within 2 s of an outage begins no further wait, so that repeated pauses starve no join. A request can then still miss the events of that pause, as it can those of a pause under 1 s.
+A pause within 2 s of an outage begins no further wait, so that repeated pauses starve no join. A request can then [still miss the events of that pause](../test/known-issues/second-pause-misses-a-join). A fix needs a wait for each request instead of one for the server, and was not built.
+A pause under 1 s gets no wait either. It delays an event no more than a slow link between connected servers may, so the request and the event are concurrent.
 
 **Tests.** `TestCallEndAfterAFailoverEndsAnEarlierRemoteJoin` and `TestCallEndAfterAShortPauseEndsAnEarlierRemoteJoin`.

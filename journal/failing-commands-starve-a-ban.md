@@ -19,6 +19,6 @@ its epoch beyond the margin. For a killed command, the size of its marker file h
 the replacement of the client ID leaves that one request valid.
 
 **Limits.** A write at the largest margin is superseded again if the epoch rises by over 65,536 in one round trip. That takes as many failures, or that of a write which was itself refused seven times.
-On a file system that refuses `flock`, a command cannot tell a pending write from that of a killed process, and supersedes both.
+On a file system that refuses `flock`, a command cannot tell a pending write from that of a killed process, and [supersedes both](../test/known-issues/commands-without-flock-starve-a-write). Sparing both would let a killed command's write undo a later one, which is worse than a reported failure.
 
 **Tests.** `TestFailingCommandsStarveNoBan` on real processes, `TestRepeatedWriteOutlastsFailuresUntilItIsAbandoned`, and "repeats a write with a margin" in `web/test/unit/services.test.ts`.

@@ -10,7 +10,7 @@
 
 **Cost.** An error of up to two round trips remains. A clock that goes wrong between the removal and the new link now misdates it.
 
-**Open.** [Three cases remain](../test/known-issues/wrong-clock-misorders-a-delayed-join). An older link would need the wall time in each renewal, and a failover the previous leader's. Both are new messages, and were not built.
-An event is dated after the one that it replaces, so a kick from a clock that is far behind carries the date of the user's join, and the correction makes it too late.
+**Open.** [Two cases remain](../test/known-issues/wrong-clock-misorders-a-delayed-join). An older link would need the wall time in each renewal, and a failover the previous leader's. Both are new messages, and were not built.
+[A third](../test/known-issues/slow-clock-kick-admits-a-delayed-join) would need a new field. An event is dated after the one that it replaces, so a kick from a clock that is far behind carries the date of the user's join, and the correction makes it too late.
 
 **Test.** `TestCallEndOfAPeerWithAWrongClockIsOrderedAgainstDelayedJoins`.

@@ -35,3 +35,32 @@ func TestDelayedJoinUndoesNoCallEndOfALeaderWithAWrongClock(t *testing.T) {
 		})
 	}
 }
+
+// The case with an offset of 0 passes.
+func TestDelayedJoinUndoesNoKickFromAClockThatIsBehind(t *testing.T) {
+	for _, offset := range []time.Duration{0, -time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				f.join(serverB, "b")
+				_, err := f.newRoomClient(serverB, "delayed").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
+				f.requireNoError(err)
+				time.Sleep(time.Second)
+				f.requireNoError(f.Servers[serverA].SetClockOffset(f.Servers[serverB].wallOffset + offset))
+				var delayed *device
+				f.restartServer(serverB, func(*Server) error {
+					delayed = f.startDevice(deviceOptions{server: serverB, id: "delayed"})
+					time.Sleep(2 * time.Second)
+					_, err := f.newRoomClient(serverA, creatorName).KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "delayed")})
+					time.Sleep(2 * time.Second)
+					return err
+				})
+				time.Sleep(15 * time.Second)
+				if delayed.GetState().Phase == client.Joined {
+					f.Fatalf("with an offset of %v, the delayed join undid the kick", offset)
+				}
+				denial := client.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_KICKED, ModeratorID: f.formatUserID(serverA, creatorName)}
+				f.requireNoError(delayed.verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, denial)())
+			})
+		})
+	}
+}
