@@ -55,7 +55,8 @@ func getMinAge(join *pb.Join) time.Duration {
 }
 
 // computeDecisionBound returns a time by which the decision of a Join had been made. Unlike decisionTime.latest, it
-// is never early: it allows for the rounding of the age, and for a device that was already connected.
+// allows for the rounding of the age, and for a device that was already connected. It is early only if the delay to the
+// device exceeds maxRoundTrip.
 func computeDecisionBound(join *pb.Join, writtenAt, now clock.Time) clock.Time {
 	const maxRoundTrip = time.Second
 	return min(now.Add(time.Millisecond-getMinAge(join)), writtenAt.Add(maxRoundTrip))
