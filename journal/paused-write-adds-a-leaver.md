@@ -23,11 +23,11 @@ The first is the likely cause of the report, which had suspected the third. No v
 That is [a known issue](../test/known-issues/paused-write-reaches-an-old-client).
 
 **Tests.** `internal/edge/stale_test.go`, `TestFrameIsStampedWithItsCreationTime` and `TestPausedServerAwaitsTheLeavesOfADistantPeer`.
-They replace `TestUnconfirmedFrameReleasesNoLateAddition`, whose sequence of frames a server no longer sends.
+`TestUnconfirmedFrameReleasesNoLateAddition` stays as [a known issue](../test/known-issues/old-server-releases-a-late-addition), since a server of release 0.2 still sends its sequence of frames.
 
 ## Two further gaps
 
-A model developer found both in the code. They were shown by tests, and not run on real processes.
+A model developer found both in the code. The first was shown only by tests. A model acting as tester showed the second on real servers.
 
 | Cause | Fix | Tests |
 | --- | --- | --- |

@@ -37,7 +37,7 @@ func TestClosingErrorHasTheCreationTimeOfThePreviousFrame(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		h.getSession("phone").Write(Frame{Messages: emptyDelta, CreatedAt: clock.Epoch})
 		d.receiveFrame()
-		h.getSession("phone").Connection.Close(apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shutting down"))
+		h.getSession("phone").Close(apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shutting down"))
 		if frame := d.receiveFrame(); frame.Messages[0].GetError() == nil || frame.Stamp.GetSentAtUs() != int64(clock.Epoch) {
 			t.Errorf("last frame = %v, expected an Error with sent_at_us %d", frame, clock.Epoch)
 		}
