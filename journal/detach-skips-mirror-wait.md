@@ -11,4 +11,4 @@ ready after 2 s, and the banned user decrypted the call.
 
 **Cost.** Going back to one node needs [both mirrors](stale-mirror-restore.md), and devices that have been without an answer for 16 s rejoin.
 
-**Test.** `TestDetachedNodeFoundsNewGroup`.
+**Tests.** `TestDetachedNodeFoundsNewGroup`, and `TestDetachedSurvivorWaitsForItsMirrorAndEnforcesAMissedBan` on real processes.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -8,8 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // copyOperator follows step 1 of docs/nodes.md. The copy has its own ports, because it shares the machine.
@@ -153,16 +156,30 @@ func runNodeRecipes(t *testing.T, firstExecutable string) {
 	south.addMember(call, "carol")
 
 	t.Log("The server goes back to one node.")
-	for _, node := range nodes {
-		node.process.Kill()
+	first.waitForOutput("3 nodes vote", "status")
+	requireSuccess(t, nodes[2].process.Stop())
+	first.waitForOutput("Removed", "node", "remove", addresses[2])
+	leaderIndex := findLeaderIndex(t, first, addresses[:2])
+	leader := nodes[leaderIndex]
+	requireSuccess(t, nodes[1-leaderIndex].process.Stop())
+	requireSuccess(t, leader.process.Stop())
+	leader.editConfig(func(c *config.Config) { c.Nodes = config.Nodes{} })
+	leader.expectFailure("rollcall node detach", "serve")
+	nodes[2].expectFailure("writes that no mirror has", "node", "detach")
+	leader.runCommand("node", "detach")
+	leader.restartServer()
+	leader.waitForOutput("Before the nodes", "room", "show", privateRoomID, "--as", "alice")
+	leader.addMember(call, "dave")
+}
+
+// findLeaderIndex returns the index in addresses of the node that asked lists as the leader.
+func findLeaderIndex(t *testing.T, asked *operator, addresses []string) int {
+	listed := strings.Join(strings.Fields(asked.runCommand("node", "list")), " ")
+	index := slices.IndexFunc(addresses, func(address string) bool { return strings.Contains(listed, address+" leader") })
+	if index < 0 {
+		t.Fatalf("node list shows no leader: %s", listed)
 	}
-	first.editConfig(func(c *config.Config) { c.Nodes = config.Nodes{} })
-	first.expectFailure("rollcall node detach", "serve")
-	first.expectFailure("writes that no mirror has", "node", "detach")
-	first.runCommand("node", "detach", "--accept-loss")
-	first.restartServer()
-	first.waitForOutput("Before the nodes", "room", "show", privateRoomID, "--as", "alice")
-	first.addMember(call, "dave")
+	return index
 }
 
 // startThreeNodes grows first's server, and returns its nodes by role.
@@ -172,11 +189,7 @@ func startThreeNodes(t *testing.T, first *operator) (leader *operator, followers
 	for _, node := range nodes {
 		node.waitUntilReady()
 	}
-	listed := strings.Join(strings.Fields(first.runCommand("node", "list")), " ")
-	index := slices.IndexFunc(addresses, func(address string) bool { return strings.Contains(listed, address+" leader") })
-	if index < 0 {
-		t.Fatalf("node list shows no leader: %s", listed)
-	}
+	index := findLeaderIndex(t, first, addresses)
 	return nodes[index], slices.Concat(nodes[:index], nodes[index+1:])
 }
 
@@ -231,4 +244,56 @@ func TestDetachRefusesANodeThatMissedAMirrorOutage(t *testing.T) {
 	followers[1].process.Kill()
 	requireSuccess(t, south.process.Start())
 	survivor.expectFailure("--accept-loss", "node", "detach")
+}
+
+// P4: only the mirror has the ban once the other two disks are lost.
+func TestDetachedSurvivorWaitsForItsMirrorAndEnforcesAMissedBan(t *testing.T) {
+	t.Parallel()
+	first, south := startTwoOperators(t, executable)
+	leader, followers := startThreeNodes(t, first)
+	survivor, lostNodes := followers[0], []*operator{leader, followers[1]}
+	// No other server has this room, so it is restored only from the mirror's log.
+	roomID := leader.runCommand("room", "create", "--public", "--as", "alice")
+	leader.runCommand("room", "join", roomID, "--as", "mallory")
+	requireSuccess(t, survivor.process.Stop())
+	services, err := client.NewServices(client.Options{
+		ServerURL: leader.url, Token: client.NewStaticToken(leader.runCommand("token", "alice")), TLSConfig: leader.tlsConfig,
+	})
+	requireSuccess(t, err)
+	defer services.Close()
+	leader.waitForOutput("south.test true 0", "status")
+	ban, err := services.Rooms.BanUser(newStepContext(t), &pb.BanUserRequest{RoomId: roomID, UserId: "@mallory:north.test"})
+	requireSuccess(t, err)
+	if !ban.Receipt.IsMirrored {
+		t.Fatal("the receipt of the ban has is_mirrored false, expected true")
+	}
+	for _, node := range lostNodes {
+		node.process.Kill()
+		requireSuccess(t, os.RemoveAll(node.resolvePath("data")))
+	}
+	south.process.Kill()
+	survivor.expectFailure("--accept-loss", "node", "detach")
+	survivor.runCommand("node", "detach", "--accept-loss")
+	for _, node := range append(lostNodes, survivor) {
+		requireSuccess(t, node.process.Start())
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	if survivor.process.WaitUntilReady(ctx) == nil {
+		t.Fatal("the survivor is ready while its mirror is down")
+	}
+
+	south.restartServer()
+	survivor.waitUntilReady()
+	survivor.addMember(startMonitoredCall(t, roomID), "alice")
+	mallory, err := client.New(client.Options{
+		ServerURL: survivor.url, Token: client.NewStaticToken(survivor.runCommand("token", "mallory")), DeviceID: "laptop", TLSConfig: survivor.tlsConfig,
+	})
+	requireSuccess(t, err)
+	call, err := mallory.Join(newStepContext(t), roomID, client.JoinOptions{})
+	if err == nil {
+		call.Close()
+		t.Fatal("the banned user has joined the call")
+	}
+	requireSuccess(t, checkContains(err.Error(), "banned"))
 }
