@@ -6,7 +6,7 @@
 
 **Cause.** The entry's control parents are the only record that the join preceded the lock, and the update replaced them with the room's heads.
 
-**Fix.** The update of an entry that such a kick spares keeps its parents. For every ordering, that equals a device that sent no update.
+**Fix.** The update of an entry that such a kick spares keeps its parents, [unless a server has left since](former-server-reads-a-later-update.md). For every ordering, that equals a device that sent no update.
 
 **Cost.** One read for each update of such a user. An update that release 0.2 wrote after the lock [still ends the device](../test/known-issues/lock-enforces-an-old-kick).
 

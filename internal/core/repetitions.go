@@ -87,9 +87,17 @@ func (r *room) keepUnrecordedJoinParents(body *pb.Event) {
 		return
 	}
 	parentIDs := r.ListEntryParents(event.ComputeMembershipID(r.ID, body.Sender, update.DeviceId, update.PublicKey))
-	if r.getState().MayFollowUnrecordedJoin(body.Sender, parentIDs) {
+	if r.getState().MayFollowUnrecordedJoin(body.Sender, parentIDs) && !r.precedesServerExit(parentIDs) {
 		body.ControlParents = parentIDs
 	}
+}
+
+// precedesServerExit reports whether only its date would hide a call event with parentIDs from some former server.
+func (r *room) precedesServerExit(parentIDs [][]byte) bool {
+	state, undated := r.getState(), &event.Event{Body: &pb.Event{ControlParents: parentIDs}}
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *replication.Origin) bool {
+		return !remote.IsParticipant && state.WasAdmitted(remote.Peer.Name) && state.BuildReadFilter(remote.Peer.Name)(undated)
+	})
 }
 
 // commitRepetitions leaves the rest to the next call if the graph becomes busy.
