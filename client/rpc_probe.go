@@ -54,7 +54,7 @@ func getUploadDuration(request *http.Request) time.Duration {
 // startProbes calls cancel with errSilentNode if neither a probe is answered nor handleProgress is called in time.
 func (a *authorizedClient) startProbes(cancel context.CancelCauseFunc, pool *http.Transport, serverURL string, uploadDuration time.Duration) (handleProgress, stopProbes func()) {
 	timeout := pingInterval + a.getResponseTimeout() + uploadDuration
-	timer := time.AfterFunc(timeout, func() { cancel(errSilentNode) })
+	timer := startSilenceTimer(timeout, func() { cancel(errSilentNode) })
 	handleProgress = func() { timer.Reset(timeout) }
 	// probeContext lacks the trace of the request, which must not see the connections of probes.
 	probeContext, cancelProbes := context.WithCancel(context.Background())

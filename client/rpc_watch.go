@@ -27,7 +27,7 @@ var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters
 // openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent.
 func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
-	body := &watchBody{ctx: ctx, cancel: cancel, timer: time.AfterFunc(watchFailoverTimeout, func() { cancel(errSilentWatch) })}
+	body := &watchBody{ctx: ctx, cancel: cancel, timer: startSilenceTimer(watchFailoverTimeout, func() { cancel(errSilentWatch) })}
 	if len(a.options.FallbackURLs) == 0 {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { body.timer.Reset(watchStartTimeout) }})
 	}
@@ -48,7 +48,7 @@ type watchBody struct {
 	// hasKeepAlives is false for a server of an earlier release, whose idle stream is silent.
 	hasKeepAlives bool
 	// timer cancels ctx, the context of the request.
-	timer  *time.Timer
+	timer  *silenceTimer
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 }

@@ -86,13 +86,23 @@ export function createFailoverFetch(urls: ServerUrls): typeof fetch {
  */
 type SilenceDetector = (onSilence: (message: string) => void, response?: Response) => (() => void) | undefined;
 
+/**
+ * Measures `timeoutMs` in two consecutive halves, and returns a function that stops it. A pause of this process consumes
+ * only the half in which it starts, which leaves the second for reading what the server has sent meanwhile.
+ */
+function startSilenceTimer(timeoutMs: number, onTimeout: () => void): () => void {
+  let timer = setTimeout(() => {
+    timer = setTimeout(onTimeout, timeoutMs / 2);
+  }, timeoutMs / 2);
+  return () => clearTimeout(timer);
+}
+
 function createWatchDetector(startTimeoutMs: number): SilenceDetector {
   return (onSilence, response) => {
     if (response && !response.headers.has(keepAliveHeader)) return undefined;
     const timeoutMs = response ? watchTimeoutMs : startTimeoutMs;
     const message = `the server has sent nothing on the WatchRosters stream for ${timeoutMs} ms`;
-    const timer = setTimeout(() => onSilence(message), timeoutMs);
-    return () => clearTimeout(timer);
+    return startSilenceTimer(timeoutMs, () => onSilence(message));
   };
 }
 
@@ -107,13 +117,13 @@ function createProbingDetector(serverUrl: string, probeTimeoutMs: number): Silen
   return (onSilence) => {
     const timeoutMs = failoverTimeoutMs + probeTimeoutMs;
     const message = `the server has answered neither the request nor /healthz for ${timeoutMs} ms`;
-    const startTimer = () => setTimeout(() => onSilence(message), timeoutMs);
+    const startTimer = () => startSilenceTimer(timeoutMs, () => onSilence(message));
     const abortController = new AbortController();
     const { signal } = abortController;
-    let timer = startTimer();
+    let stopTimer = startTimer();
     const restartTimer = () => {
-      clearTimeout(timer);
-      if (!signal.aborted) timer = startTimer();
+      stopTimer();
+      if (!signal.aborted) stopTimer = startTimer();
     };
     const probeTimer = setInterval(() => {
       const probe = fetch(`${serverUrl}/healthz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
@@ -122,7 +132,7 @@ function createProbingDetector(serverUrl: string, probeTimeoutMs: number): Silen
     return () => {
       abortController.abort();
       clearInterval(probeTimer);
-      clearTimeout(timer);
+      stopTimer();
     };
   };
 }
