@@ -98,6 +98,17 @@ func (e *Engine) applyDecisions(record *pb.LogRecord) {
 // maxWallOffsetAge covers the backlog of a new link. Later, either wall clock may have been corrected.
 const maxWallOffsetAge = 30 * time.Second
 
+// correctPeerDate converts createdAtMs, a date of p, to this server's wall clock if the two clocks differed when the link came up.
+// A date within the lifetime of the link stays unchanged, because that is what a clock gives that has been corrected since.
+func (e *Engine) correctPeerDate(p *peer, createdAtMs int64) int64 {
+	wall, linkAge := e.options.Clock.WallTime(), e.now.Sub(p.wallTimeAt)
+	isDuringLink := wall.Add(-linkAge).UnixMilli() <= createdAtMs && createdAtMs <= wall.UnixMilli()
+	if p.wallTime.IsZero() || linkAge >= maxWallOffsetAge || isDuringLink {
+		return createdAtMs
+	}
+	return createdAtMs - (p.wallTime.Add(linkAge).UnixMilli() - wall.UnixMilli())
+}
+
 // observeControlEvent dates a new control event for the joins that it may have overtaken. Another server's event
 // is later than that server's last confirmation, which covered all its earlier events.
 func (e *Engine) observeControlEvent(r *room, writer *replication.Origin, observed *event.Event, source eventSource) {
@@ -109,8 +120,8 @@ func (e *Engine) observeControlEvent(r *room, writer *replication.Origin, observ
 		notBefore = writer.Entries.GetConfirmedAt()
 	}
 	createdAtMs := observed.Body.CreatedAtMs
-	if p := e.peers[observed.Stream.Origin]; p != nil && writer != r.Own && e.now.Sub(p.wallOffsetAt) < maxWallOffsetAge {
-		createdAtMs -= p.wallOffset.Milliseconds()
+	if p := e.peers[observed.Stream.Origin]; p != nil && writer != r.Own {
+		createdAtMs = e.correctPeerDate(p, createdAtMs)
 	}
 	e.calls.ObserveControlEvent(r.call, observed, createdAtMs, notBefore)
 }

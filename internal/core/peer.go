@@ -30,9 +30,9 @@ type peer struct {
 	renewalLag time.Duration
 	// catchUpDeadline ends the wait for the peer's leaves after a stall.
 	catchUpDeadline clock.Time
-	// wallOffset is that of the last link, which came up at wallOffsetAt.
-	wallOffset   time.Duration
-	wallOffsetAt clock.Time
+	// wallTime is the peer's wall clock at wallTimeAt, when the last link came up. It is zero if the two clocks may have agreed.
+	wallTime   time.Time
+	wallTimeAt clock.Time
 }
 
 func (e *Engine) ensurePeer(name string) *peer {
@@ -60,8 +60,9 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 	_ = e.update(func() error { // The links of a stopped engine are about to close.
 		p := e.ensurePeer(link.GetPeerName())
 		p.link = link
-		if reporter, isReporter := link.(federation.WallOffsetReporter); isReporter {
-			p.wallOffset, p.wallOffsetAt = reporter.GetWallOffset(), e.now
+		p.wallTime, p.wallTimeAt = time.Time{}, e.now
+		if reporter, isReporter := link.(federation.WallOffsetReporter); isReporter && reporter.GetWallOffset() != 0 {
+			p.wallTime = e.options.Clock.WallTime().Add(reporter.GetWallOffset())
 		}
 		e.refreshRoomVersions()
 		e.replication.HandleLinkUp(p.Peer)
