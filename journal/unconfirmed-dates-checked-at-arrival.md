@@ -23,7 +23,7 @@ keeps later stays for a period of running time. The copy that an erasure makes o
   and then corrected. Both can sign the same bytes. With T over the period, D2 requires the deletion in the first run, and forbids it in the second. For a new or wiped store, T is unbounded.
 - [Late](../test/known-issues/future-dated-stay-blocks-retention). A server without peers sees its clock step forward, and later back. Either it was ahead in between, or it was right only then. The later stays are due in the first case alone. A deletion is final, so they stay.
 
-**Not built.** If the error exceeds the missed time, the last contact with the origin proves the date wrong. That needs a stored time of the last complete exchange for each room and origin, written at each lost link and before a crash.
+If the error exceeds the missed time, [the last exchange with the origin](fetched-stay-predates-the-last-exchange.md) proves the date wrong.
 Taking the dates of the control parents as a lower bound was rejected by reasoning: any server's fast clock would then delay deletions, and an old room gains nothing.
 
 **Tests.** `TestPeerKeepsAStayThatRelease02DatedUnderAResetClock` and `TestServerWithoutPeersKeepsAStayFromARunWithAResetClock` on real processes, and those in `internal/core/late_stays_test.go`.

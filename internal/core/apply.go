@@ -100,7 +100,7 @@ func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
 		return nil, err
 	}
 	e.applyEvent(r, signed, fromLocal)
-	e.checkEventDate(signed, true)
+	e.checkEventDate(r, signed, true)
 	e.replication.PushEvent(r.Room, signed)
 	return signed, nil
 }
@@ -162,7 +162,7 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 		case received.Stream.Origin == e.options.ServerName && received.Stream.Class == event.ClassControl:
 			r.restoreSource = o
 		default:
-			e.checkEventDate(received, lane != federation.LaneHistory && o.IsBeyondStated(received))
+			e.checkEventDate(r, received, lane != federation.LaneHistory && o.IsBeyondStated(received))
 		}
 		return isNew
 	})

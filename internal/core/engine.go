@@ -337,6 +337,7 @@ func (e *Engine) runTimers() error {
 	if e.now >= e.nextUnloadAt {
 		e.executeEffects()
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
+		e.storeExchangeTimes()
 		e.unloadIdleRooms()
 		e.roomCountBounds = make(map[string]int) // A cleared map keeps the capacity of its largest burst.
 	}

@@ -29,10 +29,13 @@ func TestFetchedUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod(t *testin
 	runFederation(t, abc[:2], func(f *testFederation) {
 		// Without a worker, b dates its events as release 0.2 does.
 		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
-		a.retentionPeriod, b.clock = new(period), wallClock
+		a.retentionPeriod, a.hasPeerClock, b.clock = new(period), true, wallClock
+		f.keepRoomVersion2()
+		a.restart()
 		b.restart()
 		time.Sleep(3 * time.Second)
 		roomID := f.shareRoom("b", "a")
+		time.Sleep(idleTimeout / 2) // a stores its exchange time, which the wrong date follows.
 		a.crash()
 		time.Sleep(2 * period)
 		wallClock.offsetNs.Store(int64(-2 * period))

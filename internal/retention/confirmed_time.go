@@ -175,6 +175,19 @@ func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
 func (r TimeReference) CompareDate(body *pb.Event, now clock.Time, wall time.Time) (isBackdated, isFutureDated bool) {
 	stated, _ := r.getTimeAt(now)
 	presentMs := max(wall.UnixMilli(), stated.UnixMilli(), r.ownCount.Add(now.Sub(r.ownCountAt)).UnixMilli())
-	isBackdated = max(body.CreatedAtMs, body.ConfirmedAtMs) < presentMs-maxClockDifference.Milliseconds()
+	isBackdated = IsDatedBefore(body, time.UnixMilli(presentMs))
 	return isBackdated, !r.isAwaitingPeer && body.CreatedAtMs > presentMs+maxClockDifference.Milliseconds()
+}
+
+// GetEarliestTime returns the earlier of wall and the counted time, or wall before the first count.
+func (r TimeReference) GetEarliestTime(now clock.Time, wall time.Time) time.Time {
+	if counted := r.ownCount.Add(now.Sub(r.ownCountAt)); !r.ownCount.IsZero() && counted.Before(wall) {
+		return counted
+	}
+	return wall
+}
+
+// IsDatedBefore reports whether the dates in body, a call event, precede bound by more than maxClockDifference.
+func IsDatedBefore(body *pb.Event, bound time.Time) bool {
+	return max(body.CreatedAtMs, body.ConfirmedAtMs) < bound.UnixMilli()-maxClockDifference.Milliseconds()
 }
