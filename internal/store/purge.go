@@ -137,6 +137,7 @@ func (s *Store) purge(ctx context.Context, timer clock.Clock, request []byte) er
 		}
 	}()
 	space := &s.purges.space
+	space.outputSize.Store(0)
 	space.cancelPurge.Store(&cancel)
 	space.isExhausted.Store(false)
 	if err := space.checkSpace(); err != nil {

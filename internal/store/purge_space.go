@@ -35,6 +35,10 @@ type spaceGuard struct {
 	cancelPurge atomic.Pointer[context.CancelCauseFunc]
 	// isExhausted stops the scheduling of compactions until the next poll, since Pebble would retry at once.
 	isExhausted atomic.Bool
+	// outputSize is how much compactions have written since the last purge began.
+	outputSize atomic.Uint64
+	// insufficientSize is the most that the last aborted purge can have had: the free size at the abort, plus outputSize.
+	insufficientSize atomic.Uint64
 	// postponement is nil unless the last purge lacked space.
 	postponement atomic.Pointer[purgePostponement]
 }
@@ -48,6 +52,7 @@ type purgePostponement struct {
 func (g *spaceGuard) checkSpace() error {
 	if cancel := g.cancelPurge.Load(); cancel != nil {
 		if freeSize, isKnown := g.getFreeSize(); isKnown && freeSize < MinFreeSize {
+			g.insufficientSize.Store(freeSize + g.outputSize.Load())
 			g.isExhausted.Store(true)
 			(*cancel)(errNoPurgeSpace)
 			return errNoPurgeSpace
@@ -58,6 +63,7 @@ func (g *spaceGuard) checkSpace() error {
 
 func (g *spaceGuard) postponePurge(now clock.Time) {
 	freeSize, _ := g.getFreeSize()
+	freeSize = min(freeSize, g.insufficientSize.Load()) // Another program may have freed space since the abort.
 	g.postponement.Store(&purgePostponement{freeSize: freeSize, retryAt: now.Add(purgeRetryInterval)})
 }
 
@@ -99,5 +105,6 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		}
 		f.remainingSize = spaceCheckSize
 	}
+	f.space.outputSize.Add(uint64(len(data)))
 	return f.File.Write(data)
 }

@@ -86,3 +86,39 @@ func TestPurgeWaitsForDiskSpace(t *testing.T) {
 		})
 	}
 }
+
+// Another program fills the disk for a moment, so the free size after the attempt is not the one that was too small.
+func TestPurgeResumesAfterATransientLackOfSpace(t *testing.T) {
+	for name, fullQueryIndex := range map[string]int64{"before the purge": 1, "during a compaction": 2} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := openTestStore(t, newBoundedDisk())
+				var segment LogSegment
+				requireNoError(t, errors.Join(appendTestRecord(s, &segment, 2*spaceCheckSize), s.rewriteFiles(t.Context(), clock.NewRuntime())))
+				batch := s.NewBatch()
+				batch.RequestPurge()
+				requireNoError(t, errors.Join(appendTestRecord(s, &LogSegment{}, 2*spaceCheckSize), s.Apply(batch), s.Sync()))
+				var queryCount atomic.Int64
+				s.purges.space.getFreeSize = func() (uint64, bool) {
+					if queryCount.Add(1) == fullQueryIndex {
+						return MinFreeSize / 2, true
+					}
+					return 1 << 30, true
+				}
+				ctx, cancel := context.WithCancel(t.Context())
+				result := make(chan error, 1)
+				go func() { result <- s.RunPurges(ctx, clock.NewRuntime(), nil) }()
+				defer func() { cancel(); requireNoError(t, <-result) }()
+
+				time.Sleep(5 * PurgePollInterval / 2)
+				if s.CheckPurge() == nil {
+					t.Fatal("CheckPurge returned nil after the first attempt, expected a postponed purge")
+				}
+				time.Sleep(5 * PurgePollInterval)
+				if request, _ := s.FindPurgeRequest(); request != nil || s.CheckPurge() != nil {
+					t.Fatalf("with enough space, the pending request is %q and CheckPurge returned %v", request, s.CheckPurge())
+				}
+			})
+		})
+	}
+}
