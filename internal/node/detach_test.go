@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -106,4 +107,34 @@ func TestDetachRefusesOneOfTwoNodesWithACopyMark(t *testing.T) {
 		requireNoError(g.t, followers[0].node.options.Store.MarkNodeCopy())
 		g.requireDetach(followers[0], true)
 	})
+}
+
+// Only with three nodes can another leader have overwritten an entry.
+func TestDetachLeavesUncommittedRecordsToTheRecovery(t *testing.T) {
+	for nodeCount, expectedCount := range map[int]uint64{2: 2, 3: 1} {
+		runWithGroup(t, nodeCount, func(g *testGroup, leader *machine, _ []*machine) {
+			var segment store.LogSegment
+			view := leader.getLeadership().Store
+			appendRecord := func(record string) error {
+				batch := view.NewBatch()
+				batch.AppendLogRecords(store.OwnLog, &segment, []byte(record))
+				return errors.Join(view.Apply(batch), view.Sync())
+			}
+			requireNoError(g.t, appendRecord("committed"))
+			leader.isolate()
+			if appendRecord("uncommitted") == nil {
+				g.t.Fatal("an isolated leader committed a record")
+			}
+			leader.cutPower()
+			opened, err := store.Open(store.Options{Directory: dataDirectory, FS: leader.files})
+			requireNoError(g.t, err)
+			requireNoError(g.t, Detach(opened, true))
+			logs, listError := opened.ListLogs()
+			runs, readError := opened.ReadUndecidedRuns()
+			requireNoError(g.t, errors.Join(listError, readError, opened.Close()))
+			if count := logs[store.OwnLog].Segments[0].RecordCount; count != expectedCount || uint64(len(runs)) != 2-expectedCount {
+				g.t.Errorf("%d nodes: the log has %d records and %d runs are undecided, expected %d and %d", nodeCount, count, len(runs), expectedCount, 2-expectedCount)
+			}
+		})
+	}
 }
