@@ -20,8 +20,9 @@ build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
 
 # RAPID_SEED=0 draws a new seed for the property tests.
+# On two cores, the simulation needs almost all of the default timeout of 10 minutes.
 test:
-	RAPID_SEED=$${RAPID_SEED:-1} $(GO) test ./...
+	RAPID_SEED=$${RAPID_SEED:-1} $(GO) test -timeout 30m ./...
 
 # With several processors, the race detector crashes in the timers of testing/synctest.
 test-race:
