@@ -6,8 +6,10 @@
 
 **Cause.** The counted time was still ahead, and dated the arrivals. Without peers those dates were final, so the mirrors corrected only the counted time.
 
-**Fix.** An arrival's time is provisional until a mirror has answered, also without peers.
+**Fix.** An arrival's time is provisional until a mirror has answered, also without peers. A time from a run without peers is then only moved back, until the latest is the present.
 
-**Cost.** A second small row for each such arrival. When the first mirror answers, the latest of them counts from then, so their stays can last up to one more period.
+**Cost.** A second small row for each such arrival. A part of the error remains if the peers come long after the stays, as [after any clock that was ahead](../test/known-issues/future-dated-stay-blocks-retention).
 
-**Test.** `TestFirstPeerCorrectsAnArrivalThatAFastCountHasDated`.
+**Failed attempt.** The first fix also moved those times forward. A model acting as tester showed that one backdated stay then kept the later ones of its run for a period from the first mirror's answer.
+
+**Tests.** `TestFirstPeerCorrectsAnArrivalThatAFastCountHasDated` and `TestFirstPeerPostponesNoArrival`.

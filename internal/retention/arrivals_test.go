@@ -15,6 +15,15 @@ import (
 )
 
 func TestFirstPeerCorrectsAnArrivalThatAFastCountHasDated(t *testing.T) {
+	verifyArrivalAfterFirstPeer(t, 80*24*time.Hour, time.Second)
+}
+
+func TestFirstPeerPostponesNoArrival(t *testing.T) {
+	verifyArrivalAfterFirstPeer(t, 0, 80*24*time.Hour)
+}
+
+// verifyArrivalAfterFirstPeer dates an arrival without peers, by a count that is ahead by countOffset. The first peer answers after peerDelay.
+func verifyArrivalAfterFirstPeer(t *testing.T, countOffset, peerDelay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		source, err := store.Open(store.Options{Directory: "/store", FS: vfs.NewMem()})
 		if err != nil {
@@ -22,7 +31,8 @@ func TestFirstPeerCorrectsAnArrivalThatAFastCountHasDated(t *testing.T) {
 		}
 		defer source.Close()
 		timer, batch, id := clock.NewRuntime(), source.NewBatch(), event.ID{1}
-		batch.PutConfirmedTime(timer.WallTime().Add(80 * 24 * time.Hour))
+		arrivedAt := timer.WallTime()
+		batch.PutConfirmedTime(arrivedAt.Add(countOffset))
 		batch.PutArrival(id)
 		if err := source.Apply(batch); err != nil {
 			t.Fatal(err)
@@ -31,8 +41,8 @@ func TestFirstPeerCorrectsAnArrivalThatAFastCountHasDated(t *testing.T) {
 			HasPeers:      func() bool { return true },
 			ListPeerTimes: func(context.Context) []time.Time { return []time.Time{timer.WallTime()} },
 		}
-		for _, run := range []ConfirmedClock{{}, withPeer} {
-			time.Sleep(time.Second)
+		for index, run := range []ConfirmedClock{{}, withPeer} {
+			time.Sleep([]time.Duration{time.Second, peerDelay}[index])
 			if _, _, err := run.advance(t.Context(), timer, source); errors.Join(err, run.dateArrivals(source)) != nil {
 				t.Fatal("the cycle failed:", err, source.GetError())
 			}
@@ -41,7 +51,7 @@ func TestFirstPeerCorrectsAnArrivalThatAFastCountHasDated(t *testing.T) {
 			offset   time.Duration
 			expected bool
 		}{{-time.Minute, true}, {time.Minute, false}} {
-			firstAt := timer.WallTime().Add(step.offset)
+			firstAt := arrivedAt.Add(step.offset)
 			expiryErr := source.ExpireArrivals(firstAt.UnixMilli(), firstAt.Add(90*24*time.Hour).UnixMilli())
 			if actual, err := source.HasArrival(id); actual != step.expected || errors.Join(expiryErr, err) != nil {
 				t.Errorf("after an expiry up to an offset of %v, HasArrival is %t with the error %v, expected %t", step.offset, actual, errors.Join(expiryErr, err), step.expected)

@@ -154,7 +154,7 @@ func (c *ConfirmedClock) getReference() TimeReference {
 func (c *ConfirmedClock) dateArrivals(target *store.Store) error {
 	reference := c.getReference()
 	stated, _ := reference.getTimeAt(c.countedAt)
-	return target.DateArrivals(slices.MaxFunc([]time.Time{c.counted, stated}, time.Time.Compare), reference.isConfirmed)
+	return target.DateArrivals(slices.MaxFunc([]time.Time{c.counted, stated}, time.Time.Compare), reference.isConfirmed, c.hasPeers())
 }
 
 func (r TimeReference) getTimeAt(now clock.Time) (_ time.Time, isKnown bool) {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"math"
 	"strconv"
 	"time"
 
@@ -12,6 +14,7 @@ const (
 	arrivalTimePrefix        = "h/time/"
 	undatedArrivalPrefix     = "h/undated/"
 	provisionalArrivalPrefix = "h/provisional/"
+	peerlessArrivalPrefix    = "h/peerless/"
 	futureDatePrefix         = "h/future/"
 
 	arrivalBatchLength = 4096
@@ -26,7 +29,7 @@ func (b *Batch) PutArrival(id event.ID) {
 
 // DeleteArrival deletes the rows of PutArrival and PutFutureDate.
 func (b *Batch) DeleteArrival(id event.ID) {
-	for _, prefix := range []string{undatedArrivalPrefix, arrivalTimePrefix, provisionalArrivalPrefix, futureDatePrefix} {
+	for _, prefix := range []string{undatedArrivalPrefix, arrivalTimePrefix, provisionalArrivalPrefix, peerlessArrivalPrefix, futureDatePrefix} {
 		b.deleteRow([]byte(encodeArrivalKey(prefix, id)))
 	}
 }
@@ -52,28 +55,37 @@ func (s *Store) ExpireFutureDates(firstMs int64) error {
 	})
 }
 
-// DateArrivals gives the time now to each arrival that has none. Unless isConfirmed, that time is provisional. The next
-// call with isConfirmed shifts all provisional times by the same amount, so that the latest becomes now.
-func (s *Store) DateArrivals(now time.Time, isConfirmed bool) error {
+// DateArrivals gives the time now to each arrival that has none. Unless isConfirmed, that time is provisional, and the next
+// call with isConfirmed shifts it. Without hasPeers it shifts only back, since any time may pass until the first peer is added.
+func (s *Store) DateArrivals(now time.Time, isConfirmed, hasPeers bool) error {
+	prefix := provisionalArrivalPrefix
+	if !hasPeers {
+		prefix = peerlessArrivalPrefix
+	}
 	err := s.updateArrivals(undatedArrivalPrefix, func(batch *Batch, suffix string, _ int64) bool {
 		batch.deleteRow([]byte(undatedArrivalPrefix + suffix))
 		batch.putTime(arrivalTimePrefix+suffix, now)
 		if !isConfirmed {
-			batch.putTime(provisionalArrivalPrefix+suffix, now)
+			batch.putTime(prefix+suffix, now)
 		}
 		return true
 	})
 	if err != nil || !isConfirmed {
 		return err
 	}
+	return errors.Join(s.shiftArrivals(provisionalArrivalPrefix, now, math.MaxInt64), s.shiftArrivals(peerlessArrivalPrefix, now, 0))
+}
+
+// shiftArrivals makes the times under prefix final. It adds the same amount to each, which makes the latest now, or maxShiftMs if that is less.
+func (s *Store) shiftArrivals(prefix string, now time.Time, maxShiftMs int64) error {
 	var latestMs int64
-	err = s.updateArrivals(provisionalArrivalPrefix, func(_ *Batch, _ string, timeMs int64) bool { latestMs = max(latestMs, timeMs); return false })
+	err := s.updateArrivals(prefix, func(_ *Batch, _ string, timeMs int64) bool { latestMs = max(latestMs, timeMs); return false })
 	if err != nil {
 		return err
 	}
-	return s.updateArrivals(provisionalArrivalPrefix, func(batch *Batch, suffix string, timeMs int64) bool {
-		batch.deleteRow([]byte(provisionalArrivalPrefix + suffix))
-		batch.putTime(arrivalTimePrefix+suffix, time.UnixMilli(timeMs+now.UnixMilli()-latestMs))
+	return s.updateArrivals(prefix, func(batch *Batch, suffix string, timeMs int64) bool {
+		batch.deleteRow([]byte(prefix + suffix))
+		batch.putTime(arrivalTimePrefix+suffix, time.UnixMilli(timeMs+min(now.UnixMilli()-latestMs, maxShiftMs)))
 		return true
 	})
 }
@@ -86,6 +98,7 @@ func (s *Store) ExpireArrivals(firstMs, lastMs int64) error {
 		}
 		batch.deleteRow([]byte(arrivalTimePrefix + suffix))
 		batch.deleteRow([]byte(provisionalArrivalPrefix + suffix))
+		batch.deleteRow([]byte(peerlessArrivalPrefix + suffix))
 		return true
 	})
 }
