@@ -64,3 +64,30 @@ func TestDelayedJoinUndoesNoKickFromAClockThatIsBehind(t *testing.T) {
 		})
 	}
 }
+
+// All clocks are right at the end of the call. serverA then restarts with a wrong one, while serverB is down. The case with an offset of 0 passes.
+func TestRestartWithAWrongClockMisdatesNoEarlierCallEnd(t *testing.T) {
+	for _, offset := range []time.Duration{0, time.Minute} {
+		t.Run(offset.String(), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				f.join(serverB, "b")
+				rightOffset := f.Servers[serverB].wallOffset
+				f.requireNoError(f.Servers[serverA].SetClockOffset(rightOffset))
+				var earlier *device
+				f.restartServer(serverB, func(*Server) error {
+					earlier = f.startDevice(deviceOptions{server: serverB, id: "earlier"})
+					time.Sleep(2 * time.Second)
+					f.endCall()
+					f.restartServer(serverA, func(s *Server) error { return s.SetClockOffset(rightOffset + offset) })
+					time.Sleep(3 * time.Second)
+					return nil
+				})
+				time.Sleep(15 * time.Second)
+				if earlier.GetState().Phase == client.Joined {
+					f.Fatalf("after a restart with an offset of %v, the delayed join was admitted", offset)
+				}
+				f.requireNoError(earlier.verifyRemoved(pb.LeaveReason_LEAVE_REASON_CALL_ENDED, client.Denial{})())
+			})
+		})
+	}
+}
