@@ -48,3 +48,28 @@ func TestRejoinOfAReloadFollowsOnlyAnEarlierJoinOfAnotherTab(t *testing.T) {
 		})
 	}
 }
+
+// The device's wall clock steps back after the join, and forward during the reload's dial, which inflates age_ms.
+func TestRejoinOfAReloadFollowsItsOwnMembershipDespiteClockSteps(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		join := f.newJoin(1)
+		join.GetJoin().AgeMs, join.GetJoin().DecidedAtUs = 1, time.Now().UnixMicro()
+		page := f.connectRawDevice(serverB, "a")
+		if refusal := page.request(join); refusal != nil {
+			f.Fatal(refusal)
+		}
+		time.Sleep(time.Second)
+		leave := f.newLeave(1)
+		leave.GetLeave().MayRejoin = true
+		f.requireNoError(page.send(leave))
+		time.Sleep(time.Second)
+		rejoin := f.newJoin(2)
+		rejoin.GetJoin().IsRejoin, rejoin.GetJoin().PreviousPublicKey = true, newPublicKey(1)
+		rejoin.GetJoin().AgeMs, rejoin.GetJoin().MinAgeMs, rejoin.GetJoin().DecidedAtUs = 60_000, 1, time.Now().Add(-time.Minute).UnixMicro()
+		f.requireNoError(f.connectRawDevice(serverB, "a").send(rejoin))
+		time.Sleep(3 * time.Second)
+		if entryCounts, _ := f.countCallEvents(); entryCounts["a"] != 2 {
+			f.Errorf("device a has %d entries, expected 2", entryCounts["a"])
+		}
+	})
+}

@@ -121,7 +121,12 @@ func ComputeLastJoinKey(roomID, userID, deviceID string) event.MembershipID {
 // precedesLastJoin reports whether the server has admitted a later decision of the join's device, even if that membership has ended.
 func (m *Machine) precedesLastJoin(j *Join) bool {
 	key := ComputeLastJoinKey(j.message.RoomId, j.session.userID, j.session.deviceID)
-	return m.endedDecisions.hasDecisionAfter(j) || j.decidedAt.isBefore(m.decodeDecisionTime(m.host.FindExpiry(key[:]).GetLastJoin()))
+	last := m.host.FindExpiry(key[:]).GetLastJoin()
+	// A rejoin follows the membership that it continues, whatever the clocks say.
+	if bytes.Equal(last.GetMembershipId(), j.previousID[:]) {
+		return false
+	}
+	return m.endedDecisions.hasDecisionAfter(j) || j.decidedAt.isBefore(m.decodeDecisionTime(last))
 }
 
 // convertToWallTime returns the Unix time in microseconds of at.
