@@ -47,11 +47,13 @@ func Detach(target *store.Store, acceptsLoss bool) error {
 			}
 			undecidedCount += recordCount
 		}
-		// The store must hold a prefix of the log.
-		if undecidedCount == 0 {
-			if err := batch.AddEntry(entry.GetData()); err != nil {
-				return err
-			}
+		// This server's state must be that of a prefix of the log. The peers' logs do not depend on it, and may have been acknowledged.
+		addWrites := batch.AddEntry
+		if undecidedCount > 0 {
+			addWrites = batch.AddHeldLogWrites
+		}
+		if err := addWrites(entry.GetData()); err != nil {
+			return err
 		}
 	}
 	batch.DeleteNodeState()

@@ -2,12 +2,14 @@ package node
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
@@ -137,4 +139,47 @@ func TestDetachLeavesUncommittedRecordsToTheRecovery(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The other nodes may have committed the entries beyond the commit index, and acknowledged their records to a peer.
+func TestDetachKeepsThePeersLogsOfUndecidedEntries(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, leader *machine, _ []*machine) {
+		view := leader.getLeadership().Store
+		own, superseded, current := store.LogSegment{}, store.LogSegment{}, store.LogSegment{Incarnation: event.Incarnation{1}}
+		batch := view.NewBatch()
+		batch.AppendLogRecords("peer", &superseded, []byte("superseded"))
+		batch.AppendLogRecords("released", &store.LogSegment{}, []byte("released"))
+		requireNoError(g.t, errors.Join(view.Apply(batch), view.Sync()))
+		leader.isolate()
+		for _, record := range []string{"same entry", "later entry"} {
+			batch := view.NewBatch()
+			if own.RecordCount == 0 {
+				batch.AppendLogRecords(store.OwnLog, &own, []byte("undecided"))
+			} else {
+				batch.DeleteLogSegment("peer", superseded.Incarnation)
+				batch.DeleteLog("released")
+				batch.MarkCopyComplete("peer", 7)
+			}
+			batch.AppendLogRecords("peer", &current, []byte(record))
+			requireNoError(g.t, view.Apply(batch))
+			go view.Sync()
+			time.Sleep(tickInterval)
+		}
+		leader.cutPower()
+		opened, err := store.Open(store.Options{Directory: dataDirectory, FS: leader.files})
+		requireNoError(g.t, err)
+		requireNoError(g.t, Detach(opened, true))
+		logs, listError := opened.ListLogs()
+		records, _, readError := opened.ReadLogRecords("peer", current.Incarnation, 0, 3, 1<<10)
+		deleted, _, deletedError := opened.ReadLogRecords("peer", superseded.Incarnation, 0, 1, 1<<10)
+		purgeRequest, purgeError := opened.FindPurgeRequest()
+		requireNoError(g.t, errors.Join(listError, readError, deletedError, purgeError, opened.Close()))
+		expected := map[string]store.LogSummary{"peer": {Segments: []store.LogSegment{current}, IsComplete: true, DirectoryVersion: 7}}
+		if !reflect.DeepEqual(logs, expected) {
+			g.t.Errorf("ListLogs returned %v, expected %v", logs, expected)
+		}
+		if !reflect.DeepEqual(records, [][]byte{[]byte("same entry"), []byte("later entry")}) || len(deleted) > 0 || purgeRequest == nil {
+			g.t.Errorf("records is %q, deleted is %q and purgeRequest is %q, expected both records, none and a request", records, deleted, purgeRequest)
+		}
+	})
 }
