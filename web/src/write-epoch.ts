@@ -11,6 +11,8 @@ const marginFactor = 4;
  * The item exists only between two pages, because a duplicated tab gets a copy of it, and must be another client.
  */
 const storageKey = "rollcall write epoch";
+/** No event reports a cancelled navigation. A page that still runs this long after "beforeunload" is assumed to stay. */
+const navigationTimeoutMs = 300_000;
 
 interface SavedClient {
   readonly clientId: string;
@@ -24,6 +26,8 @@ let currentEpoch = 0;
 let unusedEpoch = 0;
 /** Replaces `clientId` at the server URLs where another party has raised its epoch. */
 const replacementIds = new Map<string, string>();
+/** Set while the stored client must be kept current for a navigation that has started. */
+let navigationTimer: ReturnType<typeof setTimeout> | undefined;
 
 function createRandomId(): string {
   return crypto.getRandomValues(new BigUint64Array(2)).join("-");
@@ -52,12 +56,29 @@ function accessStorage(access: () => void): void {
   }
 }
 
+function discardSavedClient(): void {
+  clearTimeout(navigationTimer);
+  navigationTimer = undefined;
+  accessStorage(() => sessionStorage.removeItem(storageKey));
+}
+
+/** Firefox discards what "pagehide" stores if the next document has another Cross-Origin-Opener-Policy. */
+function saveClientBeforeUnload(): void {
+  if (!navigator.userAgent.includes("Firefox/")) return;
+  // If the page stays, a copy of its tab must not start with a higher epoch.
+  currentEpoch = unusedEpoch;
+  accessStorage(saveClient);
+  clearTimeout(navigationTimer);
+  navigationTimer = setTimeout(discardSavedClient, navigationTimeoutMs);
+}
+
 if (typeof addEventListener === "function") {
   accessStorage(takeClient);
+  addEventListener("beforeunload", saveClientBeforeUnload);
   addEventListener("pagehide", () => accessStorage(saveClient));
   // A page that returns from the back-forward cache uses its client ID again.
   addEventListener("pageshow", ({ persisted }) => {
-    if (persisted) accessStorage(() => sessionStorage.removeItem(storageKey));
+    if (persisted) discardSavedClient();
   });
 }
 
@@ -90,6 +111,7 @@ export function beginWrite(serverUrl: string, pathname: string, superseded?: Wri
   const epoch = currentEpoch;
   const margin = superseded ? Math.min(Math.max(minMargin, superseded.margin * marginFactor), maxMargin) : 0;
   unusedEpoch = Math.max(unusedEpoch, epoch + margin + 1);
+  if (navigationTimer !== undefined) accessStorage(saveClient);
   const abandon = (): void => {
     currentEpoch = Math.max(currentEpoch, epoch + margin + 1);
   };

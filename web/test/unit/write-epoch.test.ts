@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
-import { test, type TestContext } from "node:test";
+import { test } from "node:test";
 import type { WriteEpoch } from "../../src/generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "../../src/index.js";
-import type * as writeEpoch from "../../src/write-epoch.js";
 import { beginWrite } from "../../src/write-epoch.js";
 import { joinCall, type ScriptedSocket } from "../support/scripted-server.js";
+import { parseWrite, simulateTab } from "../support/simulated-tab.js";
 import { waitUntil } from "../support/wait.js";
 
 const serverUrl = "https://a.example";
@@ -32,36 +32,6 @@ test("a Join supersedes only the writes that were abandoned before the applicati
   assert.deepEqual(await readJoinEpoch(socket, 1), stated);
   call.close();
 });
-
-/** Simulates the pages of one tab. Every page receives each event, and the newest one does last. */
-function simulateTab(context: TestContext) {
-  const items = new Map<string, string>();
-  const sessionStorage = {
-    getItem: (key: string) => items.get(key) ?? null,
-    setItem: items.set.bind(items),
-    removeItem: items.delete.bind(items),
-  };
-  const target = new EventTarget();
-  const globals = { sessionStorage, addEventListener: target.addEventListener.bind(target) };
-  for (const [name, value] of Object.entries(globals)) {
-    Object.defineProperty(globalThis, name, { value, configurable: true });
-    context.after(() => Reflect.deleteProperty(globalThis, name));
-  }
-  const sendEvent = (type: string) => target.dispatchEvent(Object.assign(new Event(type), { persisted: true }));
-  // A new query gives a new instance of the module.
-  const loadPage = async () =>
-    (await import(`../../src/write-epoch.js?load=${crypto.randomUUID()}`)) as typeof writeEpoch;
-  const reloadPage = () => {
-    sendEvent("pagehide");
-    return loadPage();
-  };
-  return { items, sendEvent, loadPage, reloadPage };
-}
-
-function parseWrite(write?: writeEpoch.Write) {
-  const query = new URLSearchParams(write?.query);
-  return { clientId: query.get("client"), epoch: BigInt(query.get("epoch") ?? -1) };
-}
 
 test("a reloaded page supersedes the abandoned and the pending writes of its predecessor", async (context) => {
   const { items, sendEvent, loadPage, reloadPage } = simulateTab(context);
@@ -100,4 +70,39 @@ test("a page that gets the storage of a running page is another client", async (
   sendEvent("pagehide");
   sendEvent("pageshow");
   await checkCopy();
+});
+
+test("in Firefox, the next page supersedes earlier writes without an item from pagehide", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const { sendEvent, loadPage } = simulateTab(context, "Firefox/140.0");
+  const { clientId } = parseWrite((await loadPage()).beginWrite(serverUrl, leavePath));
+  sendEvent("beforeunload");
+  const second = await loadPage();
+  assert.deepEqual(second.getJoinEpoch(serverUrl), { clientId, epoch: 1n });
+
+  sendEvent("beforeunload");
+  context.mock.timers.tick(90_000);
+  second.beginWrite(serverUrl, leavePath);
+  assert.deepEqual((await loadPage()).getJoinEpoch(serverUrl), { clientId, epoch: 2n });
+});
+
+test("after a cancelled navigation, a copy of the tab has no higher epoch, and is later another client", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const { items, sendEvent, loadPage } = simulateTab(context, "Firefox/140.0");
+  const page = await loadPage();
+  const { clientId } = parseWrite(page.beginWrite(serverUrl, leavePath));
+  sendEvent("beforeunload");
+  assert.deepEqual((await loadPage()).getJoinEpoch(serverUrl), { clientId, epoch: 1n });
+  assert.deepEqual(parseWrite(page.beginWrite(serverUrl, leavePath)), { clientId, epoch: 1n });
+
+  context.mock.timers.tick(300_000);
+  page.beginWrite(serverUrl, leavePath);
+  assert.equal(items.size, 0);
+});
+
+test("other browsers store nothing for a navigation that may be cancelled", async (context) => {
+  const { items, sendEvent, loadPage } = simulateTab(context);
+  (await loadPage()).beginWrite(serverUrl, leavePath);
+  sendEvent("beforeunload");
+  assert.equal(items.size, 0);
 });
