@@ -6,6 +6,7 @@
 
 **Fix.** An answer states how many members its sender shows, and the check uses that number until the entries have arrived. Making joins wait for the entries would delay every entry by a link's setup, and by 2 s if a server is down.
 
-**Limit.** A server of the previous release states no number. Joins on different servers within one round trip can still pass the limit together.
+**Limit.** A server of the previous release states no number. Joins on different servers within one round trip can still pass the limit together. That is [a known issue](../test/known-issues/concurrent-joins-exceed-the-call-size):
+an exact limit would need the other servers' consent to each join, which a partition prevents.
 
 **Test.** `TestServerThatEntersARoomRefusesAJoinOfAFullCall` in `internal/core`.

@@ -10,6 +10,7 @@ mirror to wait for, and admitted a banned and a suspended user.
 **Fix.** A backup carries the installed directory, and `restore` of either release puts it back in `data/`.
 
 **What remains.** A version that was published after the backup is still lost with `data/`, until a peer sends it. Nothing on that machine
-has a trace of it.
+has a trace of it. If the backup lists no peer, the symptom is the same, which is [a known issue](../test/known-issues/backup-predates-the-first-peer). The server cannot tell that state from
+the restore of a server that never had a peer.
 
 **Test.** `TestRestoreKeepsTheInstalledDirectory` in `test/`.

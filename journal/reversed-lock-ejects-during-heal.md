@@ -15,7 +15,8 @@ keeps its devices, and a refused join waits. A kick or ban commits its leave at 
 
 **Cost.** During a heal, a user whom a lasting lock drops stays in the call on its own server for up to 8 s more, and a refusal or a removal's reason comes as late. An undone kick or ban still leaves a leave in the history.
 
-**Limits.** These remain final: what is still in force 8 s after the first deferral, or when the home server restarts in mid-heal; a lock whose reversal no connected server has; a removal from the call.
+**Limits.** These remain final: what is still in force 8 s after the first deferral, or when the home server serves again after a restart in mid-heal; a lock whose reversal no connected server has; a removal from the call.
+All but the last are [a known issue](../test/known-issues/long-heal-enforces-a-reversed-lock), for which no further fix was tried. The last is [the documented rule](../docs/rooms.md#heals).
 A server in mid-heal also answers API requests other than joins, and other servers' bootstraps, from its present state, as it did during the cut.
 
 **Tests.** `TestReversedRestrictionEndsNoDeviceDuringAHeal`, `TestJoinDuringAHealWaitsForAnUnlock`, `TestRestrictionThatStandsEndsADeviceDuringAnEndlessHeal` and `TestDroppedJoinEndsAMembershipOnlyAfterTheWholeHeal`.
