@@ -98,8 +98,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [One account took a server to 670 MiB](api-one-account-exhausts-memory.md)
 - [A request was refused with 403, and applied](api-refused-but-applied.md)
 - [Small wrong answers of the API and the commands](api-small-wrong-answers.md)
+- [An arrival kept the time of a clock that had been corrected](arrival-keeps-a-corrected-clock.md)
 - [Attendance exports listed a user who never joined](attendance-of-a-cancelled-join.md)
+- [In Firefox, a tab that left the page and went back forgot its write epoch](back-button-forgets-write-epoch.md)
 - [The test of a throttled tab failed now and then](background-tab-test.md)
+- [A backup from a healthy server failed after its own process was paused](backup-fails-after-its-own-pause.md)
+- [A backup waited for ever for a node that hung during the download](backup-hangs-on-a-silent-node.md)
 - [`backup` and `restore` exited 0 with a damaged table or log](backup-of-a-damaged-database.md)
 - [A server with an unconfirmed entry did not learn of its user's ban](banned-entrant-splits-a-room.md)
 - [A banned server fetched stays that began after its ban](banned-server-fetches-later-stays.md)
@@ -109,11 +113,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A bootstrap never left a source that had died](bootstrap-stuck-on-dead-source.md)
 - [A browser executed one write twice](browser-executes-a-write-twice.md)
 - [After its server's power loss, a browser reconnected too late](browser-misses-grace-after-power-loss.md)
+- [After a short pause, `EndCall` never returned](call-end-hangs-after-a-pause.md)
+- [After a failover or a short pause, the end of a call missed an earlier joiner](call-end-misses-a-join-of-an-outage.md)
 - [What the checker excused, and what the schedules never drew](checker-excuses.md)
 - [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
 - [A checkpoint without its history split two rosters, and made one flap](checkpoint-leave-splits-rosters.md)
 - [Chromium redialled too rarely when refusals followed a power loss](chromium-redials-rarely-after-refusals.md)
 - [Every command failed while the first node of `--server` was cut off](cli-stays-on-isolated-node.md)
+- [Two steps of a device's clock ended its reload as `REPLACED`](clock-steps-refuse-a-reload.md)
 - [Wall clocks decided which stays a former server could read](clocks-bound-a-former-servers-reads.md)
 - [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
@@ -121,6 +128,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [The later of two concurrent removals forbade no rejoin](concurrent-removals-spare-a-rejoin.md)
 - [Conflicting settings in two letter cases passed `config check`](config-letter-case.md)
 - [Copies of all nodes served without their mirrors](copied-nodes-serve-without-mirrors.md)
+- [A duplicated tab's delayed join undid the end of the call](copied-tab-joins-an-ended-call.md)
 - [Copied nodes confirmed a leader that they had deposed](copies-confirm-a-paused-leader.md)
 - [Copied nodes elected a stale original, which served without its mirrors](copies-elect-a-stale-original.md)
 - [Two copies of a server of several nodes both kept serving](copy-of-several-nodes.md)
@@ -138,9 +146,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A delayed first join undid a kick, and restarted an ended call](delayed-first-join.md)
 - [A device added a departed member from a delayed frame](delayed-frame-adds-departed-member.md)
 - [A delayed join undid the hang-up of a later one](delayed-join-undoes-a-later-hang-up.md)
+- [A reload's delayed rejoin undid another tab's join and hang-up](delayed-reload-undoes-a-hang-up.md)
+- [`node detach` dropped writes from after the node's stop](detach-after-a-mirror-outage.md)
+- [`node detach` applied a ban that was never committed](detach-applies-an-uncommitted-ban.md)
+- [`node detach` deleted a peer's mirrored write](detach-drops-a-peers-mirrored-write.md)
 - [Detaching a former leader lost an unmirrored write](detach-of-a-former-leader.md)
 - [After `node detach`, the server served without its mirrors](detach-skips-mirror-wait.md)
 - [`node detach` trusted the shutdown of a node that had started again](detach-trusts-a-stale-shutdown.md)
+- [A burst of device removals timed out in a room of version 2](device-removals-stall-the-server.md)
 - [A directory from `directory_file` got no copy](directory-from-file-has-no-copy.md)
 - [A refused directory closed the link to the peer that ran it](directory-omission-flaps-links.md)
 - [A later directory that omitted a revocation was installed](directory-omits-a-revocation.md)
@@ -154,6 +167,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A server that had left a room never answered one whose first join it found revoked](emptied-room-tells-no-revoked-joiner.md)
 - [A copied node counted an empty node as an original](empty-node-confirms-a-deposed-leader.md)
 - [A server with new mirrors served an empty database](empty-restore.md)
+- [A receiver gets an erased key 11 s after the start of its sender's server](erased-key-after-a-held-resume.md)
 - [An erasure deleted the user's later stays](erasure-clock.md)
 - [Further erasures kept a server from confirming any](erasure-confirmation-starves.md)
 - [An erasure was confirmed while a late mirror still held the stay](erasure-confirmed-before-a-late-replay.md)
@@ -161,6 +175,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [An erasure was confirmed while a mirror's files had the old log](erasure-confirmed-before-mirror-purge.md)
 - [An erasure was confirmed while a rolled-back node was rejoining](erasure-confirmed-while-node-rejoins.md)
 - [An erasure kept the join time of an expired stay](erasure-keeps-an-expired-join-time.md)
+- [An erasure kept the arrival times of a stay](erasure-keeps-arrival-times.md)
 - [An erasure never reached a server that was added later](erasure-new-server.md)
 - [A stay that shares its sequence numbers could not be erased alone](erasure-of-a-forked-stay.md)
 - [A node kept erased data in its Raft log](erasure-raft-log.md)
@@ -172,16 +187,21 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [An exported key outlived a leave by over 15 s](exported-key-validity.md)
 - [Each failed attempt to open the store left a file](failed-open-leaks-files.md)
 - [A failed unban ran at the heal, and undid a later ban](failed-write-runs-at-the-heal.md)
+- [Failing commands kept a concurrent ban from executing](failing-commands-starve-a-ban.md)
 - [A new leader dropped members that only partial renewals covered](failover-drops-partially-renewed-member.md)
+- [After a failover, a ban that was already lifted ended a join](failover-join-precedes-a-lifted-ban.md)
 - [A failover restarted a join's wait for a mirror](failover-restarts-the-mirror-wait.md)
 - [A series of failovers kept silent devices](failover-series.md)
 - [A false rejoin skipped the token's expiry](false-rejoin-skips-token-expiry.md)
+- [A short outage let a reset clock of release 0.2 delete a new stay](fetched-stay-predates-the-last-exchange.md)
 - [`backup` saved the empty database of a server that had not recovered](field-backup-of-unrecovered-server.md)
 - [The call page's redials of a dead forwarder blocked its resume](firefox-forwarder-dial-blocks-resume.md)
 - [Firefox over HTTP/1.1 waited for a hung dial beyond the grace period](firefox-waits-for-a-hung-dial.md)
 - [A joiner's first retry hint took 13 s (K28)](first-retry-hint-is-late.md)
 - [A flood of joiners mutes the members](flood-of-joiners.md)
+- [A former server's first decline was refused in a room of version 2](former-server-cannot-decline.md)
 - [A former server's history stayed unavailable after an interrupted fetch](former-server-history-after-interrupted-fetch.md)
+- [A former server read an update from after its exit](former-server-reads-a-later-update.md)
 - [One stay that was dated ahead kept later ones beyond the period](future-dated-stay-blocks-retention.md)
 - [One future-dated stay hid the later ones from a restored server](future-dated-stay-truncates-a-restore.md)
 - [The Go example of the manual never hung up](gosdk-example-never-leaves.md)
@@ -221,6 +241,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A heal dropped earlier joins and bans](known-K5.md)
 - [Whoever knew a program's client ID could block its writes](known-client-id-blocks-writes.md)
 - [Two expected-failure tests could bind the same socket](known-issue-tests-share-a-socket.md)
+- [A follower without the first room of version 3 elected a node of release 0.2](lagging-follower-elects-an-old-node.md)
 - [A compaction deleted the only current copy of the log](last-copy-released.md)
 - [Times that a node loss can still miss](late-after-a-node-loss.md)
 - [A late, empty history page left a returning server without a peer's call events](late-empty-page-cancels-offers.md)
@@ -235,11 +256,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A late replay enforced access rules that the same log superseded](late-replay-enforces-superseded-rules.md)
 - [A late replay gave an erased user a new stay](late-replay-of-an-erased-join.md)
 - [A late replay undid a suspension if the lost rule's clock was ahead](late-replay-undoes-a-suspension.md)
+- [The last joiners of a burst had no answer after 10 s](late-retry-hint-after-a-burst.md)
 - [A server that learned of its rollback late ended the lease of an offline device](late-rollback-ended-a-lease.md)
 - [A server that entered a room after a ban did not pass it on](later-entrant-tells-no-banned-server.md)
+- [An online device got `LEASE_EXPIRED`](lease-expired-for-an-online-device.md)
 - [An account's `Leave` messages had no rate limit](leave-flood.md)
 - [A leave behind a join got a final refusal](leave-refused-behind-a-join.md)
+- [A server lists a departed member until a device reports its lost leave](leaver-listed-before-a-report.md)
 - [A leftover checkpoint kept a server with a full disk down](leftover-checkpoints-need-space.md)
+- [A device that a lifted ban had removed was told of a kick](lifted-ban-reported-as-a-kick.md)
 - [A lobby could join a call after its token had expired](lobby-joins-after-token-expiry.md)
 - [Servers fell behind in a busy room with a long history](long-history-delays-agreement.md)
 - [A long history delayed a failover and muted the call](long-history-mutes-failover.md)
@@ -252,6 +277,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [The counter of marked connections included those without a mark](marked-connections-metric.md)
 - [A member's dialog showed the values from its first appearance](member-dialog-shows-old-values.md)
 - [Two lost memberships, and one return, that stay](memberships-that-cannot-be-kept.md)
+- [A node that missed a suspension let an expired token rejoin](missed-denial-keeps-a-rejoin.md)
 - [A watch missed the leave of an absent member](missed-leave-of-an-absent-member.md)
 - [A move of a server ended its memberships](move-ends-memberships.md)
 - [Two servers that were moved together waited for each other](moved-mirrors-wait-for-each-other.md)
@@ -275,6 +301,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
 - [A node of release 0.2 joined a server with rooms of version 3](old-node-joins-upgraded-server.md)
 - [A TypeScript joiner fetched a large roster twice from release 0.2](old-node-roster-is-fetched-twice.md)
+- [An erasure during a rollback left the user's join times](old-release-leaves-join-times.md)
 - [One stall on a slow link adds a member that has left](one-stall-on-a-slow-link-adds-a-leaver.md)
 - [After `replace-authority`, a server that the thief had added broke rooms and links](operator-replace-authority.md)
 - [After `restore`, exports omitted peers' stays](operator-restore-idle-room.md)
@@ -292,24 +319,30 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Pasted text was cut, and a second Send was ignored](page-input-dropped.md)
 - [An invitation that could admit nobody was accepted](page-invite-admits-nobody.md)
 - [A message before a hang-up was dropped](page-last-message-dropped.md)
+- [A page that was open when its server got more nodes could not reach them](page-loaded-before-growth.md)
+- [After a reload, a page's abandoned request undid a later lock](page-reload-forgets-write-epoch.md)
 - [A reload undid a removal, and a second reload left the call](page-reload-undoes-removal.md)
 - [The call page's requests stayed on a dead node](page-requests-stay-on-dead-node.md)
 - [The roster could not be reached in a short window](page-roster-unreachable.md)
+- [The call page showed a replayed message after a hang-up](page-shows-a-replayed-message.md)
 - [A page token restarted a listing silently](page-token-restarts-a-listing.md)
 - [A member read hidden events from page tokens](page-token-reveals-hidden-events.md)
 - [Withdraw ejected a participant](page-withdraw-ejects-participant.md)
 - [A script's commands kept a concurrent ban from executing](parallel-commands-starve-a-ban.md)
 - [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
 - [GetRoster omitted live members after a restart](partial-roster-reads.md)
-- [After a server's pause, two devices added members that had left](paused-write-adds-a-leaver.md)
+- [After a server's pause, devices and streams added members that had left](paused-write-adds-a-leaver.md)
 - [Nodes that were once stopped as a duplicate never served again](permanent-duplicate-proof.md)
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
 - [A follower preloaded a room that its store no longer listed](preload-after-import.md)
 - [The Go SDK aborted a response that was still arriving](probe-aborts-a-slow-download.md)
+- [The SDKs aborted a request that was still being sent](probe-aborts-a-slow-upload.md)
 - [A probe failed for a healthy peer with one node down](probe-dials-one-node.md)
 - [One device's health checks kept every silent device after a restart](probe-keeps-other-silent-devices.md)
 - [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
 - [Another server's erasure filled a nearly full disk](purge-fills-the-disk.md)
+- [A purge left deleted join times in the tables of a large store](purge-skips-rows-of-a-stay.md)
+- [A purge waited 10 minutes for space that was already free](purge-waits-despite-free-space.md)
 - [The race detector crashed in tests on virtual time](race-detector-crashes.md)
 - [After a reset, a Go device waited 11 s for two hung nodes](redial-waits-for-two-hung-nodes.md)
 - [Expired stays returned after a disk loss until the next sweep](refetched-stays-outlast-retention.md)
@@ -317,6 +350,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Connections above an account's limit keep a silent device after a restart](refused-lobby-keeps-a-silent-device.md)
 - [A suspended user's refused write ran after a restart](refused-write-runs-after-a-restart.md)
 - [A rejoin undid the end of a call after its Expiry was lost](rejoin-after-a-lost-expiry.md)
+- [An expired device rejoins after a suspension that was lifted](rejoin-after-a-reinstatement.md)
+- [A TypeScript device with several URLs could not rejoin at its account's limit of connections](rejoin-at-the-connection-limit.md)
 - [One invariant for automatic rejoins](rejoin-invariant.md)
 - [A receiver's rejoin reset its replay windows](rejoin-resets-replay-windows.md)
 - [An automatic rejoin undid the end of a call, or a removal](rejoin-undoes-removal.md)
@@ -324,6 +359,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A reload during a reload's join lost a removal](reload-chain-loses-removal.md)
 - [A reload restarted a call that was ended during it](reload-restarts-ended-call.md)
 - [A device whose lease had fired could not be removed](removal-misses-an-expired-device.md)
+- [`RemoveFromCall` accepted a user who had left the room](removal-of-a-departed-user.md)
 - [A removal after a revoked one missed an expired device](removal-reuses-a-revoked-marker.md)
 - [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
 - [The repetition of an end of a call ended later rejoins](repeated-end-call-ejects-a-rejoin.md)
@@ -341,7 +377,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A restarted server made a sender switch to a key that a resuming device lacked](report-before-the-rosters.md)
 - [A lost removal that a device reported was undone by the automatic rejoin](reported-removal-undone-by-a-rejoin.md)
 - [A browser's resent write raised no epoch if it got status 429](resent-write-raises-no-epoch.md)
+- [A fork undoes the ban of a moderator who then resigned](resignation-undoes-a-ban.md)
 - [A restart ended the search for servers that had entered a room meanwhile](restart-forgets-an-unconfirmed-entry.md)
+- [A restart with a wrong clock misdated an earlier removal](restart-misdates-an-earlier-removal.md)
 - [A restore went back to an old directory](restore-drops-directory.md)
 - [A restored server exported an erased user's stays](restore-exports-erased-stays.md)
 - [A restore forgot a revocation that a later directory omits](restore-forgets-a-retained-revocation.md)
@@ -349,6 +387,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A restored server never got the stays of a room that it had left](restore-omits-stays-of-left-rooms.md)
 - [A restore applied an old kick again](restore-reapplied-an-old-kick.md)
 - [A restore waited for a linked mirror whose copy predated the key](restore-with-an-unreadable-mirror.md)
+- [A restored peer withheld stays that a former server had read](restored-peer-withholds-earlier-stays.md)
 - [A pipelined `is_resume` skipped the connection count of the other nodes](resume-skips-connection-count.md)
 - [A clock that was ahead made retention delete stays early](retention-clock.md)
 - [Stays of a server whose clock was behind were deleted early](retention-origin-clock.md)
@@ -384,14 +423,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
 - [A slow disk that also held a mirror cost the call its frames](slow-disk-doubles-its-commits.md)
 - [A slow disk left a sender waiting for a confirmation that nobody pushed](slow-disk-withholds-a-confirmation.md)
+- [A join from a slow lobby was refused as `REPLACED`](slow-lobby-join-is-replaced.md)
 - [A rolled-back server served before its slow mirrors had answered](slow-mirrors-after-rollback.md)
 - [A reloaded page did not say that a moderator had removed its user](slow-reload-hides-a-removal.md)
+- [A slow replay enforced a lifted ban after a concurrent or remote join](slow-replay-enforces-a-lifted-ban.md)
 - [A server that took resumes slowly evicted the devices that waited](slow-resumes.md)
 - [An error document from the OIDC provider erased the cached keys](specs-jwks-error-drops-keys.md)
 - [A failed read of the Raft log crashed the node](specs-raft-read-error-panic.md)
 - [With fsyncs of over 2 s, no leader was ever elected](specs-slow-disk-no-election.md)
 - [`WatchRosters` hung for ever on a silent node](specs-watch-stream-hangs.md)
 - [Devices were sent the addition of a member that had left](stale-additions.md)
+- [A corrected clock misordered a delayed join for 30 s](stale-clock-offset-misorders-a-join.md)
 - [A server that had fetched an empty room without joining started a second call in it](stale-empty-copy-splits-room.md)
 - [A restore ended with a mirror that was behind](stale-mirror-restore.md)
 - [Devices kept a stale list of nodes](stale-node-urls.md)
@@ -409,19 +451,23 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [After the removal of one of three nodes, neither other node could start](two-nodes-cannot-restart.md)
 - [Two restarts made an earlier end of the call refuse a rejoin](two-restarts-revive-an-earlier-call-end.md)
 - [A join that a crash left unanswered soon after a restore became a new membership](unanswered-join-after-a-restore.md)
+- [A stay that no mirror had dated was deleted early or late](unconfirmed-dates-checked-at-arrival.md)
 - [A rollback that no mirror could show revived a membership](undetected-rollback.md)
 - [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
 - [Reconnections that no fault explains](unplanned-reconnections.md)
 - [An offline device rejoins after a disk loss with a short outage](unproven-leases.md)
 - [The server believed what a Join claimed](unverified-join-claims.md)
+- [A device that was updated after its server's lock ended at the next start](update-after-a-lock-ends-at-a-restart.md)
 - [An update failed for good during a removal that was then undone](update-fails-during-a-provisional-removal.md)
 - [An upgrade ejected a device for a kick that preceded its join](upgrade-enforces-an-old-kick.md)
 - [An upgrade made an earlier removal of a device refuse its rejoin](upgrade-revives-a-device-removal.md)
 - [In a room of version 2, a lock was lost if its sender then left](version-2-lock-lost-after-leave.md)
 - [A restarted server created rooms of version 2](version-2-room-after-a-restart.md)
 - [A partly upgraded server entered a room of version 3, and its old nodes exited](version-3-room-stops-old-nodes.md)
+- [In Chromium, video resumed 2.5 s late after its sender had been a listener](video-resumes-without-a-key-frame.md)
 - [`WatchRosters` sent keep-alives while its disk hung](watch-hides-a-hung-disk.md)
 - [The first `WatchRosters` response omitted remote members of a loading room](watch-omits-members-of-loading-room.md)
+- [`WatchRosters` reported live members as expired, and a silent one as absent](watch-reports-expiries-and-absences.md)
 - [Behind one DNS name, browsers never left a lost node](web-dns-name-no-failover.md)
 - [The TypeScript SDK waited 15 s on a first dial](web-known-K32.md)
 - [The page's policy blocked the probes of other nodes](web-known-page-csp-failover.md)
@@ -435,3 +481,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [One slow snapshot disabled the TypeScript SDK's failover](web-slow-snapshot-delays-failover.md)
 - [The WebRTC worker kept its keys after a hang-up and close](worker-keys-after-close.md)
 - [An abandoned write undid a change under another token](write-epoch-misses-later-changes.md)
+- [A clock error of 4 s let a delayed join undo the end of a call](wrong-clock-misorders-a-delayed-join.md)
