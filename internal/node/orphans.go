@@ -42,6 +42,12 @@ func (n *Node) keepUnappliedEntries(batch *store.Batch) error {
 	return nil
 }
 
+// HasAppliedTermOf reports whether the store has an entry of the term of leader. Until then the orphaned records may lack
+// earlier ones, which keepOrphanedRecords has yet to add.
+func (n *Node) HasAppliedTermOf(leader *Leader) bool {
+	return n.status.Load().appliedTerm == leader.term
+}
+
 // keepOrphanedRecords durably keeps the applied records that the staged copy of the leader's store lacks, if such an
 // election may have lost them. Each one skips terms, and half of minTermGap allows for those that its voters did not
 // know. Otherwise a compaction has removed the records.

@@ -45,6 +45,9 @@ type Status struct {
 	// has not reported since this node started.
 	HasOlderNode, HasUnheardNode bool
 
+	// appliedTerm is the term of the last applied entry.
+	appliedTerm uint64
+
 	// The fields below are for the watchdog. noticeWriters are the streams to the nodes whose release reads its notices.
 	groupID       uint64
 	noticeWriters []*link.Writer
@@ -103,6 +106,7 @@ func (n *Node) replaceLeader(address string, term uint64, leadership *Leadership
 func (n *Node) publishStatus() {
 	defer n.publishLeader()
 	status := &Status{IsLeader: n.getLeadership() != nil, Term: n.log.state.Term, Nodes: n.listNodes(), IsCutOff: n.isCutOff(), groupID: n.log.state.GroupId}
+	status.appliedTerm = n.group.Applied.Term
 	status.IsLeaderSilent = !status.IsLeader && n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) >= 3*heartbeatTickCount*tickInterval
 	leader, own := n.findLeaderPeer(), n.findMember(n.options.Address)
 	if leader != nil {

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"net"
@@ -73,6 +74,10 @@ func (s *server) submitToLeader(ctx context.Context, purpose link.Purpose, repla
 	}
 	if leader.Leadership != nil {
 		return replay()
+	}
+	if !local.HasAppliedTermOf(leader) {
+		// The leader would drop an event whose predecessor in its stream is missing.
+		return errors.New("this node has not caught up with the leader")
 	}
 	dialed, err := s.nodes.links.Dial(leader.Context, leader.Address, purpose)
 	if err != nil {

@@ -86,3 +86,35 @@ func TestUncommittedBanOnANodeThatReturnsLateHasNoEffect(t *testing.T) {
 		}
 	})
 }
+
+// commitOnTwoNodes stops node 2, takes snapshot 0 of node snapshotIndex, and commits a change on nodes 0 and 1. If that
+// snapshot is restored, the other of the two has proof of the rollback.
+func (f *nodeFixture) commitOnTwoNodes(snapshotIndex int) {
+	f.nodes[2].CutPower()
+	time.Sleep(10 * time.Second)
+	f.requireNoError(f.nodes[snapshotIndex].CopyData(0))
+	_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "other")})
+	f.requireNoError(err)
+	time.Sleep(time.Second)
+}
+
+// P1: the only remaining copy of a mirrored ban is beyond the commit index of a follower that has proof of a rollback.
+func TestAcknowledgedBanBeyondTheCommitIndexOfALateNodeIsReplayed(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		rolledBack, holder, userID := f.nodes[0], f.nodes[1], f.formatUserID(serverA, "banned")
+		f.commitOnTwoNodes(0)
+		response, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
+		f.requireNoError(err)
+		if !response.GetReceipt().GetIsMirrored() {
+			f.Fatal("the ban is not mirrored")
+		}
+		holder.CutPower()
+		rolledBack.CutPower()
+		f.Servers[serverB].CutPower()
+		f.Servers[serverC].CutPower()
+		f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
+		f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
+		f.requireNoError(holder.Start())
+		f.waitUntil(10*time.Second, f.verifyBan(serverA, creatorName, userID))
+	})
+}
