@@ -11,7 +11,7 @@
 **Failed attempt.** Keeping only the entries up to the commit index makes the test below pass, but loses an acknowledged ban: `TestAcknowledgedBanBeyondTheCommitIndexOfALateNodeIsReplayed` then failed in 15 of 15 runs.
 A mirrored acknowledgement does not wait for a follower to learn the commit index, and that follower's disk may be the last copy.
 
-**Not tried.** [The rule of `node detach`](detach-applies-an-uncommitted-ban.md) does not carry over, because a leader that was elected after a rollback begins a later segment although it lacks committed records.
+**Not tried.** [The rule that was tried for `node detach`](detach-applies-an-uncommitted-ban.md) cannot work here, because a leader that was elected after a rollback begins a later segment although it lacks committed records.
 The leader could drop a record beyond the commit index once every mirror has shown an intact copy without it. That needs a change to the protocol between nodes, and a rule for leaders of release 0.2.
 
 **Test.** `TestUncommittedBanOnANodeWithProofOfARollbackHasNoEffect`, which is expected to fail.

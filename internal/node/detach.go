@@ -12,10 +12,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Detach makes the store of a stopped node that of a server with one node. The other nodes may have committed more than
-// it has, even if it last knew itself as the leader, so the server then restores the rest from its mirrors. The mirrors
-// may lack it too, so without acceptsLoss Detach refuses a store that fails checkComplete. The entries of such a store
-// beyond its commit index may have been committed or overwritten, so their records are left for that restore to decide.
+// Detach makes the store of a stopped node that of a server with one node. It applies the whole log, since the other nodes
+// may have committed it. They may also have committed more, even if this node last knew itself as the leader, so the
+// server then restores the rest from its mirrors. The mirrors may lack it too, so without acceptsLoss Detach refuses
+// a store that fails checkComplete.
 func Detach(target *store.Store, acceptsLoss bool) error {
 	state, group, err := readState(target)
 	if err != nil {
@@ -28,32 +28,18 @@ func Detach(target *store.Store, acceptsLoss bool) error {
 	if log := (&raftLog{store: target, state: state}); log.hasEntry(group.Applied) {
 		unapplied, err = log.Entries(group.Applied.Index+1, state.LastIndex+1, math.MaxUint64)
 	}
+	if err == nil && !acceptsLoss {
+		err = checkComplete(target, state, group, unapplied)
+	}
 	if err != nil {
 		return err
 	}
-	incompleteError := checkComplete(target, state, group, unapplied)
-	if incompleteError != nil && !acceptsLoss {
-		return incompleteError
-	}
-	batch, undecidedCount := target.NewBatch(), 0
+	batch := target.NewBatch()
 	for _, entry := range unapplied {
-		if !hasWrites(entry) {
-			continue
-		}
-		if incompleteError != nil && entry.GetIndex() > state.CommitIndex {
-			recordCount, err := batch.PutUndecidedEntry(entry.GetData())
-			if err != nil {
+		if hasWrites(entry) {
+			if err := batch.AddEntry(entry.GetData()); err != nil {
 				return err
 			}
-			undecidedCount += recordCount
-		}
-		// This server's state must be that of a prefix of the log. The peers' logs do not depend on it, and may have been acknowledged.
-		addWrites := batch.AddEntry
-		if undecidedCount > 0 {
-			addWrites = batch.AddHeldLogWrites
-		}
-		if err := addWrites(entry.GetData()); err != nil {
-			return err
 		}
 	}
 	batch.DeleteNodeState()

@@ -111,38 +111,8 @@ func TestDetachRefusesOneOfTwoNodesWithACopyMark(t *testing.T) {
 	})
 }
 
-// Only with three nodes can another leader have overwritten an entry.
-func TestDetachLeavesUncommittedRecordsToTheRecovery(t *testing.T) {
-	for nodeCount, expectedCount := range map[int]uint64{2: 2, 3: 1} {
-		runWithGroup(t, nodeCount, func(g *testGroup, leader *machine, _ []*machine) {
-			var segment store.LogSegment
-			view := leader.getLeadership().Store
-			appendRecord := func(record string) error {
-				batch := view.NewBatch()
-				batch.AppendLogRecords(store.OwnLog, &segment, []byte(record))
-				return errors.Join(view.Apply(batch), view.Sync())
-			}
-			requireNoError(g.t, appendRecord("committed"))
-			leader.isolate()
-			if appendRecord("uncommitted") == nil {
-				g.t.Fatal("an isolated leader committed a record")
-			}
-			leader.cutPower()
-			opened, err := store.Open(store.Options{Directory: dataDirectory, FS: leader.files})
-			requireNoError(g.t, err)
-			requireNoError(g.t, Detach(opened, true))
-			logs, listError := opened.ListLogs()
-			runs, readError := opened.ReadUndecidedRuns()
-			requireNoError(g.t, errors.Join(listError, readError, opened.Close()))
-			if count := logs[store.OwnLog].Segments[0].RecordCount; count != expectedCount || uint64(len(runs)) != 2-expectedCount {
-				g.t.Errorf("%d nodes: the log has %d records and %d runs are undecided, expected %d and %d", nodeCount, count, len(runs), expectedCount, 2-expectedCount)
-			}
-		})
-	}
-}
-
-// The other nodes may have committed the entries beyond the commit index, and acknowledged their records to a peer.
-func TestDetachKeepsThePeersLogsOfUndecidedEntries(t *testing.T) {
+// The other nodes may have committed the entries beyond the commit index, and acknowledged their records to a client or a peer.
+func TestDetachKeepsTheRecordsBeyondTheCommitIndex(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, _ []*machine) {
 		view := leader.getLeadership().Store
 		own, superseded, current := store.LogSegment{}, store.LogSegment{}, store.LogSegment{Incarnation: event.Incarnation{1}}
@@ -154,7 +124,7 @@ func TestDetachKeepsThePeersLogsOfUndecidedEntries(t *testing.T) {
 		for _, record := range []string{"same entry", "later entry"} {
 			batch := view.NewBatch()
 			if own.RecordCount == 0 {
-				batch.AppendLogRecords(store.OwnLog, &own, []byte("undecided"))
+				batch.AppendLogRecords(store.OwnLog, &own, []byte("own"))
 			} else {
 				batch.DeleteLogSegment("peer", superseded.Incarnation)
 				batch.DeleteLog("released")
@@ -174,7 +144,10 @@ func TestDetachKeepsThePeersLogsOfUndecidedEntries(t *testing.T) {
 		deleted, _, deletedError := opened.ReadLogRecords("peer", superseded.Incarnation, 0, 1, 1<<10)
 		purgeRequest, purgeError := opened.FindPurgeRequest()
 		requireNoError(g.t, errors.Join(listError, readError, deletedError, purgeError, opened.Close()))
-		expected := map[string]store.LogSummary{"peer": {Segments: []store.LogSegment{current}, IsComplete: true, DirectoryVersion: 7}}
+		expected := map[string]store.LogSummary{
+			store.OwnLog: {Segments: []store.LogSegment{own}},
+			"peer":       {Segments: []store.LogSegment{current}, IsComplete: true, DirectoryVersion: 7},
+		}
 		if !reflect.DeepEqual(logs, expected) {
 			g.t.Errorf("ListLogs returned %v, expected %v", logs, expected)
 		}

@@ -31,21 +31,14 @@ func encodeOrphanKey(incarnation []byte, index uint64) []byte {
 
 // PutOrphanedEntry keeps the own log's records that an entry from Overlay.TakeEntries writes.
 func (b *Batch) PutOrphanedEntry(entry []byte) error {
-	_, err := b.copyOwnRecords(orphanPrefix, entry)
-	return err
-}
-
-// copyOwnRecords stores the own log's records of entry under targetPrefix.
-func (b *Batch) copyOwnRecords(targetPrefix string, entry []byte) (recordCount int, _ error) {
 	prefix := encodeLogKey(logRecordPrefix, OwnLog, nil)
 	for reader := batchrepr.Read(entry); ; {
 		kind, key, value, hasWrite, err := reader.Next()
 		if !hasWrite {
-			return recordCount, err
+			return err
 		}
 		if suffix, isRecord := bytes.CutPrefix(key, prefix); isRecord && kind == pebble.InternalKeyKindSet {
-			b.putRow(append([]byte(targetPrefix), suffix...), value)
-			recordCount++
+			b.putRow(append([]byte(orphanPrefix), suffix...), value)
 		}
 	}
 }

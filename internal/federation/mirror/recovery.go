@@ -236,9 +236,6 @@ func (r *recovery) canFinish() bool {
 }
 
 func (r *recovery) finish() error {
-	if err := r.resolveUndecidedRecords(); err != nil {
-		return err
-	}
 	// Only this goroutine changes needsRestore.
 	isRestore := r.needsRestore
 	if isRestore {
