@@ -132,7 +132,7 @@ func TestDetachKeepsTheRecordsBeyondTheCommitIndex(t *testing.T) {
 			}
 			batch.AppendLogRecords("peer", &current, []byte(record))
 			requireNoError(g.t, view.Apply(batch))
-			go view.Sync()
+			go func() { _ = view.Sync() }() // It proposes the entry, and fails without a quorum.
 			time.Sleep(tickInterval)
 		}
 		leader.cutPower()
