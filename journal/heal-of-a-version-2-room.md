@@ -30,7 +30,7 @@ showed it, in one of 120 seeds that were run with every room kept at version 2. 
 it too, and only a server can sign for its users. Another server could write the value for one of its own moderators, but that user has made no such decision, and a room need not have one. Upgraded servers
 [refuse the users](reverted-lock-admits-users.md) whom the event forbids. A kick by release 0.2 can also lose to a concurrent repetition of its target's join, as it can to any concurrent join.
 
-Among upgraded servers, a ban stays undone if its sender was its server's last member and has left, or if the cut also spans the sender's resignation, and its promotion or [the target's join](resignation-undoes-a-ban.md), and its server has no other moderator. The target's server
+Among upgraded servers, a ban stays undone if its sender was its server's last member and has left, or if the cut also spans the sender's resignation, and its promotion or [the target's join](resignation-undoes-a-ban.md). The target's server
 [applies it all the same](reverted-ban-target-moderates.md), as `TestBanThatNoServerCanRepeatAppliesOnItsTargetsServer` shows, but `GetRoom` lists the user as joined. Such a sender's unban, unlock or removal from the call is lost.
 
 **A failed attempt.** The promoter's server repeated the lost promotion, so that the sender's server could repeat the ban and then the resignation. With both servers in the room, that restored the ban.

@@ -8,23 +8,20 @@ server refused the user. Starting the missing server changed nothing. A script r
 **Cause.** Version 2 replays an event after its auth events, and otherwise the highest level first. The ban depends on its target's join, whose level is low, so the resignation comes first and the ban fails.
 The sender cannot repeat it, and no other user [took the permission](heal-of-a-version-2-room.md).
 
-**Fix.** The sender's server repeats the ban, kick or lock in the name of another of its members who could request it now: the room's creator, or else the first by user ID. It does so only for an event that version 3 keeps,
-and only if its sender has since lowered their own level. Release 0.2 accepts the repetition as an ordinary event.
-
-**Cost.** The history has a ban, kick or lock that its sender did not request, as it has after a demotion by another user. The event names the original, and a ban or kick without a reason gets one that says so.
-It has the substitute's rank, so a concurrent demotion of the original sender that arrives after the repetition does not lift it.
+**Open.** Two fixes were built, and both failed.
 
 **The README was wrong.** Four known issues began "until every server has left release 0.2", but depend only on the room's version. A server that was never reached keeps new rooms at version 2,
 and a room without moderation or invites is never upgraded. The lines now say so.
 
-**Tests.** `TestBanSurvivesItsSendersResignationInARoomOfVersion2`, `TestSubstituteAfterResignationIsJoinedAndPermitted` and `TestLockSurvivesItsSendersResignationAndLostPromotion` in `internal/core`.
-A temporary variant of `TestRandomForksOfVersion2KeepTheLastDecisions`, whose moderators resign after a ban or kick, failed 24 of 300 seeds without the fix, and none with it. On three real servers, the ban now holds on each.
+**Test.** `TestBanSurvivesItsSendersResignationInARoomOfVersion2`, which is expected to fail.
 
-## What remains
+## Attempts
 
-The server may have no other member with the permission. `TestBanSurvivesTheResignationOfItsServersLastModerator` shows that, and is expected to fail. An unban is never repeated in another name.
+**A substitute, undone.** 28d5802b repeated the ban, kick or lock in the name of another local moderator. The ban then held on three real servers, and 300 fork seeds with resignations passed, of which 24 had failed.
+But a tester showed on real servers that the repetition undid a later unban and join, in 6 of 6 rooms: it has other auth events, so version 2 replays it last, and neither release 0.2 nor a resigned moderator repeats an unban.
+The history then blamed a user who had banned nobody. That is worse than the bug, under which upgraded servers still refuse the banned user.
 
-**A failed attempt.** A prototype refused a resignation as `UNAVAILABLE` until every other server of the room had sent a summary, had no unfetched control events, and had renewed 1 s after the sender's last moderation.
+**A wait.** A prototype refused a resignation as `UNAVAILABLE` until every other server of the room had sent a summary, had no unfetched control events, and had renewed 1 s after the sender's last moderation.
 A demotion by another user did not wait. In the test federation, with one request a second:
 
 | Case | Result |

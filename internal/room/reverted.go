@@ -2,7 +2,6 @@ package room
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -24,8 +23,7 @@ import (
 type RevertedEvent struct {
 	ID event.ID
 	// Substitute is a user of LocalServer whose later event took the sender's permission, or "". It is set only for a
-	// join, where it is the sender of the lock, and for a ban, kick, lock or demotion. If the sender of a ban, kick or lock
-	// has lowered its own level, it is the result of findLocalModerator.
+	// join, where it is the sender of the lock, and for a ban, kick, lock or demotion.
 	Substitute string
 	// IsContended is set for a repetition, if one of a server whose name precedes LocalServer is reverted too. Concurrent
 	// repetitions can undo each other without end, so that server goes first.
@@ -240,8 +238,7 @@ func (g *Graph) FindRevertedEvents() {
 		}
 		reverted = append(append(reverted, prerequisites...), index)
 	}
-	g.reverted.restrictions = restrictions // findLocalModerator reads them.
-	g.reverted.found, g.reverted.nodeCount = r.selectOwnEvents(reverted, isOwn), g.nodes.Len()
+	g.reverted.found, g.reverted.restrictions, g.reverted.nodeCount = r.selectOwnEvents(reverted, isOwn), restrictions, g.nodes.Len()
 }
 
 // selectOwnEvents returns those of reverted that concern LocalServer.
@@ -332,37 +329,11 @@ func (r *resolution) findSubstitute(index nodeIndex) string {
 			causes = append(causes, slices.DeleteFunc(r.listKeyEvents(key, r.ancestors), func(other nodeIndex) bool { return r.getStatus(other) != statusKept })...)
 		}
 	}
-	hasResigned := false
 	for _, cause := range causes {
 		r.countStep()
-		if !r.descendsFrom(cause, index) || !r.isRestriction(cause) || r.getOrigin(cause) != r.LocalServer {
-			continue
-		}
-		if !source.isPowerEvent() || r.nodes.At(cause).sender != source.sender {
+		isOwnDecision := source.isPowerEvent() && r.nodes.At(cause).sender == source.sender
+		if !isOwnDecision && r.descendsFrom(cause, index) && r.isRestriction(cause) && r.getOrigin(cause) == r.LocalServer {
 			return r.copyKeyName(r.nodes.At(cause).sender)
-		}
-		hasResigned = true
-	}
-	if hasResigned && source.kind != kindPowerLevels {
-		return r.findLocalModerator(index)
-	}
-	return ""
-}
-
-// findLocalModerator returns the first user of LocalServer who could request the ban, kick or lock at index, or "". The
-// creator precedes the others, which are sorted by ID.
-func (g *Graph) findLocalModerator(index nodeIndex) string {
-	body := &pb.Event{Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}}}
-	if source := *g.nodes.At(index); source.kind == kindMember {
-		// A kick requires the same level and rank as a ban.
-		body = event.NewMemberBody("", g.copyKeyName(source.key), membershipBan, "")
-	}
-	for _, userID := range append([]string{g.creator}, slices.Sorted(maps.Keys(g.GetPowerLevels().GetUsers()))...) {
-		g.countStep()
-		body.Sender = userID
-		if event.GetServerName(userID) == g.LocalServer && g.Authorize(body) == nil &&
-			g.CheckRevertedDemotion(body) == nil && g.findRevertedRestriction(g.findKey(userID)) == noNode {
-			return userID
 		}
 	}
 	return ""
