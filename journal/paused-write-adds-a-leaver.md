@@ -31,7 +31,7 @@ A model developer found both in the code. The first was shown only by tests. A m
 
 | Cause | Fix | Tests |
 | --- | --- | --- |
-| The last messages of a connection that closed before the catch-up had a recent stamp, so the device applied the late addition | They repeat the stamp of a directly preceding addition | `TestClosingErrorHasTheCreationTimeOfThePreviousFrame`, `TestLastFrameAfterALateAdditionHasItsCreationTime` |
+| The last messages of a connection that closed before the catch-up had a recent stamp, so the device applied the late addition | They repeat the stamp of [the preceding frame](closing-error-releases-an-addition.md) | `TestClosingErrorHasTheCreationTimeOfThePreviousFrame`, `TestLastFrameAfterALateAdditionHasItsCreationTime` |
 | After a second stall, a peer that had yet to renew counted as lost, and got only 2 s. In the simulation a new stream then added the leaver | A peer that was still awaited gets its time again. A stall of under 3 s does not count towards that time | `TestTwicePausedServerAwaitsTheLeavesOfADistantPeer` |
 
 **Cost.** If a distant peer is lost, and the server pauses again within each wait of up to 6 s, it stays unready until that peer's members leave its rosters, after about 35 s. See `TestRepeatedlyPausedServerStopsAwaitingALostDistantPeer`.

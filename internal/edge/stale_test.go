@@ -182,3 +182,25 @@ func TestLastFrameAfterALateAdditionHasItsCreationTime(t *testing.T) {
 		}
 	})
 }
+
+// P3: a paused device reads the addition and the keep-alive's answer late, so the last frame must not end its wait either.
+func TestLastFrameAfterAPauseIsNoNewerThanThePreviousFrame(t *testing.T) {
+	runPausedCall(t, func(c *pausedCall) {
+		c.writeAddition(func(gateway.Frame) {})
+		if count := c.countKeepAliveAnswers(); count != 1 {
+			c.Fatalf("the keep-alive got %d answers, expected 1", count)
+		}
+		pausedAt := c.clock.Now()
+		c.timeSource.simulatePause()
+		var createdAt clock.Time
+		s := c.viewer.session
+		s.mutex.Lock()
+		s.connection = hookedConnection{s.connection, func(frame gateway.Frame) { createdAt = frame.CreatedAt }}
+		s.mutex.Unlock()
+		s.Send(&pb.ServerMessage{Body: &pb.ServerMessage_NodeList{NodeList: &pb.NodeList{}}}, gateway.NoWrite)
+		s.Close()
+		if createdAt == 0 || createdAt > pausedAt {
+			c.Errorf("the last frame has CreatedAt %d, expected 1 to %d", createdAt, pausedAt)
+		}
+	})
+}

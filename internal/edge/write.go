@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -44,7 +45,7 @@ type sessionOutput struct {
 	isBlocked bool
 	// mayHaveLateAddition is set from the encoding of a frame that may add a member until checkAdditionFlushed.
 	mayHaveLateAddition bool
-	// lastCreatedAt is the CreatedAt of the last frame. The frame of Close repeats it, since it has no newer roster.
+	// lastCreatedAt is when the last frame was created. The frame of Close repeats it, since it has no newer roster.
 	lastCreatedAt clock.Time
 	// timerAt is when the earliest timer of writeWithin fires, or zero.
 	timerAt     clock.Time
@@ -178,7 +179,7 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 	}
 	s.edge.metrics.countWrite(frame.kind, packetCount)
 	s.edge.options.Budget.ObserveWrite(s.userID, s.connection, now)
-	s.lastCreatedAt = frame.CreatedAt
+	s.lastCreatedAt = cmp.Or(frame.CreatedAt, now)
 	s.connection.Write(frame.Frame)
 	s.checkAdditionFlushed()
 	frame.Keys = nil

@@ -43,3 +43,18 @@ func TestClosingErrorHasTheCreationTimeOfThePreviousFrame(t *testing.T) {
 		}
 	})
 }
+
+// P3: a frame that adds no member can lie between the late addition and the closing error.
+func TestClosingErrorRepeatsTheStampOfAFrameWithoutCreationTime(t *testing.T) {
+	runForEachSubprotocol(t, func(t *testing.T, subprotocol string) {
+		h := startHarness(t)
+		d := h.connect(subprotocol, "phone")
+		h.getSession("phone").Write(Frame{Messages: emptyDelta})
+		expected := d.receiveFrame().Stamp.GetSentAtUs()
+		time.Sleep(10 * time.Second)
+		h.getSession("phone").Close(apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "shutting down"))
+		if frame := d.receiveFrame(); frame.Messages[0].GetError() == nil || frame.Stamp.GetSentAtUs() != expected {
+			t.Errorf("last frame = %v, expected an Error with sent_at_us %d", frame, expected)
+		}
+	})
+}

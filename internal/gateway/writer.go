@@ -33,8 +33,8 @@ type writer struct {
 	isDraining    bool
 	// isSealed refuses further output: the close frame is queued, or the socket has failed.
 	isSealed bool
-	// lastCreatedAt is the CreatedAt of the last frame. P3: a later stamp on the closing error would make the device apply
-	// that frame if it is late, although the leaves since then will never follow.
+	// lastCreatedAt is the stamp of the last frame. P3: a later stamp on the closing error would make the device apply
+	// the late frames that it has buffered, although the leaves since then will never follow.
 	lastCreatedAt clock.Time
 	// handleWritable is nil until the session is open.
 	handleWritable func()
@@ -196,10 +196,10 @@ func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 	c.timingMutex.Lock()
 	notBefore := c.echo.BoundPeerTime(now)
 	c.timingMutex.Unlock()
-	c.lastCreatedAt = frame.CreatedAt
 	if frame.CreatedAt != 0 && frame.CreatedAt < now {
 		now, notBefore = frame.CreatedAt, clock.Dating{WrittenAt: notBefore, PeerSentAt: now}.ConvertTime(frame.CreatedAt)
 	}
+	c.lastCreatedAt = now
 	size, err := c.codec.writeFrame(output, outboundFrame{Frame: frame, sentAt: int64(now), notBefore: int64(notBefore)})
 	if err == nil {
 		c.gateway.metrics.framesSent.Inc()
