@@ -31,7 +31,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.raiseWriteValue)
 		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleBootstrap(effect.Join, r.getCall(), err) })
 	case call.JoinRoom:
-		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.IsRejoin, effect.ContinuedParents...)
+		_, err := e.joinRoomAfterOutageWait(e.rooms[effect.Room.ID], effect)
 		e.calls.HandleRoomJoin(effect.Join, err)
 	case *call.Commit:
 		e.rooms[effect.Room.ID].keepUnrecordedJoinParents(effect.Body)

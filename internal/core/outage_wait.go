@@ -1,9 +1,11 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -59,6 +61,17 @@ func (r *room) CheckOutageEvents(class event.Class) error {
 	}
 	r.engine.markTimed(r)
 	return newBusyError(r.ID)
+}
+
+// joinRoomAfterOutageWait is joinRoom after CheckOutageEvents. Each leader begins its own wait, so join.PendingDuration limits
+// their sum. A join that skips the wait was requested before the outage, and is concurrent with the events of that outage.
+func (e *Engine) joinRoomAfterOutageWait(r *room, join call.JoinRoom) (*event.Event, error) {
+	if join.PendingDuration < maxFailoverWait {
+		if err := cmp.Or(r.checkIdle(), r.CheckOutageEvents(event.ClassControl)); err != nil {
+			return nil, err
+		}
+	}
+	return e.joinRoom(r, join.UserID, join.IsRejoin, join.ContinuedParents...)
 }
 
 // advanceOutageWait reports whether requests or joins of the room still wait.

@@ -8,6 +8,7 @@ import (
 	"maps"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -145,7 +146,7 @@ func (e requestHost) JoinRoom(ctx context.Context, roomID, userID string, finish
 			finish(nil, err)
 			return
 		}
-		finish(e.joinRoom(r, userID, false))
+		finish(e.joinRoomAfterOutageWait(r, call.JoinRoom{UserID: userID}))
 	})
 }
 

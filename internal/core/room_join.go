@@ -11,7 +11,7 @@ import (
 // joinRoom makes a local user a member of the room. It returns nil if the user already is one. A join replaces a
 // reverted kick, unless isRejoin marks it as automatic. continuedParents is call.JoinRoom.ContinuedParents.
 func (e *Engine) joinRoom(r *room, userID string, isRejoin bool, continuedParents ...[]byte) (*event.Event, error) {
-	if err := cmp.Or(r.checkIdle(), r.CheckOutageEvents(event.ClassControl)); err != nil {
+	if err := r.checkIdle(); err != nil {
 		return nil, err
 	}
 	if r.hasPendingReplay() {

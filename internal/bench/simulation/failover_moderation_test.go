@@ -39,6 +39,24 @@ func TestUnreachablePeerDelaysAJoinInAFailoverBriefly(t *testing.T) {
 	})
 }
 
+// P8: no leader serves for the 2 s for which it awaits serverB.
+func TestSeriesOfFailoversWithAnUnreachablePeerStarvesNoJoin(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.Servers[serverB].CutPower()
+		time.Sleep(limits.LinkTimeout + time.Second)
+		var joiner *device
+		for startedAt := time.Now(); time.Since(startedAt) < 9*time.Second; time.Sleep(500 * time.Millisecond) {
+			leader := f.nodes[f.findLeaderIndex()]
+			leader.Terminate()
+			if joiner == nil {
+				joiner = f.startDevice(deviceOptions{nodeIndex: 2, id: "joiner"})
+			}
+			f.requireNoError(errors.Join(leader.Start(), leader.WaitUntilReady(5*time.Second)))
+		}
+		f.requireNoError(joiner.verifyResumed())
+	})
+}
+
 // requireCallEnd has a device join on serverB, which is cut off from serverA until healDelay has passed. It then ends the call on node.
 func (f *fixture) requireCallEnd(node *Server, healDelay time.Duration) {
 	for _, cut := range f.Servers[serverA].Nodes {

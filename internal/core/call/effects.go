@@ -1,6 +1,8 @@
 package call
 
 import (
+	"time"
+
 	"fmt"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -29,6 +31,8 @@ type JoinRoom struct {
 	IsRejoin bool
 	// ContinuedParents is Expiry.ControlParents of the membership that a rejoin continues, or nil.
 	ContinuedParents [][]byte
+	// PendingDuration is the time since the user asked to join. It is zero for a rejoin.
+	PendingDuration time.Duration
 }
 
 // Commit signs, applies and pushes a call event. The owner answers with HandleCommit.

@@ -166,7 +166,10 @@ func (m *Machine) admitJoin(j *Join) {
 		return
 	}
 	m.setState(j, joinCommitting)
-	m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.session.userID, IsRejoin: j.message.IsRejoin, ContinuedParents: m.listContinuedParents(j)})
+	m.addEffect(JoinRoom{
+		Join: j, Room: j.room, UserID: j.session.userID, IsRejoin: j.message.IsRejoin, ContinuedParents: m.listContinuedParents(j),
+		PendingDuration: j.getPendingDuration(m.now),
+	})
 }
 
 func (m *Machine) checkAdmission(j *Join) error {

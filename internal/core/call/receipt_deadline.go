@@ -20,3 +20,11 @@ func (j *Join) getReceiptDeadline(now clock.Time) clock.Time {
 	}
 	return j.decidedAt.earliest.Add(maxJoinDuration - receiptMargin)
 }
+
+// getPendingDuration returns zero for a rejoin or a resume, whose age is that of an earlier request.
+func (j *Join) getPendingDuration(now clock.Time) time.Duration {
+	if j.message.IsRejoin || j.message.IsResume {
+		return 0
+	}
+	return now.Sub(j.decidedAt.earliest)
+}
