@@ -38,6 +38,13 @@ The same method, on a machine that ran nothing else. No run had a violation.
 | Server CPU | 1.56, 1.59, 1.70 cores | 1.99, 1.83, 1.71 cores |
 | Time spent waiting for a core | 26, 2, 8 s | 11, 35, 70 s |
 
+| `join-storm`, seed 9701 | f104dce | d0f414d |
+| --- | --- | --- |
+| Join to decrypt, p50 | 81.9, 82.4, 81.4 ms | 80.9, 81.4, 80.9 ms |
+| Join to decrypt, p99 | 426, 404, 408 ms | 185, 181, 202 ms |
+| Server CPU | 4.36, 4.36, 4.16 cores | 4.40, 4.33, 4.29 cores |
+| Time spent waiting for a core | 6, 17, 2 s | 6, 2, 3 s |
+
 The median CPU time of `leave-storm` is 15% higher. The cause of that, and of the lower p99 of joins, was not traced.
 
 Most fixes cost availability instead: a server that cannot know the right answer waits or refuses. Each bug's file has that cost.
