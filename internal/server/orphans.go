@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -38,13 +39,14 @@ func (s *server) submitOrphanedRecords(ctx context.Context, opened *store.Store)
 	if first, err := opened.ReadOrphanedRun(); first == nil {
 		return err
 	}
+	runs := opened.ListOrphanedRuns(mirror.NewRunComparator(s.Config.ServerName, s.Secrets.StorageSecret))
 	err := s.submitToLeader(ctx, link.PurposeOrphanedDecisions,
-		func() error { return s.replayOrphanedDecisions(opened.ListOrphanedRuns) },
-		func(output io.Writer) error { return writeOrphanedRuns(output, opened) })
+		func() error { return s.replayOrphanedDecisions(runs) },
+		func(output io.Writer) error { return writeOrphanedRuns(output, runs) })
 	if err != nil {
 		return err
 	}
-	for run, err := range opened.ListOrphanedRuns {
+	for run, err := range runs {
 		if err == nil {
 			err = s.submitToLeader(ctx, link.PurposeOrphans,
 				func() error { return s.replayOrphanedRun(ctx, run) },
@@ -92,8 +94,8 @@ func (s *server) submitToLeader(ctx context.Context, purpose link.Purpose, repla
 	return err
 }
 
-func writeOrphanedRuns(output io.Writer, opened *store.Store) error {
-	for run, err := range opened.ListOrphanedRuns {
+func writeOrphanedRuns(output io.Writer, runs iter.Seq2[*pb.MirrorRun, error]) error {
+	for run, err := range runs {
 		if err == nil {
 			_, err = protodelim.MarshalTo(output, run)
 		}

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -75,11 +78,32 @@ func (i *Import) SaveOrphanedRecords() error {
 // ReadOrphanedRun returns the first consecutive orphaned records, or nil if there are none.
 func (s *Store) ReadOrphanedRun() (*pb.MirrorRun, error) { return s.readRun(orphanPrefix, nil, 0) }
 
-// ListOrphanedRuns yields every orphaned record, and ends after an error.
-func (s *Store) ListOrphanedRuns(yield func(*pb.MirrorRun, error) bool) {
-	run, err := s.ReadOrphanedRun()
-	for (run != nil || err != nil) && yield(run, err) && err == nil {
-		run, err = s.readRun(orphanPrefix, run.Incarnation, run.FirstIndex+uint64(len(run.Records)))
+// ListOrphanedRuns yields every orphaned record, and ends after an error. compare orders the segments by a run with the
+// first orphaned record of each.
+func (s *Store) ListOrphanedRuns(compare func(a, b *pb.MirrorRun) int) iter.Seq2[*pb.MirrorRun, error] {
+	return func(yield func(*pb.MirrorRun, error) bool) {
+		var firstRuns []*pb.MirrorRun
+		run, err := s.ReadOrphanedRun()
+		for ; run != nil && err == nil; run, err = s.readRun(orphanPrefix, run.Incarnation, math.MaxUint64) {
+			run.Records = [][]byte{run.Records[0]}
+			firstRuns = append(firstRuns, run)
+		}
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		slices.SortStableFunc(firstRuns, compare)
+		for _, first := range firstRuns {
+			for index := first.FirstIndex; ; index = run.FirstIndex + uint64(len(run.Records)) {
+				run, err = s.readRun(orphanPrefix, first.Incarnation, index)
+				if err == nil && !bytes.Equal(run.GetIncarnation(), first.Incarnation) {
+					break
+				}
+				if !yield(run, err) || err != nil {
+					return
+				}
+			}
+		}
 	}
 }
 

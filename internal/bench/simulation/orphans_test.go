@@ -118,3 +118,36 @@ func TestAcknowledgedBanBeyondTheCommitIndexOfALateNodeIsReplayed(t *testing.T) 
 		f.waitUntil(10*time.Second, f.verifyBan(serverA, creatorName, userID))
 	})
 }
+
+// P1: a compaction splits the late node's records over two segments, whose IDs are random.
+func TestStayAfterACompactionOnALateNodeIsReplayed(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		holder, rolledBack := f.nodes[0], f.nodes[1]
+		for _, server := range slices.Concat(f.nodes, f.Servers) {
+			server.SetSyncDelay(0) // See maxDelayedLogSize.
+		}
+		f.joinNode(0, "erased").hangUp()
+		for _, node := range f.nodes {
+			f.Network.Cut(node.Name, f.Servers[serverB].Name)
+			f.Network.Cut(node.Name, f.Servers[serverC].Name)
+		}
+		f.commitOnTwoNodes(1)
+		f.joinNode(0, "before").hangUp()
+		_, err := f.newOperatorClient(serverA).EraseUser(f.Context(), &pb.EraseUserRequest{UserId: f.formatUserID(serverA, "erased")})
+		f.requireNoError(err)
+		time.Sleep(10 * time.Second)
+		f.joinNode(0, "after").hangUp()
+		time.Sleep(time.Second)
+		holder.CutPower()
+		rolledBack.CutPower()
+		f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
+		f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
+		f.requireNoError(holder.Start())
+		time.Sleep(15 * time.Second)
+		f.Network.HealAll()
+		f.waitUntil(time.Minute, func() error { _, err := f.readHistory(serverA); return err })
+		if entryCounts, _ := f.countCallEvents(); entryCounts["before"] != 1 || entryCounts["after"] != 1 {
+			f.Errorf("the entry counts are %v, expected 1 for each of before and after", entryCounts)
+		}
+	})
+}

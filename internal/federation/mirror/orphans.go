@@ -6,6 +6,19 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// NewRunComparator returns the replay order of the first orphaned runs of segments. A run without a header sorts first:
+// it continues a segment that the leader has, or whose replay has begun. OpenMissingRecords reports an invalid header.
+func NewRunComparator(serverName string, secret []byte) func(a, b *pb.MirrorRun) int {
+	opener := &Mirror{options: Options{ServerName: serverName, Secret: secret}}
+	decodeHeader := func(run *pb.MirrorRun) (header segmentHeader) {
+		if incarnation, err := decodeIncarnation(run.Incarnation); err == nil && run.FirstIndex == 0 {
+			header, _ = opener.openHeader(incarnation, run.Records[0])
+		}
+		return header
+	}
+	return func(a, b *pb.MirrorRun) int { return decodeHeader(a).compare(decodeHeader(b)) }
+}
+
 // OpenMissingRecords returns the payloads of those records of run that the log lacks. run is from the copy of the
 // log on another node of this server.
 func (m *Mirror) OpenMissingRecords(run *pb.MirrorRun) (payloads [][]byte, _ error) {

@@ -1,0 +1,58 @@
+package mirror
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// The incarnations sort in the reverse of the replay order, and each segment takes two runs.
+func TestOrphanedRunsAreListedInReplayOrder(t *testing.T) {
+	opened, err := store.Open(store.Options{Directory: "/store", FS: vfs.NewMem()})
+	requireNoError(t, err)
+	defer opened.Close()
+	export, err := opened.StartExport()
+	requireNoError(t, err)
+	var emptyTransfer bytes.Buffer
+	requireNoError(t, export.WriteRows(&emptyTransfer))
+	export.Close()
+	writer, batch := &Mirror{options: Options{ServerName: "a", Secret: []byte("secret")}}, opened.NewBatch()
+	for index, header := range []*pb.MirrorSegmentHeader{{Depth: 3}, {Depth: 2, StartedAtUnixUs: 8, IsSnapshot: true}, {Depth: 2, StartedAtUnixUs: 7}, {Depth: 1}} {
+		segment := store.LogSegment{Incarnation: event.Incarnation{byte(index)}}
+		for _, payload := range [][]byte{encodeRecord(header), make([]byte, 300<<10), {1}} {
+			batch.AppendLogRecords(store.OwnLog, &segment, writer.newSealer(segment.Incarnation).seal(segment.RecordCount, payload))
+		}
+	}
+	requireNoError(t, opened.Apply(batch))
+	staged, err := opened.StageImport(bufio.NewReader(&emptyTransfer))
+	requireNoError(t, err)
+	defer staged.Discard()
+	requireNoError(t, staged.SaveOrphanedRecords())
+
+	var actual []string
+	listRuns := func(maxCount int) {
+		for run, err := range opened.ListOrphanedRuns(NewRunComparator("a", []byte("secret"))) {
+			requireNoError(t, err)
+			actual = append(actual, fmt.Sprintf("%d/%d", run.Incarnation[0], run.FirstIndex))
+			batch := opened.NewBatch()
+			batch.DeleteOrphanedRun(run)
+			requireNoError(t, opened.Apply(batch))
+			if len(actual) == maxCount {
+				return
+			}
+		}
+	}
+	listRuns(3) // The second segment has lost its header afterwards.
+	listRuns(0)
+	if expected := []string{"3/0", "3/2", "2/0", "2/2", "1/0", "1/2", "0/0", "0/2"}; !slices.Equal(actual, expected) {
+		t.Errorf("the runs are %v, expected %v", actual, expected)
+	}
+}
