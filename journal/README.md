@@ -106,6 +106,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A backup waited for ever for a node that hung during the download](backup-hangs-on-a-silent-node.md)
 - [`backup` and `restore` exited 0 with a damaged table or log](backup-of-a-damaged-database.md)
 - [A server with an unconfirmed entry did not learn of its user's ban](banned-entrant-splits-a-room.md)
+- [A concurrently banned moderator's promotion stays](banned-moderators-promotion-stays.md)
 - [A banned server fetched stays that began after its ban](banned-server-fetches-later-stays.md)
 - [After the return of a bare majority, one silent device muted its call for too long](bare-majority-holds-its-calls.md)
 - [After the return of a bare majority, devices listed a silent member for too long](bare-majority-keeps-a-silent-device.md)
@@ -113,6 +114,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A bootstrap never left a source that had died](bootstrap-stuck-on-dead-source.md)
 - [A browser executed one write twice](browser-executes-a-write-twice.md)
 - [After its server's power loss, a browser reconnected too late](browser-misses-grace-after-power-loss.md)
+- [A page from the back-forward cache forgets a later page's write epoch](cached-page-forgets-write-epoch.md)
 - [After a short pause, `EndCall` never returned](call-end-hangs-after-a-pause.md)
 - [After a failover or a short pause, the end of a call missed an earlier joiner](call-end-misses-a-join-of-an-outage.md)
 - [What the checker excused, and what the schedules never drew](checker-excuses.md)
@@ -122,6 +124,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [Every command failed while the first node of `--server` was cut off](cli-stays-on-isolated-node.md)
 - [Two steps of a device's clock ended its reload as `REPLACED`](clock-steps-refuse-a-reload.md)
 - [Wall clocks decided which stays a former server could read](clocks-bound-a-former-servers-reads.md)
+- [A closing error made a paused device add a member that had left](closing-error-releases-an-addition.md)
 - [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
 - [Each interrupted compaction left a partial copy of the log](compaction-retry.md)
 - [`roster --compare` failed for good after a revocation](comparison-awaits-a-revoked-server.md)
@@ -148,9 +151,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A delayed join undid the hang-up of a later one](delayed-join-undoes-a-later-hang-up.md)
 - [A reload's delayed rejoin undid another tab's join and hang-up](delayed-reload-undoes-a-hang-up.md)
 - [`node detach` dropped writes from after the node's stop](detach-after-a-mirror-outage.md)
-- [`node detach` applied a ban that was never committed](detach-applies-an-uncommitted-ban.md)
+- [`node detach` applies a ban that was never committed](detach-applies-an-uncommitted-ban.md)
 - [`node detach` deleted a peer's mirrored write](detach-drops-a-peers-mirrored-write.md)
 - [Detaching a former leader lost an unmirrored write](detach-of-a-former-leader.md)
+- [After an earlier rollback, `node detach` discarded an acknowledged write](detach-refutes-by-an-older-branch.md)
 - [After `node detach`, the server served without its mirrors](detach-skips-mirror-wait.md)
 - [`node detach` trusted the shutdown of a node that had started again](detach-trusts-a-stale-shutdown.md)
 - [A burst of device removals timed out in a room of version 2](device-removals-stall-the-server.md)
@@ -191,7 +195,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A new leader dropped members that only partial renewals covered](failover-drops-partially-renewed-member.md)
 - [After a failover, a ban that was already lifted ended a join](failover-join-precedes-a-lifted-ban.md)
 - [A failover restarted a join's wait for a mirror](failover-restarts-the-mirror-wait.md)
+- [A series of failovers starved joins while a peer was down](failover-series-starves-joins.md)
 - [A series of failovers kept silent devices](failover-series.md)
+- [Failovers postpone a join's receipt while no mirror is reachable](failovers-postpone-a-receipt.md)
 - [A false rejoin skipped the token's expiry](false-rejoin-skips-token-expiry.md)
 - [A short outage let a reset clock of release 0.2 delete a new stay](fetched-stay-predates-the-last-exchange.md)
 - [`backup` saved the empty database of a server that had not recovered](field-backup-of-unrecovered-server.md)
@@ -237,6 +243,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A member within the key rate limit muted another sender](key-flood.md)
 - [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
 - [A kick that is revoked during a catch-up hides nobody for good](kick-revoked-during-a-catch-up.md)
+- [A kick undoes its target's earlier invite in a fork](kick-undoes-an-earlier-invite.md)
 - [A leader loss delayed a distant peer's join beyond 5 s](known-K29.md)
 - [A heal dropped earlier joins and bans](known-K5.md)
 - [Whoever knew a program's client ID could block its writes](known-client-id-blocks-writes.md)
@@ -249,6 +256,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A rejoin survived a kick that a peer returned late](late-kick-spares-a-rejoin.md)
 - [A late node in a nearby term dropped its writes without a replay](late-node-in-a-nearby-term.md)
 - [A node that returned late discarded an acknowledged write](late-node-records.md)
+- [A late node sent its segments in random order](late-node-replays-segments-out-of-order.md)
+- [A late node sent its last records first, and the leader dropped them](late-node-sends-records-out-of-order.md)
 - [A late node that crashed again lost its writes](late-node-that-crashes-again.md)
 - [A late node with a higher term stopped the server for good](late-node-with-a-higher-term.md)
 - [A late repetition refused the rejoin of a later membership](late-repeated-end-refuses-a-rejoin.md)
@@ -331,14 +340,18 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A script's commands kept a concurrent ban from executing](parallel-commands-starve-a-ban.md)
 - [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
 - [GetRoster omitted live members after a restart](partial-roster-reads.md)
+- [After a pause, a new stream adds the leavers of a starting peer](pause-ends-before-a-peer-recovers.md)
 - [After a server's pause, devices and streams added members that had left](paused-write-adds-a-leaver.md)
+- [A peerless server's arrival time lacks its downtime](peerless-arrival-lacks-the-downtime.md)
 - [Nodes that were once stopped as a duplicate never served again](permanent-duplicate-proof.md)
+- [The Go SDK aborts a slow upload behind nginx](ping-aborts-an-upload-behind-nginx.md)
 - [A WebRTC receiver never decrypted a pinned sender](pinned-sender-keys.md)
 - [A follower preloaded a room that its store no longer listed](preload-after-import.md)
 - [The Go SDK aborted a response that was still arriving](probe-aborts-a-slow-download.md)
 - [The SDKs aborted a request that was still being sent](probe-aborts-a-slow-upload.md)
 - [A probe failed for a healthy peer with one node down](probe-dials-one-node.md)
 - [One device's health checks kept every silent device after a restart](probe-keeps-other-silent-devices.md)
+- [A concurrent promotion undoes a ban from before the fork](promotion-undoes-an-old-ban.md)
 - [`directory publish` on a stopped duplicate had no effect](publish-on-a-stopped-duplicate.md)
 - [Another server's erasure filled a nearly full disk](purge-fills-the-disk.md)
 - [A purge left deleted join times in the tables of a large store](purge-skips-rows-of-a-stay.md)
@@ -406,6 +419,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [A rolled-back server missed a distant mirror whose first node was dead](rollback-beside-a-dead-first-address.md)
 - [A rolled-back server served while its mirrors were sending](rollback-during-a-slow-fetch.md)
 - [A rollback to release 0.2 kept a stale read limit](rollback-keeps-a-stale-read-limit.md)
+- [A node that returns after another's rollback replays a ban that was never committed](rollback-replays-an-uncommitted-ban.md)
 - [A server went on serving after a peer had shown its rollback](rollback-shown-by-a-late-peer.md)
 - [A room was upgraded while one of its servers was stopped for a rollback](rollback-splits-upgraded-room.md)
 - [Servers without a link missed a peer's rollback to release 0.2](rollback-unseen-by-idle-peer.md)

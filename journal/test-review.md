@@ -123,7 +123,11 @@ Another model, which had written none of them, reviewed these.
 | The simulation's expected failures use `-count 3` (f72ffcb) | No assertion is lost, and a fix must now pass three times. CI no longer notices a test that fails in only some runs, or for a second reason in one of them |
 | `TestStatusFailsWhileTheKeyFileLacksTheCurrentKey` (59fbc00) | It fails without the health check: `status` succeeds |
 
+Model testers reviewed the later edits, except the move of two helpers out of `write-epoch.test.ts`. One removed expected failure was restored in bfacdb2.
+
 ## Still weaker
 
+- The reload test of `write-epoch.test.ts` now sends `pagehide`, since a tab that is lost without that event [becomes a new client](copied-tab-joins-an-ended-call.md).
+- `runNodeRecipes` no longer kills all three nodes before a detach. `TestDetachedSurvivorWaitsForItsMirrorAndEnforcesAMissedBan` covers that with a ban instead of a private room.
 - During an overlap of faults of nodes, the two excuses apply to every server, where P8 exempts only the one without a majority. A violation names its server only in its text.
 - `TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead` runs only in version 2, since its events are not slow in version 3.
