@@ -23,10 +23,12 @@ const (
 
 // ReplicationFrame is one message on the events lane or the history lane of a link.
 type ReplicationFrame struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*ReplicationMessage  `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Messages []*ReplicationMessage  `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The sender's elapsed clock minus its monotonic clock. Without it, no SignedEvent.removed_at_us of the frame counts.
+	ElapsedOffsetUs *int64 `protobuf:"zigzag64,2,opt,name=elapsed_offset_us,json=elapsedOffsetUs,proto3,oneof" json:"elapsed_offset_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicationFrame) Reset() {
@@ -64,6 +66,13 @@ func (x *ReplicationFrame) GetMessages() []*ReplicationMessage {
 		return x.Messages
 	}
 	return nil
+}
+
+func (x *ReplicationFrame) GetElapsedOffsetUs() int64 {
+	if x != nil && x.ElapsedOffsetUs != nil {
+		return *x.ElapsedOffsetUs
+	}
+	return 0
 }
 
 type ReplicationMessage struct {
@@ -2381,7 +2390,9 @@ type Expiry struct {
 	ObservedHeads [][]byte `protobuf:"bytes,10,rep,name=observed_heads,json=observedHeads,proto3" json:"observed_heads,omitempty"`
 	// The ID and the decision time of the device's last membership. Such a record has only this field and `device_key`, which
 	// is then the membership ID for the public key "last join".
-	LastJoin      *JoinRecord `protobuf:"bytes,11,opt,name=last_join,json=lastJoin,proto3" json:"last_join,omitempty"`
+	LastJoin *JoinRecord `protobuf:"bytes,11,opt,name=last_join,json=lastJoin,proto3" json:"last_join,omitempty"`
+	// Set if the user has ended the series from another device.
+	IsHungUp      bool `protobuf:"varint,12,opt,name=is_hung_up,json=isHungUp,proto3" json:"is_hung_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2486,6 +2497,13 @@ func (x *Expiry) GetLastJoin() *JoinRecord {
 	return nil
 }
 
+func (x *Expiry) GetIsHungUp() bool {
+	if x != nil {
+		return x.IsHungUp
+	}
+	return false
+}
+
 // FirstJoin orders a join that was no automatic rejoin.
 type FirstJoin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2574,6 +2592,8 @@ type JoinRecord struct {
 	FirstJoin *FirstJoin `protobuf:"bytes,8,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
 	// Expiry.observed_heads, while `used_grace_ms` is not zero. It is stored, but not mirrored.
 	ObservedHeads [][]byte `protobuf:"bytes,9,rep,name=observed_heads,json=observedHeads,proto3" json:"observed_heads,omitempty"`
+	// Unset if the Join stated no age, and in a record of release 0.3.
+	Times         *JoinTimes `protobuf:"bytes,20,opt,name=times,proto3" json:"times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2657,6 +2677,75 @@ func (x *JoinRecord) GetObservedHeads() [][]byte {
 	return nil
 }
 
+func (x *JoinRecord) GetTimes() *JoinTimes {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
+// JoinTimes dates a join on the server's elapsed clock.
+type JoinTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bounds of when the user asked to join.
+	EarliestRequestUs int64 `protobuf:"zigzag64,1,opt,name=earliest_request_us,json=earliestRequestUs,proto3" json:"earliest_request_us,omitempty"`
+	LatestRequestUs   int64 `protobuf:"zigzag64,2,opt,name=latest_request_us,json=latestRequestUs,proto3" json:"latest_request_us,omitempty"`
+	AdmittedAtUs      int64 `protobuf:"zigzag64,3,opt,name=admitted_at_us,json=admittedAtUs,proto3" json:"admitted_at_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *JoinTimes) Reset() {
+	*x = JoinTimes{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinTimes) ProtoMessage() {}
+
+func (x *JoinTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinTimes.ProtoReflect.Descriptor instead.
+func (*JoinTimes) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *JoinTimes) GetEarliestRequestUs() int64 {
+	if x != nil {
+		return x.EarliestRequestUs
+	}
+	return 0
+}
+
+func (x *JoinTimes) GetLatestRequestUs() int64 {
+	if x != nil {
+		return x.LatestRequestUs
+	}
+	return 0
+}
+
+func (x *JoinTimes) GetAdmittedAtUs() int64 {
+	if x != nil {
+		return x.AdmittedAtUs
+	}
+	return 0
+}
+
 // LastRemoval dates the last end of a room's call, or the last removal of a local user from the call or the room.
 // It is stored, but not mirrored.
 type LastRemoval struct {
@@ -2667,14 +2756,16 @@ type LastRemoval struct {
 	// The client and epoch of the API write that made the removal, if it stated them.
 	WriteEpoch *WriteValue `protobuf:"bytes,3,opt,name=write_epoch,json=writeEpoch,proto3" json:"write_epoch,omitempty"`
 	// With `write_epoch`: the last removal that was not of this client, without its own `write_epoch` and `previous`.
-	Previous      *LastRemoval `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	Previous *LastRemoval `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
+	// On this server's elapsed clock.
+	RemovedAtUs   int64 `protobuf:"zigzag64,5,opt,name=removed_at_us,json=removedAtUs,proto3" json:"removed_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2777,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2790,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2730,6 +2821,13 @@ func (x *LastRemoval) GetPrevious() *LastRemoval {
 	return nil
 }
 
+func (x *LastRemoval) GetRemovedAtUs() int64 {
+	if x != nil {
+		return x.RemovedAtUs
+	}
+	return 0
+}
+
 // AccessRule suspends a user or revokes a device. A denial is in force until a rule whose writer knew it replaces it.
 // Its ID is its writer's Unix time in milliseconds, raised until it is unused.
 type AccessRule struct {
@@ -2756,7 +2854,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2866,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2879,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2859,7 +2957,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2969,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2982,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -2905,9 +3003,11 @@ var File_rollcall_v1_replication_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"O\n" +
+	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"\x96\x01\n" +
 	"\x10ReplicationFrame\x12;\n" +
-	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\"\xfe\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
+	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
+	"\x12_elapsed_offset_us\"\xfe\n" +
 	"\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
@@ -3086,7 +3186,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xc5\x03\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xe3\x03\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
@@ -3100,12 +3200,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"first_join\x18\t \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
 	"\x0eobserved_heads\x18\n" +
 	" \x03(\fR\robservedHeads\x124\n" +
-	"\tlast_join\x18\v \x01(\v2\x17.rollcall.v1.JoinRecordR\blastJoinJ\x04\b\b\x10\t\"\xb5\x01\n" +
+	"\tlast_join\x18\v \x01(\v2\x17.rollcall.v1.JoinRecordR\blastJoin\x12\x1c\n" +
+	"\n" +
+	"is_hung_up\x18\f \x01(\bR\bisHungUpJ\x04\b\b\x10\t\"\xb5\x01\n" +
 	"\tFirstJoin\x12\"\n" +
 	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\x12.\n" +
 	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIds\x12-\n" +
 	"\x13admitted_at_unix_us\x18\x05 \x01(\x03R\x10admittedAtUnixUs\x12\x19\n" +
-	"\bdelay_us\x18\x06 \x01(\x12R\adelayUsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xc7\x02\n" +
+	"\bdelay_us\x18\x06 \x01(\x12R\adelayUsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xf5\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
@@ -3115,13 +3217,19 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x125\n" +
 	"\n" +
 	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
-	"\x0eobserved_heads\x18\t \x03(\fR\robservedHeadsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"\x0eobserved_heads\x18\t \x03(\fR\robservedHeads\x12,\n" +
+	"\x05times\x18\x14 \x01(\v2\x16.rollcall.v1.JoinTimesR\x05timesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x8d\x01\n" +
+	"\tJoinTimes\x12.\n" +
+	"\x13earliest_request_us\x18\x01 \x01(\x12R\x11earliestRequestUs\x12*\n" +
+	"\x11latest_request_us\x18\x02 \x01(\x12R\x0flatestRequestUs\x12$\n" +
+	"\x0eadmitted_at_us\x18\x03 \x01(\x12R\fadmittedAtUs\"\x80\x02\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\x128\n" +
 	"\vwrite_epoch\x18\x03 \x01(\v2\x17.rollcall.v1.WriteValueR\n" +
 	"writeEpoch\x124\n" +
-	"\bprevious\x18\x04 \x01(\v2\x18.rollcall.v1.LastRemovalR\bprevious\"\xf1\x02\n" +
+	"\bprevious\x18\x04 \x01(\v2\x18.rollcall.v1.LastRemovalR\bprevious\x12\"\n" +
+	"\rremoved_at_us\x18\x05 \x01(\x12R\vremovedAtUs\"\xf1\x02\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -3153,7 +3261,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -3185,19 +3293,20 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*Expiry)(nil),             // 27: rollcall.v1.Expiry
 	(*FirstJoin)(nil),          // 28: rollcall.v1.FirstJoin
 	(*JoinRecord)(nil),         // 29: rollcall.v1.JoinRecord
-	(*LastRemoval)(nil),        // 30: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 31: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 32: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 33: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 34: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 35: rollcall.v1.LeaveReason
+	(*JoinTimes)(nil),          // 30: rollcall.v1.JoinTimes
+	(*LastRemoval)(nil),        // 31: rollcall.v1.LastRemoval
+	(*AccessRule)(nil),         // 32: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 33: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 34: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 35: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 36: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	33, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	34, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -3213,7 +3322,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	34, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	35, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 23: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
@@ -3229,9 +3338,9 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	15, // 33: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	5,  // 34: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	20, // 35: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	34, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	34, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	31, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	35, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	35, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	32, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
 	26, // 39: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
 	27, // 40: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
 	29, // 41: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
@@ -3242,20 +3351,21 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	25, // 46: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
 	5,  // 47: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
 	5,  // 48: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	35, // 49: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	36, // 49: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
 	28, // 50: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
 	29, // 51: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
 	27, // 52: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
 	28, // 53: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	35, // 54: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	23, // 55: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	30, // 56: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	32, // 57: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	30, // 54: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	36, // 55: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	23, // 56: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	31, // 57: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	33, // 58: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3265,6 +3375,7 @@ func file_rollcall_v1_replication_proto_init() {
 	}
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_event_proto_init()
+	file_rollcall_v1_replication_proto_msgTypes[0].OneofWrappers = []any{}
 	file_rollcall_v1_replication_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReplicationMessage_Events)(nil),
 		(*ReplicationMessage_Summary)(nil),
@@ -3289,14 +3400,14 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[31].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
