@@ -15,54 +15,61 @@ const (
 	prefixLastRemoval = 'q' // device key for an empty device ID: LastRemoval
 )
 
+// rowReader is a Store or a RowCache.
+type rowReader interface {
+	getRow(key []byte) ([]byte, error)
+}
+
+func encodeIDKey(prefix byte, id []byte) []byte { return append([]byte{prefix}, id...) }
+
 // PutLocalTombstone stores a tombstone that no event implies.
 func (b *Batch) PutLocalTombstone(tombstone *pb.LocalTombstone) {
-	b.putMessage(append([]byte{prefixTombstone}, tombstone.MembershipId...), tombstone)
+	b.putMessage(encodeIDKey(prefixTombstone, tombstone.MembershipId), tombstone)
 }
 
 // FindLocalTombstone returns nil if the membership has none.
 func (s *Store) FindLocalTombstone(id event.MembershipID) (*pb.LocalTombstone, error) {
-	return findMessage(s, append([]byte{prefixTombstone}, id[:]...), &pb.LocalTombstone{})
+	return findMessage(s, encodeIDKey(prefixTombstone, id[:]), &pb.LocalTombstone{})
 }
 
 // PutExpiry replaces the previous Expiry with the same device key.
 func (b *Batch) PutExpiry(expiry *pb.Expiry) {
-	b.putMessage(append([]byte{prefixExpiry}, expiry.DeviceKey...), expiry)
+	b.putMessage(encodeIDKey(prefixExpiry, expiry.DeviceKey), expiry)
 }
 
 // FindExpiry returns nil if no lease of the device has fired in the room.
 func (s *Store) FindExpiry(deviceKey []byte) (*pb.Expiry, error) {
-	return findMessage(s, append([]byte{prefixExpiry}, deviceKey...), &pb.Expiry{})
+	return findMessage(s, encodeIDKey(prefixExpiry, deviceKey), &pb.Expiry{})
 }
 
 // PutJoinRecord stores the record of a live membership.
 func (b *Batch) PutJoinRecord(record *pb.JoinRecord) {
-	b.putMessage(append([]byte{prefixJoinRecord}, record.MembershipId...), record)
+	b.putMessage(encodeIDKey(prefixJoinRecord, record.MembershipId), record)
 }
 
 // DeleteJoinRecord deletes the row of PutJoinRecord.
 func (b *Batch) DeleteJoinRecord(id event.MembershipID) {
-	b.deleteRow(append([]byte{prefixJoinRecord}, id[:]...))
+	b.deleteRow(encodeIDKey(prefixJoinRecord, id[:]))
 }
 
 // FindJoinRecord returns nil if the membership has ended, or an earlier release created it.
 func (s *Store) FindJoinRecord(id event.MembershipID) (*pb.JoinRecord, error) {
-	return findMessage(s, append([]byte{prefixJoinRecord}, id[:]...), &pb.JoinRecord{})
+	return findMessage(s, encodeIDKey(prefixJoinRecord, id[:]), &pb.JoinRecord{})
 }
 
 // PutLastRemoval replaces the previous removal with the same key.
 func (b *Batch) PutLastRemoval(key event.MembershipID, removal *pb.LastRemoval) {
-	b.putMessage(append([]byte{prefixLastRemoval}, key[:]...), removal)
+	b.putMessage(encodeIDKey(prefixLastRemoval, key[:]), removal)
 }
 
 // FindLastRemoval returns nil if key has none.
 func (s *Store) FindLastRemoval(key event.MembershipID) (*pb.LastRemoval, error) {
-	return findMessage(s, append([]byte{prefixLastRemoval}, key[:]...), &pb.LastRemoval{})
+	return findMessage(s, encodeIDKey(prefixLastRemoval, key[:]), &pb.LastRemoval{})
 }
 
 // findMessage decodes a row into message, and returns nil if the key is absent.
-func findMessage[Message proto.Message](s *Store, key []byte, message Message) (absent Message, err error) {
-	value, err := s.getRow(key)
+func findMessage[Message proto.Message](rows rowReader, key []byte, message Message) (absent Message, err error) {
+	value, err := rows.getRow(key)
 	if value == nil {
 		return absent, err
 	}

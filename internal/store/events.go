@@ -174,9 +174,15 @@ func decodeEvent(value []byte) (*event.Event, error) {
 
 // putRow, deleteRow and putMessage cannot fail: Pebble returns errors only from indexed batches,
 // and every stored message was validated when it was decoded or built.
-func (b *Batch) putRow(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+func (b *Batch) putRow(key, value []byte) {
+	_ = b.batch.Set(key, value, nil)
+	b.pin.recordWrite(key, value, false)
+}
 
-func (b *Batch) deleteRow(key []byte) { _ = b.batch.Delete(key, nil) }
+func (b *Batch) deleteRow(key []byte) {
+	_ = b.batch.Delete(key, nil)
+	b.pin.recordWrite(key, nil, true)
+}
 
 func (b *Batch) putMessage(key []byte, message proto.Message) {
 	value, _ := proto.Marshal(message)

@@ -191,7 +191,11 @@ func (b *Batch) PutLeave(room RoomHash, leave *event.Event) {
 
 // FindLeave returns a membership's tombstone, or nil.
 func (s *Store) FindLeave(room RoomHash, id event.MembershipID) (*Leave, error) {
-	value, err := s.getRow(encodeMembershipKey(prefixLeave, room, id))
+	return findLeave(s, room, id)
+}
+
+func findLeave(rows rowReader, room RoomHash, id event.MembershipID) (*Leave, error) {
+	value, err := rows.getRow(encodeMembershipKey(prefixLeave, room, id))
 	if value == nil {
 		return nil, err
 	}

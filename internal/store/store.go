@@ -70,8 +70,9 @@ type Store struct {
 	purges    *purgeProgress
 	temporary *temporaryDirectories
 	// overlay is nil unless the store is the result of NewOverlay.
-	overlay *Overlay
-	watch   atomic.Pointer[RoomWatch]
+	overlay  *Overlay
+	watch    atomic.Pointer[RoomWatch]
+	rowCache atomic.Pointer[RowCache]
 	// hasLatestRooms is the result of HasLatestRooms once hasReadFormat is set.
 	hasLatestRooms, hasReadFormat atomic.Bool
 	// iterators is nil outside a RoomReader.
@@ -187,14 +188,19 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 type Batch struct {
 	batch *pebble.Batch
 	store *Store
+	// pin has the written rows that the store's RowCache serves.
+	pin Pin
 }
 
 // NewBatch returns an empty batch.
-func (s *Store) NewBatch() *Batch { return &Batch{batch: s.db.NewBatch(), store: s} }
+func (s *Store) NewBatch() *Batch {
+	return &Batch{batch: s.db.NewBatch(), store: s, pin: Pin{cache: s.rowCache.Load()}}
+}
 
 // Apply makes batch visible to reads, but not durable, and consumes it.
 func (s *Store) Apply(batch *Batch) error {
 	defer batch.batch.Close()
+	defer batch.pin.Release()
 	if s.overlay != nil {
 		return s.runWrite(func() error { return s.overlay.addBatch(batch.batch) })
 	}
