@@ -28,7 +28,7 @@ connection and a copy of the leases for each fetch, and a new node protocol, whi
 The first version of that fix counted only attached devices, so one that reconnected during the series still rejoined, and the test failed in 2 of 15 runs. An edge now computes the membership ID of a
 pending resume too (`TestLongSeriesOfFailoversEndsNoMembershipOfAMovedDevice`).
 
-**Not fixed.** A device whose 30 s end within the series. A leave needs a commit, and by assumption no leader lives to make one. Such a device then gets the whole grace period, since an earlier leave could only break P6.
+**Not fixed** (in part [superseded](deadlines-across-failovers.md)). A device whose 30 s end within the series. A leave needs a commit, and by assumption no leader lives to make one. Such a device then gets the whole grace period, since an earlier leave could only break P6.
 
 **Failed attempt.** A build fired such a lease as soon as the edges had passed on their keep-alives. In the simulation the silent device then stayed for 33 to 34 s instead of 41 to 42 s, which still breaks P2. With the fetch of keep-alives
 disabled, as beside nodes of release 0.2, nine series of 26 to 28 s ended 72 live memberships instead of 56. It was dropped. Hiding the device without a commit fails too: only a leader talks to peers, and each can be lost before its first message.

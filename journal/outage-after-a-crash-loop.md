@@ -1,5 +1,7 @@
 # An outage after a crash loop hid live members
 
+Its limits are [superseded](deadlines-across-failovers.md).
+
 **Found by** the developers, as a known limit.
 
 **How it showed.** A server crashed every 6 s for 48 s while its devices kept vanishing, and was then down for 10 s. The other servers removed its live members 5 s into

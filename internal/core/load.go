@@ -98,6 +98,7 @@ func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	if e.recovery.HasReplayed() {
 		if load.isPartOfStart {
 			e.replication.AskFormerServers(r.Room)
+			e.inheritRoom(r)
 		}
 		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
 		e.startIdleRoomCatchUp(r)

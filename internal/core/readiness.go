@@ -37,9 +37,7 @@ func (e *Engine) MarkRecovered() {
 		for _, r := range e.rooms {
 			r.MarkOwing()
 			e.replication.AskFormerServers(r.Room)
-			if getPublished := e.options.GetPublishedRoom; getPublished != nil {
-				e.replication.InheritRoom(r.Room, getPublished(r.ID))
-			}
+			e.inheritRoom(r)
 		}
 		for _, p := range slices.Collect(e.replication.ListPeers()) {
 			for _, roomID := range p.TakeDeferredRooms() {
@@ -50,6 +48,19 @@ func (e *Engine) MarkRecovered() {
 		e.advanceRecovery()
 		return nil
 	})
+}
+
+// inheritRoom continues a room's roster from the previous leader's. The server does not wait for its peers after a
+// failover, so a room that has nothing to inherit does.
+func (e *Engine) inheritRoom(r *room) {
+	if e.options.GetPublishedRoom == nil {
+		return
+	}
+	if published := e.options.GetPublishedRoom(r.ID); published != nil {
+		e.replication.InheritRoom(r.Room, published)
+	} else {
+		e.startRoomCatchUp(r).awaitsPeers = true
+	}
 }
 
 // stepRecovery passes input to the state machine, and executes its effects.

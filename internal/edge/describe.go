@@ -4,10 +4,44 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"maps"
+	"slices"
 
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// expiryDates are the times of a RoomOrigin from which the TTLs of its members count, on the edge's clock.
+type expiryDates struct {
+	renewedAt, coveredAt int64
+	entries              []*pb.EntryDates
+}
+
+func convertExpiryDates(stated *pb.RoomOrigin, convertTime func(clock.Time) clock.Time) expiryDates {
+	convert := func(microseconds int64) int64 { return int64(convertTime(clock.Time(microseconds))) }
+	dates := expiryDates{renewedAt: convert(stated.RenewedAtUs), coveredAt: convert(stated.CoveredAtUs)}
+	for _, group := range stated.EntryDates {
+		converted := &pb.EntryDates{MembershipPrefixes: group.MembershipPrefixes, ForwardedAtUs: convert(group.ForwardedAtUs)}
+		if group.AbsentSinceUs != 0 { // Zero would mean that the members are present.
+			converted.AbsentSinceUs = max(convert(group.AbsentSinceUs), 1)
+		}
+		dates.entries = append(dates.entries, converted)
+	}
+	return dates
+}
+
+// getExpiryDates includes the renewals that the origin has followed since its last RoomOrigin.
+func (o *origin) getExpiryDates() expiryDates {
+	dates := o.expiryDates
+	if o.isFollowing {
+		dates.renewedAt = max(dates.renewedAt, o.server.renewedAt.Load())
+		if dates.coveredAt != 0 {
+			dates.coveredAt = max(dates.coveredAt, o.server.confirmedAt.Load())
+		}
+	}
+	return dates
+}
 
 // DescribeRoom returns what the previous core published about the other servers in a room, or nil. A new leader on
 // this node starts from it. Times are on the edge's clock, and the entries have only their IDs and whether they
@@ -15,7 +49,9 @@ import (
 func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 	r := e.findRoom(roomID)
 	if r == nil {
-		return nil
+		e.mutex.RLock()
+		defer e.mutex.RUnlock()
+		return e.omittedRooms[roomID]
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -26,16 +62,30 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 		}
 	}
 	for _, o := range r.origins[1:] {
-		renewedAt := o.renewedAt
-		if o.isFollowing {
-			renewedAt = max(renewedAt, o.server.renewedAt.Load())
-		}
+		dates := o.getExpiryDates()
 		described.Origins = append(described.Origins, &pb.RoomOrigin{
-			ServerName: o.server.name, ConfirmedAtUs: int64(o.getConfirmedAt()), RenewedAtUs: renewedAt, SignedRenewal: o.server.signedRenewal.Load(),
-			HasConfirmedAbsentEntry: o.hasConfirmedAbsentEntry,
+			ServerName: o.server.name, ConfirmedAtUs: int64(o.getConfirmedAt()), SignedRenewal: o.server.signedRenewal.Load(),
+			RenewedAtUs: dates.renewedAt, CoveredAtUs: dates.coveredAt, EntryDates: dates.entries,
 		})
 	}
 	return described
+}
+
+// recordOmittedRooms keeps the descriptions of rooms until a core publishes them again, or all their members have expired.
+func (e *Edge) recordOmittedRooms(rooms map[string]*room) {
+	descriptions := make(map[string]*pb.RoomUpdate, len(rooms))
+	for roomID := range rooms {
+		descriptions[roomID] = e.DescribeRoom(roomID)
+	}
+	oldestUnexpiredAt := int64(e.options.Clock.Now().Add(-limits.EntryTTL))
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	maps.Copy(e.omittedRooms, descriptions)
+	maps.DeleteFunc(e.omittedRooms, func(_ string, described *pb.RoomUpdate) bool {
+		return !slices.ContainsFunc(described.GetOrigins(), func(o *pb.RoomOrigin) bool {
+			return max(o.ConfirmedAtUs, o.CoveredAtUs, o.RenewedAtUs) > oldestUnexpiredAt
+		})
+	})
 }
 
 // DigestRosters returns a digest of each room's roster, so that the next core can omit the rosters that the edge

@@ -66,6 +66,8 @@ type Edge struct {
 	sessions     map[uint64]*session
 	sessionCount uint64
 	rooms        map[string]*room
+	// omittedRooms has the result of DescribeRoom for each room that a new core omitted, which it may still be loading.
+	omittedRooms map[string]*pb.RoomUpdate
 	servers      map[string]*server
 }
 
@@ -93,7 +95,7 @@ type server struct {
 
 // New returns an Edge without a core.
 func New(options Options) *Edge {
-	e := &Edge{options: options, sessions: map[uint64]*session{}, rooms: map[string]*room{}, servers: map[string]*server{}}
+	e := &Edge{options: options, sessions: map[uint64]*session{}, rooms: map[string]*room{}, omittedRooms: map[string]*pb.RoomUpdate{}, servers: map[string]*server{}}
 	e.metrics = newMetrics(options.Registerer, e)
 	e.keys = keyroute.NewBatcher(options.Clock, e.sendKeys)
 	e.self = e.ensureServer(options.ServerName)
@@ -164,6 +166,7 @@ func (e *Edge) ensureRoom(roomID string) *room {
 	defer e.mutex.Unlock()
 	if e.rooms[roomID] == nil {
 		e.rooms[roomID] = newRoom(e, roomID)
+		delete(e.omittedRooms, roomID)
 	}
 	return e.rooms[roomID]
 }

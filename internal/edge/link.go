@@ -246,6 +246,7 @@ func (l *Link) beginRun(batch *pb.CoreBatch) {
 	for _, update := range batch.Rooms {
 		delete(omitted, update.RoomId)
 	}
+	e.recordOmittedRooms(omitted)
 	for roomID := range omitted {
 		e.removeRoom(roomID)
 	}

@@ -57,10 +57,8 @@ type origin struct {
 	// isFollowing is set while the server's renewals apply to this room, and so advance confirmedAt.
 	confirmedAt clock.Time
 	isFollowing bool
-	// renewedAt is the clock.Time of RoomOrigin.renewed_at_us.
-	renewedAt int64
-	// hasConfirmedAbsentEntry is that of the last RoomOrigin.
-	hasConfirmedAbsentEntry bool
+	// expiryDates has only what the next leader needs of the last RoomOrigin.
+	expiryDates expiryDates
 	// linkEpoch changes when keys for the server may have been lost. It is the value that devices are told,
 	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change.
 	linkEpoch, coreEpoch uint32
@@ -160,7 +158,7 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 		o := r.ensureOrigin(stated.ServerName)
 		isRecent := now.Sub(o.getConfirmedAt()) < maxBriefOutage
 		o.confirmedAt, o.isFollowing = max(o.getConfirmedAt(), convertTime(clock.Time(stated.ConfirmedAtUs))), stated.IsFollowing
-		o.renewedAt, o.hasConfirmedAbsentEntry = int64(convertTime(clock.Time(stated.RenewedAtUs))), stated.HasConfirmedAbsentEntry
+		o.expiryDates = convertExpiryDates(stated, convertTime)
 		isRelinked := isComplete || stated.LinkEpoch != o.coreEpoch
 		if isRelinked {
 			o.linkEpoch, o.coreEpoch, o.relinkedAt = o.linkEpoch+1, stated.LinkEpoch, now
@@ -239,7 +237,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 // Their reasons are unknown, which a delta cannot express, so all devices then get a snapshot.
 func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
 	for _, o := range r.origins {
-		o.confirmedAt, o.isFollowing = o.getConfirmedAt(), false
+		o.confirmedAt, o.expiryDates, o.isFollowing = o.getConfirmedAt(), o.getExpiryDates(), false
 	}
 	if len(r.byID) == 0 || update.HasSameEntries {
 		return false

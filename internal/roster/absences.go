@@ -126,17 +126,19 @@ func (o *Origin) applyAbsences(previousRenewalAt clock.Time) {
 	if o.absences == nil && !o.hasAppliedAbsences {
 		return
 	}
-	o.hasAppliedAbsences, o.hasConfirmedAbsentEntry = o.absences != nil, false
+	o.hasAppliedAbsences = o.absences != nil
 	for _, entry := range o.entries {
 		absence := o.getAbsence(entry)
-		if absence == Present {
-			entry.absentSince = 0
-		} else {
-			entry.absentSince = cmp.Or(entry.absentSince, previousRenewalAt, 1)
+		var absentSince clock.Time
+		if absence != Present {
+			absentSince = cmp.Or(entry.absentSince, previousRenewalAt, 1)
+		}
+		if absentSince != entry.absentSince {
+			entry.absentSince = absentSince
+			o.entryDatesVersion++
 		}
 		// A hold confirms nobody, so it need not make an entry unconfirmed.
 		isUnconfirmed := absence == Unresumed && (entry.isUnconfirmed || !o.absences.IsHeld)
-		o.hasConfirmedAbsentEntry = o.hasConfirmedAbsentEntry || (absence != Present && !isUnconfirmed)
 		isUnlisted := absence != Present && (o.absences.Audience == AudienceDevices || o.absences.Unlisted[entry.ID.GetPrefix()])
 		if isUnconfirmed != entry.isUnconfirmed || isUnlisted != entry.isUnlisted {
 			entry.isUnconfirmed, entry.isUnlisted = isUnconfirmed, isUnlisted

@@ -55,7 +55,7 @@ func TestPartialRenewalConfirmsNoUnresumedEntry(t *testing.T) {
 	}
 }
 
-func TestPartialRenewalExtendsNoTTLAndCoversOthersOnlyWhileFresh(t *testing.T) {
+func TestPartialRenewalExtendsNoTTLOfAnAbsentEntry(t *testing.T) {
 	o := newPartialOrigin()
 	expectShown := func(step string, isPresentShown, isAbsentShown bool) {
 		t.Helper()
@@ -63,13 +63,14 @@ func TestPartialRenewalExtendsNoTTLAndCoversOthersOnlyWhileFresh(t *testing.T) {
 			t.Fatalf("%s: IsShown is %t and %t, expected %t and %t", step, o.present.IsShown(), o.absent.IsShown(), isPresentShown, isAbsentShown)
 		}
 	}
+	o.renewPartially(time.Millisecond, Overdue, false)
 	o.renewPartially(limits.EntryTTL-time.Millisecond, Overdue, false)
 	expectShown("just before the TTL ends", true, true)
 	o.renewPartially(limits.EntryTTL, Overdue, false)
 	expectShown("at the end of the TTL", true, false)
-	o.Expire(o.Source.ConfirmedAt.Add(limits.RosterFreshness))
-	expectShown("under a stale renewal", false, false)
-	o.renewPartially(time.Minute, Overdue, false)
+	o.Expire(o.Source.ConfirmedAt.Add(limits.EntryTTL))
+	expectShown("one TTL after the last renewal", false, false)
+	o.renewPartially(2*time.Minute, Overdue, false)
 	expectShown("under the next renewal", true, false)
 	if o.GetRenewedAt() != clock.Epoch || !o.HasHiddenAbsentEntry() {
 		t.Errorf("the date to forward has advanced by %v, and HasHiddenAbsentEntry is %t", o.GetRenewedAt().Sub(clock.Epoch), o.HasHiddenAbsentEntry())
@@ -79,7 +80,6 @@ func TestPartialRenewalExtendsNoTTLAndCoversOthersOnlyWhileFresh(t *testing.T) {
 func TestPartialRenewalRestartsTheTTLOfOnlyTheEntriesThatItCovers(t *testing.T) {
 	const elapsed = 20 * time.Second
 	firstHand, secondHand := newPartialOrigin(), newPartialOrigin()
-	firstHand.roster.HasNoLegacyServer = true
 	firstHand.renewPartially(elapsed, Unresumed, false)
 	entryRenewedAt := make(map[uint64]clock.Time)
 	for entry := range firstHand.ListEntries() {

@@ -38,8 +38,8 @@ type Origin struct {
 	// unconfirmed or unlisted.
 	absences           *Absences
 	hasAppliedAbsences bool
-	// hasConfirmedAbsentEntry is set if the last applied renewal excepted an entry that is not unconfirmed.
-	hasConfirmedAbsentEntry bool
+	// entryDatesVersion changes whenever the result of ListEntryDates may gain or lose an entry, or a date.
+	entryDatesVersion uint32
 	// KeepsExclusions makes Follow return no entry that was excluded. The caller sets it if the renewal precedes a control
 	// event of the origin, which may be a room join that has overtaken the entry's leave (P3).
 	KeepsExclusions bool
@@ -63,26 +63,13 @@ func (o *Origin) GetRenewedAt() clock.Time {
 
 // GetEntryRenewedAt returns the last renewal that covered entry, from which its TTL counts. P2: its lease was running then.
 func (o *Origin) GetEntryRenewedAt(entry *Entry) clock.Time {
-	coveredAt := o.getPartialRenewalTime()
+	coveredAt := o.GetCoveredAt()
 	return max(o.GetRenewedAt(), entry.forwardedAt, min(cmp.Or(entry.absentSince, coveredAt), coveredAt))
 }
 
 // GetLatestRenewalTime returns the last renewal of any kind that was applied. The roster has every leave from before it.
 func (o *Origin) GetLatestRenewalTime() clock.Time {
-	return max(o.getCoveredAt(), o.forwardedAt, o.latestForwardedAt)
-}
-
-// getPartialRenewalTime returns the time from which the last first-hand renewal counts in the TTL of the entries that it covers.
-func (o *Origin) getPartialRenewalTime() clock.Time {
-	if o.roster.HasNoLegacyServer {
-		return o.getCoveredAt()
-	}
-	return backdateRenewal(o.getCoveredAt())
-}
-
-// backdateRenewal returns the start of a TTL that ends when a renewal of renewedAt is no longer fresh.
-func backdateRenewal(renewedAt clock.Time) clock.Time {
-	return renewedAt.Add(limits.RosterFreshness - limits.EntryTTL)
+	return max(o.GetCoveredAt(), o.forwardedAt, o.latestForwardedAt)
 }
 
 // GetExpiryTime returns when a shown entry expires without another renewal, or zero before the first.
@@ -93,7 +80,8 @@ func (o *Origin) GetExpiryTime(entry *Entry) clock.Time {
 	return 0
 }
 
-func (o *Origin) getCoveredAt() clock.Time {
+// GetCoveredAt returns the last first-hand renewal, full or partial, that applied.
+func (o *Origin) GetCoveredAt() clock.Time {
 	if o.isCovered {
 		return o.Source.ConfirmedAt
 	}
@@ -193,7 +181,7 @@ func (o *Origin) EndCheckpoint() {
 // Detach freezes the confirmation until the next Follow. The caller detaches before it applies a
 // new event of the origin, and when the origin's events may have a gap or its renewals stop.
 func (o *Origin) Detach() {
-	o.confirmedAt, o.renewedAt, o.coveredAt, o.isCovered = o.GetConfirmedAt(), o.GetRenewedAt(), o.getCoveredAt(), false
+	o.confirmedAt, o.renewedAt, o.coveredAt, o.isCovered = o.GetConfirmedAt(), o.GetRenewedAt(), o.GetCoveredAt(), false
 }
 
 // Follow applies the latest renewal of Source, which must cover every live entry, and each later
@@ -202,7 +190,7 @@ func (o *Origin) Follow(now clock.Time) bool {
 	if now.Sub(o.Source.ConfirmedAt) > limits.RosterFreshness {
 		return false
 	}
-	previousRenewalAt := o.getCoveredAt()
+	previousRenewalAt := o.GetCoveredAt()
 	if !o.isCovered {
 		o.isCovered, o.coveredAt = true, o.Source.ConfirmedAt
 	}
@@ -221,28 +209,10 @@ func (o *Origin) ApplyForwarded(renewedAt clock.Time, entryRenewedAt map[uint64]
 		entry.forwardedAt = max(entry.forwardedAt, entryRenewedAt[entry.ID.GetPrefix()])
 		o.latestForwardedAt = max(o.latestForwardedAt, entry.forwardedAt)
 	}
+	o.entryDatesVersion++
 	o.admit(func(entry *Entry) bool {
 		forwardedAt, isShown := entryRenewedAt[entry.ID.GetPrefix()]
 		return isShown && now.Sub(forwardedAt) < limits.EntryTTL
-	})
-}
-
-// HasConfirmedAbsentEntry reports whether GetConfirmedAt may be later than the last renewal that covered a confirmed entry.
-func (o *Origin) HasConfirmedAbsentEntry() bool { return o.hasConfirmedAbsentEntry }
-
-// Inherit gives a detached origin the dates and the shown entries that it had under the server's previous leader.
-func (o *Origin) Inherit(published *pb.RoomOrigin, isUnconfirmedByID map[event.MembershipID]bool, now clock.Time) {
-	confirmedAt, renewedAt := clock.Time(published.ConfirmedAtUs), clock.Time(published.RenewedAtUs)
-	o.confirmedAt, o.coveredAt, o.forwardedAt = max(o.confirmedAt, confirmedAt), max(o.coveredAt, confirmedAt), max(o.forwardedAt, renewedAt)
-	o.hasConfirmedAbsentEntry, o.hasAppliedAbsences = published.HasConfirmedAbsentEntry, true
-	o.admit(func(entry *Entry) bool {
-		isUnconfirmed, wasShown := isUnconfirmedByID[entry.ID]
-		entry.isUnconfirmed = isUnconfirmed
-		if isUnconfirmed || o.hasConfirmedAbsentEntry {
-			// The edge does not know the last renewal that covered the entry.
-			entry.absentSince = max(backdateRenewal(confirmedAt), 1)
-		}
-		return wasShown && now.Sub(o.GetEntryRenewedAt(entry)) < limits.EntryTTL
 	})
 }
 
@@ -251,7 +221,7 @@ func (o *Origin) Expire(now clock.Time) {
 	if o.CountShown() == 0 || now.Sub(o.GetRenewedAt()) < limits.EntryTTL {
 		return
 	}
-	if now.Sub(o.getPartialRenewalTime()) >= limits.EntryTTL {
+	if now.Sub(o.GetCoveredAt()) >= limits.EntryTTL {
 		o.Detach()
 	}
 	for _, entry := range o.entries {

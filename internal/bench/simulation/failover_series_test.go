@@ -55,6 +55,19 @@ func TestSeriesOfFailoversExtendsNoLease(t *testing.T) {
 	}
 }
 
+// P2: the silent device's 30 s end within the series, where no leader commits. Its leave waits for no grace period.
+func TestSeriesOfFailoversDelaysALeaveOnlyUntilItEnds(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		getStayDuration, vanishedAt := f.startVanishingDevice(1, "vanished"), time.Now()
+		f.runFailoverSeries(limits.LeaseDelay-3*time.Second, 15*time.Second)
+		limit := time.Since(vanishedAt) + maxFailoverDuration + time.Second
+		if stayDuration := getStayDuration(); stayDuration > limit {
+			f.Errorf("the device stayed for %v after its last keep-alive, expected at most %v", stayDuration, limit)
+		}
+		f.requireSameMembership(f.devices...)
+	})
+}
+
 // P2, P6: every lease is overdue when the series ends.
 func TestSeriesOfFailoversLongerThanALeaseEndsOnlyASilentMembership(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(time.Second, limits.LeaseDelay+4*time.Second) })

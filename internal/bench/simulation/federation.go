@@ -53,6 +53,8 @@ type Options struct {
 	RoundTrip time.Duration
 	// HasLowThresholds makes the small rooms of a scenario take the paths of large ones; see newGraphTuning.
 	HasLowThresholds bool
+	// LoadDuration, unless it is zero, makes the load of every room a job that takes this long, as that of a large room does.
+	LoadDuration time.Duration
 }
 
 // Federation is a set of simulated servers. It implements driver.Environment.
@@ -63,6 +65,7 @@ type Federation struct {
 	Clock runclock.Clock
 
 	hasLowThresholds bool
+	loadDuration     time.Duration
 	cluster          *cluster.Federation
 	log              runLog
 	// processes counts every server.Run, those of killed servers included.
@@ -79,6 +82,7 @@ func Start(options Options) (*Federation, error) {
 	f := &Federation{
 		Network:          memnet.New(memnet.Conditions{Latency: options.RoundTrip / 2}),
 		hasLowThresholds: options.HasLowThresholds,
+		loadDuration:     options.LoadDuration,
 		random:           rand.New(rand.NewPCG(uint64(options.Seed), 1)),
 	}
 	f.log.clock = &f.Clock

@@ -30,8 +30,12 @@ type nodeFixture struct {
 	devices []*device
 }
 
-func simulateNodes(t *testing.T, test func(*nodeFixture)) {
-	simulate(t, Options{ServerCount: 3, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(base *fixture) {
+func simulateNodes(t *testing.T, test func(*nodeFixture)) { simulateNodesWith(t, Options{}, test) }
+
+// simulateNodesWith sets the servers and the round trip of options.
+func simulateNodesWith(t *testing.T, options Options, test func(*nodeFixture)) {
+	options.ServerCount, options.NodeCounts, options.RoundTrip = 3, []int{3}, defaultRoundTrip
+	simulate(t, options, func(base *fixture) {
 		f := &nodeFixture{fixture: base, nodes: base.Servers[serverA].Nodes}
 		f.createRoom()
 		for index := range f.nodes {

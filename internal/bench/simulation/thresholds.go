@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/graph"
@@ -14,6 +15,9 @@ import (
 // With them, each start draws whether its loads and its resolutions all go to jobs, and how long a step of each takes.
 // A load can then outlast the start, and requests and bans meet busy rooms.
 func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
+	if f.loadDuration != 0 {
+		return newSlowLoadTuning(processClock, f.loadDuration)
+	}
 	if !f.hasLowThresholds {
 		return nil
 	}
@@ -39,6 +43,22 @@ func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
 	}
 	tuning.Throttle = func(ctx context.Context, _ string, kind graph.JobKind) {
 		_ = processClock.Sleep(ctx, f.drawDuration(0, maxStepDurations[kind])) // The job notices the end of ctx.
+	}
+	return tuning
+}
+
+// newSlowLoadTuning delays the first step of each load by duration.
+func newSlowLoadTuning(processClock clock.Clock, duration time.Duration) *graph.Tuning {
+	tuning := graph.NewTuning()
+	tuning.MaxInlineLoadSize = 0
+	var delayedJobs sync.Map
+	tuning.Throttle = func(ctx context.Context, roomID string, kind graph.JobKind) {
+		if kind != graph.JobLoad {
+			return
+		}
+		if _, isDelayed := delayedJobs.LoadOrStore([2]any{ctx, roomID}, true); !isDelayed {
+			_ = processClock.Sleep(ctx, duration) // The job notices the end of ctx.
+		}
 	}
 	return tuning
 }

@@ -2,7 +2,6 @@ package call
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -13,9 +12,6 @@ import (
 // its absent memberships to the room's other servers, and while it has any, its renewals are partial: they cover
 // all memberships except those. So no renewal ever covers a membership without a running lease (P2), and a missing
 // device delays no other call. See journal/partial-renewals.md.
-
-// maxHandshakeDuration is from a connection's first bytes to its Join: two round trips of under 1 s, for TLS and the upgrade.
-const maxHandshakeDuration = 2 * time.Second
 
 // roomAbsences has the absent memberships of one room.
 type roomAbsences struct {
@@ -46,7 +42,7 @@ func (m *Machine) FireLeases() {
 		return
 	}
 	m.fireDueLeases()
-	if m.now < m.getGraceEndTime() {
+	if m.now < m.recovery.GetGraceEndTime() {
 		return
 	}
 	for r, absences := range m.absences {
@@ -73,22 +69,11 @@ func (m *Machine) fireDueLeases() {
 	for r, absences := range m.absences {
 		m.restoreLeases(r)
 		for member := range absences.members {
-			// If limits.MaxSilence ended before there was a leader, an early leave cannot keep P2, and could break P6.
-			isAttainable := m.recovery.GetGraceStartTime().Sub(member.keepAliveAt) < limits.MaxSilence
-			if !member.isUnresumed && isAttainable && m.now.Sub(member.keepAliveAt) >= limits.MaxLeaseDelay {
+			if !member.isUnresumed && m.now.Sub(member.keepAliveAt) >= limits.MaxLeaseDelay {
 				m.expireMembership(member)
 			}
 		}
 	}
-}
-
-// getGraceEndTime shortens the grace period beside a legacy peer, except while a returning device is in its handshake (P6).
-func (m *Machine) getGraceEndTime() clock.Time {
-	endsAt := m.recovery.GetGraceEndTime()
-	if m.host.HasLegacyPeer() {
-		return min(max(endsAt.Add(-limits.LegacyGraceReduction), m.markedHandshakeAt.Add(maxHandshakeDuration)), endsAt)
-	}
-	return endsAt
 }
 
 // restoreLeases ends the absence of each membership of r that has had a keep-alive.

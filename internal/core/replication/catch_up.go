@@ -42,7 +42,9 @@ func (o *Origin) hasControlBacklog() bool {
 func (r *Room) IsCatchingUp(elapsed time.Duration) bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
 		if remote.hasStated {
-			return elapsed < MaxCatchUpDuration && !remote.isCovered() && !r.history.IsSuspended(remote.Peer.Name)
+			// Only a renewal that follows the peer's summary shows its entries.
+			awaitsRenewal := elapsed < limits.RecoveryTimeout && remote.IsParticipant && !remote.Entries.IsCovered()
+			return elapsed < MaxCatchUpDuration && (awaitsRenewal || !remote.isCovered()) && !r.history.IsSuspended(remote.Peer.Name)
 		}
 		return elapsed < limits.RecoveryTimeout && !remote.hasSummary && (remote.IsParticipant || remote.isAwaitingWatermarks)
 	})

@@ -7,10 +7,10 @@ import (
 
 // publishedOrigin is what the edges know of an origin.
 type publishedOrigin struct {
-	isFollowing, hasConfirmedAbsentEntry bool
-	linkEpoch                            uint32
-	// confirmedAt and renewedAt matter only without isFollowing.
-	confirmedAt, renewedAt clock.Time
+	isFollowing                  bool
+	linkEpoch, entryDatesVersion uint32
+	// These matter only without isFollowing.
+	confirmedAt, renewedAt, coveredAt clock.Time
 }
 
 // TakeOriginChanges returns the origins of a room that the edges must be told of.
@@ -33,19 +33,22 @@ func (r *Room) DescribeOrigins() (described []*pb.RoomOrigin) {
 }
 
 func (o *Origin) getPublication() publishedOrigin {
-	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing(), hasConfirmedAbsentEntry: o.Entries.HasConfirmedAbsentEntry(), linkEpoch: o.publishedEpoch}
+	publication := publishedOrigin{isFollowing: o.Entries.IsFollowing(), entryDatesVersion: o.Entries.GetEntryDatesVersion(), linkEpoch: o.publishedEpoch}
 	if !publication.isFollowing {
-		publication.confirmedAt, publication.renewedAt = o.Entries.GetConfirmedAt(), o.Entries.GetRenewedAt()
+		publication.confirmedAt, publication.renewedAt, publication.coveredAt = o.Entries.GetConfirmedAt(), o.Entries.GetRenewedAt(), o.Entries.GetCoveredAt()
 	}
 	return publication
 }
 
 func (o *Origin) describeOrigin() *pb.RoomOrigin {
-	return &pb.RoomOrigin{
+	described := &pb.RoomOrigin{
 		ServerName: o.Peer.Name, ConfirmedAtUs: int64(o.Entries.GetConfirmedAt()), IsFollowing: o.Entries.IsFollowing(),
 		LinkEpoch: o.publishedEpoch, IsUrgent: o.needsConfirmation, RenewedAtUs: int64(o.Entries.GetRenewedAt()),
-		HasConfirmedAbsentEntry: o.Entries.HasConfirmedAbsentEntry(),
 	}
+	if o != o.Room.Own { // A new leader inherits leases instead.
+		described.CoveredAtUs, described.EntryDates = int64(o.Entries.GetCoveredAt()), o.Entries.ListEntryDates()
+	}
+	return described
 }
 
 // ListRenewals returns the renewals that the edges lack, or all with isComplete.

@@ -889,10 +889,12 @@ type RoomOrigin struct {
 	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	// Set only on the way from an edge to a new leader: that of the last ServerRenewal.
 	SignedRenewal *SignedRenewal `protobuf:"bytes,11,opt,name=signed_renewal,json=signedRenewal,proto3" json:"signed_renewal,omitempty"`
-	// An absent member is not unconfirmed, so `confirmed_at_us` starts no TTL. Only the next leader needs it.
-	HasConfirmedAbsentEntry bool `protobuf:"varint,12,opt,name=has_confirmed_absent_entry,json=hasConfirmedAbsentEntry,proto3" json:"has_confirmed_absent_entry,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The last first-hand renewal, full or partial. A core of release 0.3 omits it. Only the next leader needs it.
+	CoveredAtUs int64 `protobuf:"varint,13,opt,name=covered_at_us,json=coveredAtUs,proto3" json:"covered_at_us,omitempty"`
+	// The members whose TTL counts from neither `renewed_at_us` nor `covered_at_us`. Only the next leader needs them.
+	EntryDates    []*EntryDates `protobuf:"bytes,14,rep,name=entry_dates,json=entryDates,proto3" json:"entry_dates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoomOrigin) Reset() {
@@ -974,11 +976,81 @@ func (x *RoomOrigin) GetSignedRenewal() *SignedRenewal {
 	return nil
 }
 
-func (x *RoomOrigin) GetHasConfirmedAbsentEntry() bool {
+func (x *RoomOrigin) GetCoveredAtUs() int64 {
 	if x != nil {
-		return x.HasConfirmedAbsentEntry
+		return x.CoveredAtUs
 	}
-	return false
+	return 0
+}
+
+func (x *RoomOrigin) GetEntryDates() []*EntryDates {
+	if x != nil {
+		return x.EntryDates
+	}
+	return nil
+}
+
+// EntryDates has the times from which the TTL of some members counts.
+type EntryDates struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	MembershipPrefixes []uint64               `protobuf:"fixed64,1,rep,packed,name=membership_prefixes,json=membershipPrefixes,proto3" json:"membership_prefixes,omitempty"`
+	// If renewals except these members: the last one that did not.
+	AbsentSinceUs int64 `protobuf:"varint,2,opt,name=absent_since_us,json=absentSinceUs,proto3" json:"absent_since_us,omitempty"`
+	// The last forwarded renewal that covered them.
+	ForwardedAtUs int64 `protobuf:"varint,3,opt,name=forwarded_at_us,json=forwardedAtUs,proto3" json:"forwarded_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryDates) Reset() {
+	*x = EntryDates{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryDates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryDates) ProtoMessage() {}
+
+func (x *EntryDates) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryDates.ProtoReflect.Descriptor instead.
+func (*EntryDates) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EntryDates) GetMembershipPrefixes() []uint64 {
+	if x != nil {
+		return x.MembershipPrefixes
+	}
+	return nil
+}
+
+func (x *EntryDates) GetAbsentSinceUs() int64 {
+	if x != nil {
+		return x.AbsentSinceUs
+	}
+	return 0
+}
+
+func (x *EntryDates) GetForwardedAtUs() int64 {
+	if x != nil {
+		return x.ForwardedAtUs
+	}
+	return 0
 }
 
 type ServerRenewal struct {
@@ -997,7 +1069,7 @@ type ServerRenewal struct {
 
 func (x *ServerRenewal) Reset() {
 	*x = ServerRenewal{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1081,7 @@ func (x *ServerRenewal) String() string {
 func (*ServerRenewal) ProtoMessage() {}
 
 func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1094,7 @@ func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRenewal.ProtoReflect.Descriptor instead.
 func (*ServerRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerRenewal) GetServerName() string {
@@ -1076,7 +1148,7 @@ type SessionOutput struct {
 
 func (x *SessionOutput) Reset() {
 	*x = SessionOutput{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1160,7 @@ func (x *SessionOutput) String() string {
 func (*SessionOutput) ProtoMessage() {}
 
 func (x *SessionOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1173,7 @@ func (x *SessionOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOutput.ProtoReflect.Descriptor instead.
 func (*SessionOutput) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SessionOutput) GetSession() uint64 {
@@ -1199,7 +1271,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1283,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1296,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Attachment) GetRoomId() string {
@@ -1263,7 +1335,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1347,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1360,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
@@ -1365,7 +1437,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\v2\x16.rollcall.v1.CallEntryR\acontent\x12\x1f\n" +
 	"\vserver_name\x18\x04 \x01(\tR\n" +
 	"serverName\x12%\n" +
-	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\xd8\x02\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\x9b\x03\n" +
 	"\n" +
 	"RoomOrigin\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -1377,8 +1449,15 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\tis_urgent\x18\x05 \x01(\bR\bisUrgent\x12\"\n" +
 	"\rrenewed_at_us\x18\n" +
 	" \x01(\x03R\vrenewedAtUs\x12A\n" +
-	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12;\n" +
-	"\x1ahas_confirmed_absent_entry\x18\f \x01(\bR\x17hasConfirmedAbsentEntry\"\xe4\x01\n" +
+	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\x12\"\n" +
+	"\rcovered_at_us\x18\r \x01(\x03R\vcoveredAtUs\x128\n" +
+	"\ventry_dates\x18\x0e \x03(\v2\x17.rollcall.v1.EntryDatesR\n" +
+	"entryDatesJ\x04\b\f\x10\rR\x1ahas_confirmed_absent_entry\"\x8d\x01\n" +
+	"\n" +
+	"EntryDates\x12/\n" +
+	"\x13membership_prefixes\x18\x01 \x03(\x06R\x12membershipPrefixes\x12&\n" +
+	"\x0fabsent_since_us\x18\x02 \x01(\x03R\rabsentSinceUs\x12&\n" +
+	"\x0fforwarded_at_us\x18\x03 \x01(\x03R\rforwardedAtUs\"\xe4\x01\n" +
 	"\rServerRenewal\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12&\n" +
@@ -1421,7 +1500,7 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
@@ -1435,47 +1514,49 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*RoomRemoval)(nil),   // 9: rollcall.v1.RoomRemoval
 	(*RoomEntry)(nil),     // 10: rollcall.v1.RoomEntry
 	(*RoomOrigin)(nil),    // 11: rollcall.v1.RoomOrigin
-	(*ServerRenewal)(nil), // 12: rollcall.v1.ServerRenewal
-	(*SessionOutput)(nil), // 13: rollcall.v1.SessionOutput
-	(*Attachment)(nil),    // 14: rollcall.v1.Attachment
-	(*Detachment)(nil),    // 15: rollcall.v1.Detachment
-	nil,                   // 16: rollcall.v1.EdgeBatch.ResumeProbesEntry
-	nil,                   // 17: rollcall.v1.RosterDigests.SumsEntry
-	(*ClientMessage)(nil), // 18: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 19: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 20: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 21: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 22: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 23: rollcall.v1.Error
+	(*EntryDates)(nil),    // 12: rollcall.v1.EntryDates
+	(*ServerRenewal)(nil), // 13: rollcall.v1.ServerRenewal
+	(*SessionOutput)(nil), // 14: rollcall.v1.SessionOutput
+	(*Attachment)(nil),    // 15: rollcall.v1.Attachment
+	(*Detachment)(nil),    // 16: rollcall.v1.Detachment
+	nil,                   // 17: rollcall.v1.EdgeBatch.ResumeProbesEntry
+	nil,                   // 18: rollcall.v1.RosterDigests.SumsEntry
+	(*ClientMessage)(nil), // 19: rollcall.v1.ClientMessage
+	(*Removal)(nil),       // 20: rollcall.v1.Removal
+	(*CallEntry)(nil),     // 21: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil), // 22: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 23: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 24: rollcall.v1.Error
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
-	16, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
+	17, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
 	2,  // 2: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	18, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	19, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 4: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
 	7,  // 5: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	13, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	12, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	14, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	13, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
 	5,  // 8: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
 	6,  // 9: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
 	9,  // 10: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
 	10, // 11: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
 	11, // 12: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	17, // 13: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	19, // 14: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	20, // 15: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	21, // 16: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	21, // 17: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	14, // 18: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	15, // 19: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	22, // 20: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	23, // 21: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 13: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	20, // 14: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	21, // 15: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	22, // 16: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	12, // 17: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	22, // 18: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 19: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	16, // 20: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	23, // 21: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	24, // 22: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1492,7 +1573,7 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionInput_Request)(nil),
 		(*SessionInput_Close)(nil),
 	}
-	file_rollcall_v1_edge_proto_msgTypes[13].OneofWrappers = []any{
+	file_rollcall_v1_edge_proto_msgTypes[14].OneofWrappers = []any{
 		(*SessionOutput_Attachment)(nil),
 		(*SessionOutput_Detachment)(nil),
 		(*SessionOutput_Message)(nil),
@@ -1504,7 +1585,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
