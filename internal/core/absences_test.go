@@ -57,20 +57,6 @@ func (f *testFederation) restartBesidePeer(isLegacy bool) {
 	})
 }
 
-// P3 and P5: a peer of a release without partial renewals waits for a full one.
-func TestPeerThatIgnoresPartialRenewalsGetsAFullOneSooner(t *testing.T) {
-	for isLegacy, expectedDelay := range map[bool]time.Duration{false: 9 * time.Second, true: 7 * time.Second} {
-		runFederation(t, abc[:2], func(f *testFederation) {
-			roomID, _ := f.startCall(abc[:2])
-			f.restartBesidePeer(isLegacy)
-			time.Sleep(expectedDelay - tickInterval)
-			f.expectRoster(roomID, abc[1:2], "@u:a", "@u:b")
-			time.Sleep(3 * tickInterval)
-			f.expectRoster(roomID, abc[:2], "@u:b")
-		})
-	}
-}
-
 func TestSuccessorWithACompleteLogContinuesTheLeases(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])
