@@ -14,15 +14,18 @@ GOLANGCI_LINT      := $(TOOLS)/v2.15.0/golangci-lint
 PROTOC_GEN_GO      := $(TOOLS)/v1.36.12/protoc-gen-go
 PROTOC_GEN_CONNECT := $(TOOLS)/v1.21.1/protoc-gen-connect-go
 
-.PHONY: build test test-race lint generate check-generated check-deploy dist clean
+.PHONY: build test test-all test-race lint generate check-generated check-deploy dist clean
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
 
 # RAPID_SEED=0 draws a new seed for the property tests.
-# On two cores, the simulation needs almost all of the default timeout of 10 minutes.
 test:
-	RAPID_SEED=$${RAPID_SEED:-1} $(GO) test -timeout 30m ./...
+	RAPID_SEED=$${RAPID_SEED:-1} $(GO) test -short ./...
+
+# On two cores, the simulation needs more than the default timeout of 10 minutes.
+test-all:
+	RAPID_SEED=$${RAPID_SEED:-1} $(GO) test -timeout 40m ./...
 
 # With several processors, the race detector crashes in the timers of testing/synctest.
 test-race:

@@ -18,6 +18,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/sframe"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func requireError(t *testing.T, err, expected error) {
@@ -241,6 +242,7 @@ func TestRedialsAtLeastEverySecond(t *testing.T) {
 }
 
 func TestOneHandshakeStartsWithinHalfASecondOfANewPath(t *testing.T) {
+	slow.SkipIfShort(t)
 	const roundTrip = 990 * time.Millisecond
 	runWithFederation(t, func(t *testing.T, f *testFederation) {
 		// The server's certificate arrives two round trips after the start of a dial.

@@ -19,6 +19,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func TestRoundTripsFromJoinToKeys(t *testing.T) {
@@ -88,6 +89,7 @@ func TestLobbyReportsARefusedToken(t *testing.T) {
 }
 
 func TestTokenThatExpiresDuringACall(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		refresh  func(expired, fresh string, requestCount int32) (string, error)
 		expected string

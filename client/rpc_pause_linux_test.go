@@ -17,12 +17,14 @@ import (
 	"github.com/rollcall/rollcall/client"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // The test runs its own executable as the client, with the server's URL in this environment variable.
 const pausedClientURLVariable = "ROLLCALL_TEST_PAUSED_CLIENT_URL"
 
 func TestRequestsSurviveAPauseOfTheirProcess(t *testing.T) {
+	slow.SkipIfShort(t)
 	if serverURL := os.Getenv(pausedClientURLVariable); serverURL != "" {
 		runPausedClient(t, serverURL)
 		return

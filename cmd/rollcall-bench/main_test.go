@@ -16,6 +16,7 @@ import (
 	// The server's code is linked in so that a change to it invalidates the cached test result.
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	_ "github.com/rollcall/rollcall/internal/cli"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const testScenario = `{
@@ -133,6 +134,7 @@ func TestInterruptRemovesTemporaryFiles(t *testing.T) {
 }
 
 func TestCallRunsOnSeveralHosts(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	directory := createDirectory(t, map[string]string{"scenario.json": strings.Replace(testScenario, `"count": 4, "devices": 6`, `"count": 1, "devices": 12`, 1)})
 	start, basePort := time.Now().Add(7*time.Second), reservePorts(t, 7)
@@ -163,6 +165,7 @@ func mergeReports(t *testing.T, directory string) (merged report.Report, content
 }
 
 func TestSeveralHostsSurviveTheLossOfAServerHost(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	directory := createDirectory(t, map[string]string{
 		"scenario.json": testScenario,

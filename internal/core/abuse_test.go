@@ -30,6 +30,7 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // forger signs one stream of events with a server's key, without that server's engine.
@@ -271,6 +272,7 @@ func TestModerationAppliesWhileItsParentIsWithheld(t *testing.T) {
 }
 
 func TestPendingQuotaSurvivesARestart(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 		roomID, _ := f.startCall([]string{"a", "m"})
 		f.fillPendingQuota("a", roomID)
@@ -345,6 +347,7 @@ func TestPeerWaitsForTheMutexTimeThatItUsed(t *testing.T) {
 }
 
 func TestLargeEventsAreChargedByTheirSize(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 		roomID, _ := f.startCall([]string{"a", "m"})
 		f.fillPendingQuota("a", roomID)
@@ -451,6 +454,7 @@ func TestKeepAliveDoesNotQueueBehindEveryRequest(t *testing.T) {
 }
 
 func TestWithheldParentsAreFetchedFromTheServerThatBuiltOnThem(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, withhold := range map[string]func(f *testFederation, roomID, otherRoomID string, blocker *forger){
 		"full quota": func(f *testFederation, roomID, otherRoomID string, blocker *forger) {
 			f.fillPendingQuota("b", otherRoomID)

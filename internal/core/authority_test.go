@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // blockFetches keeps reader from getting any event of source by its marks or as a parent.
@@ -34,6 +35,7 @@ func (s *testServer) isExcluded(roomID, userID string) bool {
 
 // Each moderator invites and promotes the next. Server b gets none of that, and 300 of them take several pages.
 func TestBanAppliesWithAuthorityOfAnyLength(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, moderatorCount := range []int{2, 12, 300} {
 		t.Run(fmt.Sprint(moderatorCount), func(t *testing.T) {
 			runFederation(t, abc, func(f *testFederation) {

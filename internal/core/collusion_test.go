@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // injectAwaitedChain has server n sign an event on top of chain, and send chain newest first.
@@ -165,6 +166,7 @@ func (s *testServer) countControlUnits(roomID, serverName string) int {
 
 // The colluders also leave server b with 30 times as many missing parents as one request names.
 func TestRevocationEndsTheSplitOfARoom(t *testing.T) {
+	slow.SkipIfShort(t)
 	const quota = 32 * replication.MaxRequestedParentCount
 	setControlQuota(t, quota)
 	runFederation(t, []string{"a", "b", "m", "n"}, func(f *testFederation) {
@@ -193,6 +195,7 @@ func TestRevocationEndsTheSplitOfARoom(t *testing.T) {
 }
 
 func TestHardLimitCoversAllOriginsAndARevocationDoublesIt(t *testing.T) {
+	slow.SkipIfShort(t)
 	setControlQuota(t, testControlQuota)
 	runFederation(t, []string{"a", "l", "m", "n"}, func(f *testFederation) {
 		roomID, _ := f.startCall(abc[:1])

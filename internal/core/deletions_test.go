@@ -21,6 +21,7 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const shortPeriod = 30 * time.Second
@@ -383,6 +384,7 @@ func (c *churn) heal(names []string) (witnesses []*testDevice) {
 
 // ROLLCALL_TEST_SEED_COUNT runs more seeds.
 func TestServersWithDifferentPeriodsConvergeAndReviveNobody(t *testing.T) {
+	slow.SkipIfShort(t)
 	seedCount, _ := strconv.Atoi(os.Getenv("ROLLCALL_TEST_SEED_COUNT"))
 	names := []string{"a", "b", "c", "d"}
 	for seed := range uint64(max(seedCount, 6)) {

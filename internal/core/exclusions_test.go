@@ -14,6 +14,7 @@ import (
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // lockoutDelay is the limit of P4.
@@ -169,6 +170,7 @@ func TestBanAfterAGapReachesEveryServerAndEndsWithItsAuthority(t *testing.T) {
 }
 
 func TestOnlyAuthorizedBansExceedTheBudgetsUpToTheControlQuota(t *testing.T) {
+	slow.SkipIfShort(t)
 	setControlQuota(t, 8192)
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, _ := f.startCall(abm)

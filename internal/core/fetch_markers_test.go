@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // runAfterInterruptedFetch calls check after each kind of recovery of b, which has fetched its guest's unban but not the
@@ -50,6 +51,7 @@ func runAfterInterruptedFetch(t *testing.T, check func(f *testFederation, b *tes
 }
 
 func TestInterruptedFetchAdmitsNobodyAfterARestart(t *testing.T) {
+	slow.SkipIfShort(t)
 	runAfterInterruptedFetch(t, func(f *testFederation, b *testServer, roomID string) {
 		must(0, b.joinRoom("other", roomID))
 		for range 2 {
@@ -67,6 +69,7 @@ func TestInterruptedFetchAdmitsNobodyAfterARestart(t *testing.T) {
 }
 
 func TestModeratorsInviteOutlastsARestartDuringAnInterruptedFetch(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc, func(f *testFederation) {
 		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
 		f.servers["a"].crash()
@@ -82,6 +85,7 @@ func TestModeratorsInviteOutlastsARestartDuringAnInterruptedFetch(t *testing.T) 
 
 // Server d can get the backlog only from b, which has fetched the unban of d's guest but not the later ban.
 func TestInterruptedFetchAdmitsNobodyOnAnotherServer(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, kind := range []string{"bootstrap for the guest", "bootstrap for another user", "participant"} {
 		t.Run(kind, func(t *testing.T) {
 			runFederation(t, []string{"a", "b", "d"}, func(f *testFederation) {
@@ -116,6 +120,7 @@ func TestInterruptedFetchAdmitsNobodyOnAnotherServer(t *testing.T) {
 
 // Server d is down while a moderator of b, which lacks the same events, writes the admission.
 func TestNewAdmissionInABacklogAdmitsDespiteAnInterruptedFetch(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, kind := range []string{"invite", "unlock"} {
 		t.Run(kind, func(t *testing.T) {
 			runFederation(t, []string{"a", "b", "d"}, func(f *testFederation) {

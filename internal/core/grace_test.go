@@ -8,9 +8,11 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func TestGracePeriodGoesOnOnlyWhileDevicesResume(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc[:1], func(f *testFederation) {
 		const deviceCount, stormDuration, lastResumeDelay = 2000, 12 * time.Second, 3 * time.Second
 		a := f.servers["a"]

@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func (s *testServer) findEventOfReceipt(roomID string, receipt *pb.Receipt) *event.Event {
@@ -127,6 +128,7 @@ func TestConcurrentKickDoesNotUnbanAModerator(t *testing.T) {
 // After the promotion, the target's server delegates 300 times. In the second case, the target is the last delegate,
 // which has the new moderator's level and demotes itself.
 func TestTargetCannotLengthenTheProofOfANewModerator(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, targetID := range []string{"@u:a", "@delegate299:a"} {
 		runFederation(t, abc, func(f *testFederation) {
 			a, b, c, ctx := f.servers["a"], f.servers["b"], f.servers["c"], context.Background()

@@ -7,10 +7,12 @@ import (
 	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // To b, which was down while c entered, c is an outsider until the parent of its join has come from c itself.
 func TestReturningServerAcceptsANewcomerWithManyEvents(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, runCount := range []int{1, 1, 1, 8} {
 		runFederation(t, abc, func(f *testFederation) {
 			roomID, a, b, c := f.shareRoom("a", "b"), f.servers["a"], f.servers["b"], f.servers["c"]

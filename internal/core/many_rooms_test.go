@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // createRooms returns public rooms, each with its own creator. The user of the same name on guest, unless that is nil, has joined it.
@@ -28,6 +29,7 @@ func (s *testServer) createRooms(count int, guest *testServer) (roomIDs []string
 }
 
 func TestReplayOfALongHistoryKeepsFewRoomsLoaded(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a := f.servers["a"]
 		roomIDs := a.createRooms(2500, nil)
@@ -63,6 +65,7 @@ func (l *stalledLink) GetQueuedSize(federation.Lane) (size int) {
 }
 
 func TestSummariesOfIdleRoomsWaitForTheQueueOfALink(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a, b := f.servers["a"], f.servers["b"]
 		roomIDs := a.createRooms(2500, b)

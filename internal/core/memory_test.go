@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // addDepartedUsers has userCount new users join and leave the call, one after another.
@@ -59,6 +60,7 @@ func measureEngineHeap(t *testing.T, roomCount, userCount int) int {
 }
 
 func TestLiveHeapDoesNotGrowWithHistory(t *testing.T) {
+	slow.SkipIfShort(t)
 	// A resident graph takes about 300 bytes for each user. Its page tables take 6 to 12.
 	const shortCount, longCount, maxSizePerUser = 500, 5000, 30
 	for _, roomCount := range []int{1, 50} {

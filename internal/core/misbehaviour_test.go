@@ -25,6 +25,7 @@ import (
 	"github.com/rollcall/rollcall/internal/stream"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 var abm = []string{"a", "b", "m"}
@@ -188,6 +189,7 @@ func TestForwarderCannotKeepADeadServersMembers(t *testing.T) {
 }
 
 func TestEndlessGraphIsBoundedAndHarmsOnlyItsOrigin(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abm, func(f *testFederation) {
 		roomID, devices := f.startCall(abm)
 		m, a := f.servers["m"], f.servers["a"].engine
@@ -235,6 +237,7 @@ func TestFloodSlowsOnlyItsSender(t *testing.T) {
 // TestAnyDeliveryOrderGivesTheSameStateAndRoster builds a forked history on three servers with
 // restarts, and then delivers it to a fourth in random orders, with duplicates and gaps.
 func TestAnyDeliveryOrderGivesTheSameStateAndRoster(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(12) {
 		runFederation(t, []string{"a", "b", "c", "z"}, func(f *testFederation) {
 			ctx, random := context.Background(), mathrand.New(mathrand.NewPCG(seed, 0))

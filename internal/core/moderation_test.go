@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // moderationCases has chains of events, each of which keeps userID out of a public room of server a.
@@ -71,6 +72,7 @@ func TestEntrantAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
 
 // The record has what server b had attached before it lost its disk. No other server is up.
 func TestRestoredServerAdmitsNobodyWhomAWaitingModerationEventExcludes(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, listBodies := range moderationCases {
 		for suffix, test := range map[string]struct{ isRestarted, isSplit, isVersion3 bool }{
 			"": {}, ", with a restart": {isRestarted: true}, ", with a tick between two records and a restart": {isRestarted: true, isSplit: true},

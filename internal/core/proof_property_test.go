@@ -14,6 +14,7 @@ import (
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 var authoritySeedCount = flag.Int("authority-seed-count", 24, "number of seeds of TestExclusionsApplyExactlyWithTheirAuthority")
@@ -123,6 +124,7 @@ func (s *authoritySchedule) expectExclusions(phase string, bannedIDs []string) {
 }
 
 func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
+	slow.SkipIfShort(t)
 	banCount := 0
 	for seed := range uint64(*authoritySeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -230,6 +232,7 @@ func (s *authoritySchedule) forkStaleEvents() {
 }
 
 func TestForkedHistoriesHaveOnlyTheirIntendedEffects(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(*authoritySeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runFederation(t, authorityServerNames, func(f *testFederation) {
@@ -258,6 +261,7 @@ func TestForkedHistoriesHaveOnlyTheirIntendedEffects(t *testing.T) {
 }
 
 func TestForkedHistoriesAuthorizeNoFalseBanAndConverge(t *testing.T) {
+	slow.SkipIfShort(t)
 	forkCount, lostBanCount := 0, 0
 	for seed := range uint64(*authoritySeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

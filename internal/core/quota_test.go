@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const testControlQuota = 512
@@ -211,6 +212,7 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 }
 
 func TestPendingQuotaCoversUnloadedRooms(t *testing.T) {
+	slow.SkipIfShort(t)
 	names := []string{"a", "m"}
 	runFederation(t, names, func(f *testFederation) {
 		roomID, devices := f.startCall(names)

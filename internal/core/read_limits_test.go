@@ -6,6 +6,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // offsetWallClock adds offset to the wall time of Clock.
@@ -56,6 +57,7 @@ func TestRestoredFormerServerFetchesEarlierStaysIfTheKicksClockWasBehind(t *test
 
 // D3: the future-dated events exceed a history page.
 func TestRestoredFormerServerFetchesTheStaysAfterManyFutureDatedOnes(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc[:2], func(f *testFederation) { f.checkRestoreAfterFutureDatedStays(1500) })
 }
 

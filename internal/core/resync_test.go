@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // finishRestore does what the mirrors' replay would, so that the next start has no evidence of a loss.
@@ -70,6 +71,7 @@ func TestRestoredServerComparesIdleRoomsWithAPeerWithoutRoomLists(t *testing.T) 
 }
 
 func TestServerThatLostItsDiskFetchesRoomsThatOnlyAPeerHas(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a := f.servers["a"]
 		// These need several pages, and more loads than one burst.

@@ -10,10 +10,12 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // The guest is refused both before and after a backlog that takes several fetches.
 func TestPartOfAFetchedBacklogAdmitsNobody(t *testing.T) {
+	slow.SkipIfShort(t)
 	ctx := context.Background()
 	for name, setRestricted := range map[string]func(a *testServer, roomID string, isRestricted bool){
 		"ban": func(a *testServer, roomID string, isRestricted bool) {
@@ -79,6 +81,7 @@ func (f *testFederation) stallFetchAfterUnban(source string) (roomID string) {
 }
 
 func TestStalledOrInterruptedFetchAdmitsNobody(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc, func(f *testFederation) {
 		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
 		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
@@ -93,6 +96,7 @@ func TestStalledOrInterruptedFetchAdmitsNobody(t *testing.T) {
 }
 
 func TestOnlyAModeratorsInviteAdmitsDespiteAnInterruptedFetch(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc, func(f *testFederation) {
 		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
 		b.isolate()
@@ -109,6 +113,7 @@ func TestOnlyAModeratorsInviteAdmitsDespiteAnInterruptedFetch(t *testing.T) {
 }
 
 func TestBacklogThatPrecedesItsSummaryAdmitsNobody(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc, func(f *testFederation) {
 		b, roomID := f.servers["b"], f.missUnbanAndBan()
 		f.servers["c"].crash()
@@ -129,6 +134,7 @@ func TestBacklogThatPrecedesItsSummaryAdmitsNobody(t *testing.T) {
 }
 
 func TestPeerWithoutAModeratorDelaysAJoinOnlyForAHeal(t *testing.T) {
+	slow.SkipIfShort(t)
 	runFederation(t, abc, func(f *testFederation) {
 		must(0, f.servers["b"].joinRoom("guest", f.stallFetchAfterUnban("c")))
 	})

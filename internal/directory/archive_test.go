@@ -13,6 +13,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func isKeyFound(d *Directory, name string, key ed25519.PublicKey) bool {
@@ -50,6 +51,7 @@ func restartWithFile(location Location, content []byte, authority ed25519.Public
 }
 
 func TestNewAuthorityCanEditAfterAThiefHasFilledTheDirectory(t *testing.T) {
+	slow.SkipIfShort(t)
 	stolen, replacement, honest := deriveKey("authority"), deriveKey("replacement"), newServer("a.test")
 	trusted := mustEdit(Create(stolen, honest))
 	rotated, renamed, colliding := generateServers("t", 1, MaxRetiredKeyCount)[0], honest, honest

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func TestKeyRotationKeepsTheLink(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, isRelayed := range []bool{false, true} {
 		for index := range 4 {
 			t.Run(fmt.Sprintf("relayed=%t,rotated=%d,publisher=%d", isRelayed, index%2, index/2), func(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func TestRelayAndLosslessReturnToDirectPath(t *testing.T) {
@@ -150,6 +151,7 @@ func TestRelayCapacity(t *testing.T) {
 
 // After any sequence of faults, each pair that one or two hops join gets a link on the shorter path.
 func TestLinksConvergeAfterRandomFaults(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	const serverCount = 3
 	rapid.Check(t, func(t *rapid.T) {

@@ -22,6 +22,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // tcpHarness is a Gateway on a loopback socket, in real time.
@@ -100,6 +101,7 @@ func createTLSHello(t *testing.T, settings *tls.Config) string {
 }
 
 func TestMarkedConnectionPassesUnauthenticatedOnesThatHoldEveryDescriptor(t *testing.T) {
+	slow.SkipIfShort(t)
 	const connectionLimit = 3
 	for name, test := range map[string]struct {
 		input   string
@@ -123,6 +125,7 @@ func TestMarkedConnectionPassesUnauthenticatedOnesThatHoldEveryDescriptor(t *tes
 }
 
 func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	released := make(chan struct{})
 	h := startTCPHarness(t, 5, holdClass(budget.Resume, released))
@@ -154,6 +157,7 @@ func TestEvictionSparesAuthenticatedAndMarkedConnections(t *testing.T) {
 
 // No limit counts an account's HTTP connections, and requests without a token can keep them open.
 func TestOneRequestOfAUserDoesNotHoldADescriptorUntilTheIdleTimeout(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	h := startTCPHarness(t, 1, nil)
 	checkResponse(t, h.sendInput(formatCall(rollcallv1connect.RoomServiceGetRoomProcedure, h.issueToken("alice", time.Hour))))

@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // evictionTickCount ticks evict every page of these tests' graphs.
@@ -49,6 +50,7 @@ func TestContentsOfAttachedEventsLeaveMemory(t *testing.T) {
 
 // One event keeps waiting, so the graph keeps its queues.
 func TestWaitingRemovalsRetainOnlyTheirBodiesUntilAttached(t *testing.T) {
+	slow.SkipIfShort(t)
 	const eventCount = 50
 	for isAttached, sizeLimit := range map[bool]int{false: 2*eventCount*largeRemovalSize + 2<<20, true: 1 << 20} {
 		o := newTestOwner(t, nil)
@@ -99,6 +101,7 @@ func TestIndexOfWaitingEventsLeavesMemory(t *testing.T) {
 // Server n builds on a chain of server m, which arrives newest first. With the small quota, server m is suspended,
 // and a load restores its events through their children.
 func TestAwaitedEventsStayWithinTheMemoryBound(t *testing.T) {
+	slow.SkipIfShort(t)
 	maxPendingSize := NewTuning().MaxPendingSize
 	chainSize, sizeLimit := 2*maxPendingSize, 2*maxPendingSize+8<<20 // Encoded and decoded.
 	for _, quota := range []Quota{NewTuning().Quota, Quota(chainSize / UnitSize / 2)} {
@@ -147,6 +150,7 @@ func (f *samplingPageFile) WritePage(slot uint32, page *paged.Page) {
 }
 
 func TestLoadStaysWithinThePageCap(t *testing.T) {
+	slow.SkipIfShort(t)
 	const eventCount, cacheSize = 200, 4 << 20 // The graph has 92 MiB of pages.
 	const sizeLimit = cacheSize + 44<<20       // Two write queues, and the page tables.
 	file := &samplingPageFile{}

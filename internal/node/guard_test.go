@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // electAfterRollback commits rows on holders and forgetful, cuts off holders, and rolls forgetful back to files. It returns the
@@ -154,6 +155,7 @@ func splitLog(g *testGroup, late, forgetful, lagging *machine, lateRows, rows []
 }
 
 func TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, isRestarted := range []bool{false, true} {
 		for _, rowCounts := range [][2]int{{1, 1}, {1, 15}, {5, 1}, {1, 80}, {30, 80}} {
 			runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {

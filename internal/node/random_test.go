@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 var seedCount = flag.Int("node-seed-count", 10, "seeds of TestRandomFaultsLoseNoCommittedWrite")
 
 // One disk at a time is lost, while any nodes are killed, paused and cut off.
 func TestRandomFaultsLoseNoCommittedWrite(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

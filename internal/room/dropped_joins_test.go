@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // In each case user 1, who has level 100, returns after a kick, and an event of revoker drops that join.
@@ -42,6 +43,7 @@ func TestKickedModeratorLosesItsEventsWithItsReturn(t *testing.T) {
 }
 
 func TestEventsAfterADroppedReturnAreIndependentOfTheOrder(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, addReturn := range droppedReturns {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(300) {

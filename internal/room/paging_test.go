@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 type memoryPageFile struct {
@@ -38,6 +39,7 @@ func enablePaging(graph *Graph, maxPageCount int) (*memoryPageFile, *paged.Cache
 }
 
 func TestPagedGraphAgreesWithResidentGraph(t *testing.T) {
+	slow.SkipIfShort(t)
 	rapid.Check(t, func(t *rapid.T) {
 		g := drawUpgradingGenerator(t)
 		pagedGraph := replayGraph(t, g.events)

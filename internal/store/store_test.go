@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const testDirectory = "/data/store"
@@ -187,6 +188,7 @@ func runFaultWorkload(t *testing.T, fileSystem vfs.FS, recordSize int) (syncedCo
 }
 
 func TestFailureOfEachDiskOperationLosesNoSyncedRecord(t *testing.T) {
+	slow.SkipIfShort(t)
 	const recordSize = 2 << 10
 	for _, isPersistent := range []bool{false, true} {
 		t.Run(fmt.Sprintf("isPersistent=%v", isPersistent), func(t *testing.T) {

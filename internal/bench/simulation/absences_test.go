@@ -11,9 +11,11 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func TestMissingDeviceMutesNobodyAfterAPauseOrARestart(t *testing.T) {
+	slow.SkipIfShort(t)
 	content, err := os.ReadFile("../../../scenarios/missing-device.json")
 	if err != nil {
 		t.Fatal(err)

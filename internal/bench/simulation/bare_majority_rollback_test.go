@@ -6,10 +6,12 @@ import (
 
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // P4: the only witness of the rollback is a server of the room.
 func TestRolledBackBareMajorityWithoutMirrorsResumesNoDepartedDevice(t *testing.T) {
+	slow.SkipIfShort(t)
 	const witness = 3
 	for name, test := range map[string]struct{ latency, healDelay time.Duration }{
 		"distant witness": {latency: 490 * time.Millisecond},

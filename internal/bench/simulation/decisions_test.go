@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // verifyRemoved checks that the server ended the device's call with reason and denial, and that it sends nothing.
@@ -72,6 +73,7 @@ var laterDecisions = map[string]struct {
 }
 
 func TestRejoinUndoesNoLaterDecision(t *testing.T) {
+	slow.SkipIfShort(t)
 	faults := map[string]func(*fixture){
 		"no fault":  func(*fixture) {},
 		"power cut": func(f *fixture) { f.restartServer(serverB, nil) },

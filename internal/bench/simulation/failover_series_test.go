@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/node/link"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // runFailoverSeries waits for delay, and then isolates each leader before its first commit, for at least duration. It returns the
@@ -47,6 +48,7 @@ func (f *nodeFixture) verifyFailoverSeries(silence, duration time.Duration) {
 
 // P2, P8: a majority is up throughout, so no grace period delays the leave beyond 30 s.
 func TestSeriesOfFailoversExtendsNoLease(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, duration := range []time.Duration{limits.MaxHandoverAge + 500*time.Millisecond, 10 * time.Second} {
 		t.Run(duration.String(), func(t *testing.T) {
@@ -70,6 +72,7 @@ func TestSeriesOfFailoversDelaysALeaveOnlyUntilItEnds(t *testing.T) {
 
 // P2, P6: every lease is overdue when the series ends.
 func TestSeriesOfFailoversLongerThanALeaseEndsOnlyASilentMembership(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(time.Second, limits.LeaseDelay+4*time.Second) })
 }
 
@@ -105,11 +108,13 @@ func verifyLiveDevicesInLongSeries(t *testing.T, hasMoves bool) {
 
 // P6, P8: no leader replicates the keep-alives that the nodes receive.
 func TestLongSeriesOfFailoversEndsNoLiveMembership(t *testing.T) {
+	slow.SkipIfShort(t)
 	verifyLiveDevicesInLongSeries(t, false)
 }
 
 // P6, P8: only the node that is lost last has seen the devices since they moved to it.
 func TestLongSeriesOfFailoversEndsNoMembershipOfAMovedDevice(t *testing.T) {
+	slow.SkipIfShort(t)
 	verifyLiveDevicesInLongSeries(t, true)
 }
 

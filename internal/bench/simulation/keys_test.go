@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func TestDelayedKeyOfAnEarlierMembershipIsNeverApplied(t *testing.T) {
@@ -196,6 +197,7 @@ func TestSlowDeviceMissesNoFrameInARotation(t *testing.T) {
 }
 
 func TestLeavePassesAKeyBacklog(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Run("64 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 8_000, 2*time.Minute) })
 	t.Run("128 kbit/s", func(t *testing.T) { simulateKeyBacklog(t, 16_000, time.Minute) })
 }

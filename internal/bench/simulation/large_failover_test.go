@@ -1,9 +1,14 @@
 package simulation
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/rollcall/rollcall/test/slow"
+)
 
 // P8 lets only a draining call miss frames, and one leave does not drain a call.
 func TestLargeCallWithOneLeaveMissesNoFrameInAFailover(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateScenarioFile(t, `{"seed": 1, "duration_s": 35, "servers": {"count": 2, "node_counts": [3]},
 		"call_groups": [{"count": 1, "devices": 132, "servers": [0, 1], "phases": [
 			{"at_s": 0, "action": "join", "over_s": 2}, {"at_s": 14, "action": "leave", "count": 1}]}],

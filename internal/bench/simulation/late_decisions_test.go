@@ -8,6 +8,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // moderation is a decision on serverA about the user a of serverB.
@@ -42,6 +43,7 @@ func (f *fixture) forceRejoin(d *device) {
 }
 
 func TestRemovalThatArrivesAfterARejoinEndsIt(t *testing.T) {
+	slow.SkipIfShort(t)
 	faults := map[string]func(*fixture, *device){
 		"no fault":      func(*fixture, *device) {},
 		"second rejoin": (*fixture).forceRejoin,

@@ -9,10 +9,12 @@ import (
 
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // P6: only node 0 has a ban and its reversal, and more than one run of records lies between them.
 func TestNodeThatReturnsLateEnforcesNoSupersededBan(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateNodes(t, func(f *nodeFixture) {
 		holder, rolledBack, userID := f.nodes[0], f.nodes[1], f.formatUserID(serverA, "unbanned")
 		rooms := f.newRoomClient(serverA, creatorName)

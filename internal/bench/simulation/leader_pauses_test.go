@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // simulateLeaderPauses pauses the leaders of two servers ten times, each time before a successor's links would be up.
@@ -21,4 +22,7 @@ func simulateLeaderPauses(t *testing.T, duration, period scenario.Seconds) {
 }
 
 // P1, P5, P8.
-func TestRepeatedShortPausesOfLeadersDelayNothing(t *testing.T) { simulateLeaderPauses(t, 1.5, 2) }
+func TestRepeatedShortPausesOfLeadersDelayNothing(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateLeaderPauses(t, 1.5, 2)
+}

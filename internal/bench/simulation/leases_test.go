@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func TestCrashedDeviceIsRemovedAndItsUsersSecondDeviceStays(t *testing.T) {
@@ -68,6 +69,7 @@ func TestLeaseFiresOnceWhileItsAccountIsRateLimited(t *testing.T) {
 }
 
 func TestLeasesThatAreDueTogetherFireOnceEach(t *testing.T) {
+	slow.SkipIfShort(t)
 	const silentCount, roomSize = 1500, 100
 	simulateRoom(t, 2, func(f *fixture) {
 		for _, s := range f.Servers {
@@ -100,6 +102,7 @@ func TestLeasesThatAreDueTogetherFireOnceEach(t *testing.T) {
 }
 
 func TestFloodingDeviceHarmsNoOtherAtItsAddress(t *testing.T) {
+	slow.SkipIfShort(t)
 	const neighbourCount = 199
 	simulateRoom(t, 1, func(f *fixture) {
 		f.Servers[serverA].SetSyncDelay(0)

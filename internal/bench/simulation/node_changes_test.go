@@ -11,6 +11,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/config"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func (f *fixture) getNodesCheck(node *Server) *pb.HealthCheck {
@@ -59,6 +60,7 @@ func TestNodeWithoutTheCurrentKeyDoesNotLead(t *testing.T) {
 }
 
 func TestNodeThatMissedAKeyRotationNeverServesAsLeader(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateNodes(t, func(f *nodeFixture) {
 		key := f.installNewKey()
 		f.nodes[1].Crash()

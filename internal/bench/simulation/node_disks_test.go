@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const (
@@ -102,6 +103,7 @@ func (f *nodeFixture) requireNodeReplaced(nodeIndex int, fault DiskFault, trigge
 }
 
 func TestNodeWithAHungFsyncIsReplaced(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for nodeIndex, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
@@ -113,6 +115,7 @@ func TestNodeWithAHungFsyncIsReplaced(t *testing.T) {
 }
 
 func TestLeaderWithAHungReadIsReplaced(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateNodes(t, func(f *nodeFixture) {
 		roomID := f.createUncachedRoom()
 		leaderIndex := f.findLeaderIndex()
@@ -172,6 +175,7 @@ func TestStatusHasTheProblemOfANode(t *testing.T) {
 // TestNodeDiskSchedules turns the node faults of a scenario into faults of one disk at a time. The checker is not told
 // of them, so it grants no exemption.
 func TestNodeDiskSchedules(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
@@ -204,6 +208,7 @@ func TestNodeDiskSchedules(t *testing.T) {
 
 // The followers stall first, when they preload a room, so the leader keeps its term.
 func TestStalledLeaderWithoutASuccessorIsNotReady(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateNodes(t, func(f *nodeFixture) {
 		preloadedID, requestedID := f.createUncachedRoom(), f.createUncachedRoom()
 		leaderIndex := f.findLeaderIndex()

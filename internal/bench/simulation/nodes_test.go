@@ -18,6 +18,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const maxFailoverDuration = 4 * time.Second
@@ -82,6 +83,7 @@ func (f *nodeFixture) requireMediaDuringRotations(duration time.Duration, member
 }
 
 func TestLossOfOneNodeIsUnnoticed(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	faults := map[string]func(*nodeFixture, *Server){
 		"power loss": func(_ *nodeFixture, node *Server) { node.CutPower() },
@@ -394,6 +396,7 @@ func TestRunningNodeGrowsToThree(t *testing.T) {
 
 // In this schedule a device starts again while its server has no majority, and an edge then passes on the old one's resume.
 func TestUnheardResumeDoesNotReplaceALaterJoin(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateScenario(t, GenerateScenario(10165, SeveralNodes))
 }
 

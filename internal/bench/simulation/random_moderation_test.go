@@ -15,6 +15,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const convergenceTimeout = 10 * time.Second
@@ -463,7 +464,10 @@ func (h *moderatedHistory) runRound() {
 
 func TestModerationSchedules(t *testing.T) { simulateModerationSeeds(t, 8, nil) }
 
-func TestModerationDiskSchedules(t *testing.T) { simulateModerationSeeds(t, 4, []int{3, 3}) }
+func TestModerationDiskSchedules(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateModerationSeeds(t, 4, []int{3, 3})
+}
 
 // simulateModerationSeeds also draws disk faults if nodeCounts is not empty.
 func simulateModerationSeeds(t *testing.T, roundCount int, nodeCounts []int) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // roomLogSize is about how many bytes writeRoom adds to the log.
@@ -191,6 +192,7 @@ func (h *mirroredHistory) runStep(step int) {
 
 // Mirror outages, quotas, compactions, restarts, a change of mirrors, idle times and one disk loss come in any order.
 func TestRandomMirrorFaultsLoseNoEventOfAnIdleRoom(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	// Only about one seed in 16 loses a record with the recovery of version 0.2.
 	const seedCountFactor = 3

@@ -11,9 +11,19 @@ import (
 
 var (
 	firstSeed       = flag.Int64("first-seed", 1, "first seed of the random schedules")
-	seedCount       = flag.Int64("seed-count", 16, "number of seeds of the random schedules")
+	seedCount       = flag.Int64("seed-count", 0, "number of seeds of the random schedules (default 16, or 1 with -short)")
 	deviceRoundTrip = flag.Float64("device-round-trip-ms", 0, "round trip of the devices in the random schedules")
 )
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); *seedCount == 0 {
+		*seedCount = 16
+		if testing.Short() {
+			*seedCount = 1
+		}
+	}
+	m.Run()
+}
 
 func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk, Options{}) }
 

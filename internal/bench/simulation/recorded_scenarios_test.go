@@ -4,10 +4,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // Each file is a random schedule that once failed, and so stays as it is when the generator changes.
 func TestRecordedScenarios(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	entries, err := os.ReadDir("testdata")
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // churnDevices has membershipCount listeners of server join and leave.
@@ -106,6 +107,7 @@ func TestDeviceOfANewServerDecryptsIdleMembers(t *testing.T) {
 var slowLink = memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 50_000}
 
 func TestHealConvergesAheadOfHistoryWithoutActivity(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateRoom(t, 3, func(f *fixture) {
 		a, leaver, b := f.join(serverA, "a"), f.join(serverA, "leaver"), f.join(serverB, "b")
 		f.cutServer(serverB)

@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 func (f *fixture) newOperatorClient(server int) rollcallv1connect.AdminServiceClient {
@@ -62,6 +63,7 @@ func (f *fixture) verifyWaitForMirror(mirror int) func() error {
 }
 
 func TestServerThatKnowsOfADiskLossWaitsForEveryMirror(t *testing.T) {
+	slow.SkipIfShort(t)
 	const nonMirror = 3
 	losses := map[string]func(*fixture){
 		"wipe": func(f *fixture) {
@@ -130,6 +132,7 @@ func TestRolledBackServerWaitsForDistantMirrors(t *testing.T) {
 }
 
 func TestLateEvidenceOfARollbackStopsEveryNode(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateNodes(t, func(f *nodeFixture) {
 		for _, node := range f.nodes {
 			f.requireNoError(node.CopyData(0))
@@ -223,6 +226,7 @@ func (f *fixture) rollBackBehindRelay(firstRoundTrip, secondRoundTrip time.Durat
 }
 
 func TestRolledBackServerWaitsForMirrorsBehindARelay(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
 			simulateRoom(t, 4, func(f *fixture) { f.rollBackBehindRelay(roundTrip, roundTrip) })
@@ -235,6 +239,7 @@ func TestRolledBackServerWaitsForMirrorsBehindARelay(t *testing.T) {
 }
 
 func TestRolledBackServerWaitsForMirrorsBehindADistantRelay(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, serverCount := range []int{4, 6} {
 		for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 490 * time.Millisecond, 750 * time.Millisecond, 940 * time.Millisecond} {
 			t.Run(fmt.Sprint(serverCount, " servers, ", firstRoundTrip), func(t *testing.T) {
@@ -278,6 +283,7 @@ func TestRolledBackServerWaitsForOneMirrorBehindAnIdleRelay(t *testing.T) {
 }
 
 func TestRolledBackServerWaitsForOneMirrorBehindADistantRelay(t *testing.T) {
+	slow.SkipIfShort(t)
 	const relay = 3
 	for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 350 * time.Millisecond, 490 * time.Millisecond, 750 * time.Millisecond, 900 * time.Millisecond, 940 * time.Millisecond} {
 		for _, secondRoundTrip := range []time.Duration{defaultRoundTrip, 980*time.Millisecond - firstRoundTrip} {
@@ -293,6 +299,7 @@ func TestRolledBackServerWaitsForOneMirrorBehindADistantRelay(t *testing.T) {
 
 // Among eight servers, the sixth shares no log with serverA or serverC, so both halves of the path need a new link.
 func TestRolledBackServerWaitsForARelayWithoutLinks(t *testing.T) {
+	slow.SkipIfShort(t)
 	const relay = 5
 	for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 490 * time.Millisecond, 940 * time.Millisecond} {
 		t.Run(firstRoundTrip.String(), func(t *testing.T) {
@@ -310,6 +317,7 @@ func TestRolledBackServerWaitsForARelayWithoutLinks(t *testing.T) {
 }
 
 func TestRefusalsEndTheWaitForADeadMirror(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateRoom(t, 8, func(f *fixture) {
 		time.Sleep(3 * time.Minute)
 		f.cutServer(serverC)
@@ -320,6 +328,7 @@ func TestRefusalsEndTheWaitForADeadMirror(t *testing.T) {
 
 // P6: the distant server's refusal arrives last.
 func TestRestartBesideADeadMirrorAndADistantServerKeepsMemberships(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateRoom(t, 8, func(f *fixture) {
 		a, b := f.join(serverA, "a"), f.join(serverB, "b")
 		f.join(serverC, "c").hangUp()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // followerFaults leave a node that accepts connections, and cannot serve.
@@ -54,6 +55,7 @@ func waitForWatchedDevice(ctx context.Context, services *client.Services, device
 }
 
 func TestWatchLeavesAFailedNode(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for name, injectFault := range followerFaults {
 		for timing, delay := range map[string]time.Duration{"before": -5 * time.Second, "during": 30 * time.Second} {

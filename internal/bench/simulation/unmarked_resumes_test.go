@@ -8,6 +8,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const joinersHostName = "joiners"
@@ -57,10 +58,12 @@ func (f *fixture) verifyUnmarkedResumesInAnOverload(hostName string, waveCount i
 
 // P6.
 func TestDeviceWithoutAResumeMarkKeepsItsMembershipInAnOverload(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateRoom(t, 1, func(f *fixture) { f.verifyUnmarkedResumesInAnOverload("", 1) })
 }
 
 // P6: the resumes overtake the joiners that have waited for 3 s.
 func TestDeviceWithoutAResumeMarkKeepsItsMembershipInOneWaveOfJoiners(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateRoom(t, 1, func(f *fixture) { f.verifyUnmarkedResumesInAnOverload(joinersHostName, 1) })
 }

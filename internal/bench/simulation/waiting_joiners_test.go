@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // P5: a shed join must complete once the overload has ended.
 func TestJoinersGetInPromptlyAfterALongOverload(t *testing.T) {
+	slow.SkipIfShort(t)
 	simulateRoom(t, 1, func(f *fixture) { f.requireRedialsAfterOverload(100) })
 }
 

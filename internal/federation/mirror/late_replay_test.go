@@ -8,10 +8,12 @@ import (
 
 	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // The lost records take two chunks, and the fault follows the first.
 func TestLateReplayAppliesNothingBeforeItsLastRecord(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, injectFault := range map[string]func(*testFederation){
 		"slow mirror": func(*testFederation) { time.Sleep(time.Minute) },
 		"lost link":   func(f *testFederation) { f.crash("b"); time.Sleep(time.Minute) },

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 var (
@@ -154,6 +156,7 @@ func (o *randomOperator) requireMirroredInLog() {
 
 // Mirror outages, quotas, compactions, restarts, changes of mirrors and one disk loss come in any order.
 func TestRandomOperationsLoseNoMirroredRecord(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
