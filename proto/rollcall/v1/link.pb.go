@@ -108,6 +108,8 @@ type LinkHello struct {
 	DuplicateProof []byte `protobuf:"bytes,16,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
 	// The writer is the leader of several nodes, so another may take over within seconds when it falls silent.
 	HasOtherNodes bool `protobuf:"varint,17,opt,name=has_other_nodes,json=hasOtherNodes,proto3" json:"has_other_nodes,omitempty"`
+	// The depth of the writer's mirrored log, which is greater for the newer of two copies of a server. Release 0.3 sends zero.
+	LogDepth uint64 `protobuf:"varint,18,opt,name=log_depth,json=logDepth,proto3" json:"log_depth,omitempty"`
 	// The writer's wall clock. It only confirms the reader's own, before stays expire.
 	WallTimeMs int64 `protobuf:"varint,20,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	// The latest room version that the writer's release supports. Zero means 2.
@@ -267,6 +269,13 @@ func (x *LinkHello) GetHasOtherNodes() bool {
 	return false
 }
 
+func (x *LinkHello) GetLogDepth() uint64 {
+	if x != nil {
+		return x.LogDepth
+	}
+	return 0
+}
+
 func (x *LinkHello) GetWallTimeMs() int64 {
 	if x != nil {
 		return x.WallTimeMs
@@ -290,11 +299,13 @@ func (x *LinkHello) GetHasOlderNodes() bool {
 
 // LinkInstanceChange says that one instance of a server replaced the open link of another.
 type LinkInstanceChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplacedId    uint64                 `protobuf:"fixed64,1,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
-	ReplacingId   uint64                 `protobuf:"fixed64,2,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReplacedId  uint64                 `protobuf:"fixed64,1,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
+	ReplacingId uint64                 `protobuf:"fixed64,2,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
+	// The LinkHello.log_depth of `replacing_id`.
+	ReplacingLogDepth uint64 `protobuf:"varint,3,opt,name=replacing_log_depth,json=replacingLogDepth,proto3" json:"replacing_log_depth,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LinkInstanceChange) Reset() {
@@ -337,6 +348,13 @@ func (x *LinkInstanceChange) GetReplacedId() uint64 {
 func (x *LinkInstanceChange) GetReplacingId() uint64 {
 	if x != nil {
 		return x.ReplacingId
+	}
+	return 0
+}
+
+func (x *LinkInstanceChange) GetReplacingLogDepth() uint64 {
+	if x != nil {
+		return x.ReplacingLogDepth
 	}
 	return 0
 }
@@ -481,8 +499,11 @@ type LinkControl struct {
 	NeedsRelayRefusals bool `protobuf:"varint,5,opt,name=needs_relay_refusals,json=needsRelayRefusals,proto3" json:"needs_relay_refusals,omitempty"`
 	// The queried servers to which the writer has no direct path with a round trip under 1 s. An offer may still follow.
 	RelayRefusals []string `protobuf:"bytes,6,rep,name=relay_refusals,json=relayRefusals,proto3" json:"relay_refusals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Another instance of the reader's server is about to replace this link.
+	PendingInstanceChange *LinkInstanceChange  `protobuf:"bytes,10,opt,name=pending_instance_change,json=pendingInstanceChange,proto3" json:"pending_instance_change,omitempty"`
+	InstanceVerdict       *LinkInstanceVerdict `protobuf:"bytes,11,opt,name=instance_verdict,json=instanceVerdict,proto3" json:"instance_verdict,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LinkControl) Reset() {
@@ -557,6 +578,74 @@ func (x *LinkControl) GetRelayRefusals() []string {
 	return nil
 }
 
+func (x *LinkControl) GetPendingInstanceChange() *LinkInstanceChange {
+	if x != nil {
+		return x.PendingInstanceChange
+	}
+	return nil
+}
+
+func (x *LinkControl) GetInstanceVerdict() *LinkInstanceVerdict {
+	if x != nil {
+		return x.InstanceVerdict
+	}
+	return nil
+}
+
+// LinkInstanceVerdict answers LinkControl.pending_instance_change.
+type LinkInstanceVerdict struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReplacingId uint64                 `protobuf:"fixed64,1,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
+	// As in LinkHello. It is empty unless the writer has the deeper log.
+	DuplicateProof []byte `protobuf:"bytes,2,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LinkInstanceVerdict) Reset() {
+	*x = LinkInstanceVerdict{}
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkInstanceVerdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkInstanceVerdict) ProtoMessage() {}
+
+func (x *LinkInstanceVerdict) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkInstanceVerdict.ProtoReflect.Descriptor instead.
+func (*LinkInstanceVerdict) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LinkInstanceVerdict) GetReplacingId() uint64 {
+	if x != nil {
+		return x.ReplacingId
+	}
+	return 0
+}
+
+func (x *LinkInstanceVerdict) GetDuplicateProof() []byte {
+	if x != nil {
+		return x.DuplicateProof
+	}
+	return nil
+}
+
 // LinkRelayOffer states that the writer has a working direct link with a server.
 type LinkRelayOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -568,7 +657,7 @@ type LinkRelayOffer struct {
 
 func (x *LinkRelayOffer) Reset() {
 	*x = LinkRelayOffer{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	mi := &file_rollcall_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +669,7 @@ func (x *LinkRelayOffer) String() string {
 func (*LinkRelayOffer) ProtoMessage() {}
 
 func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	mi := &file_rollcall_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +682,7 @@ func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRelayOffer.ProtoReflect.Descriptor instead.
 func (*LinkRelayOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkRelayOffer) GetServerName() string {
@@ -614,7 +703,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xf6\x05\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\x93\x06\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -638,15 +727,17 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"instanceId\x12H\n" +
 	"\x0finstance_change\x18\x0f \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x0einstanceChange\x12'\n" +
 	"\x0fduplicate_proof\x18\x10 \x01(\fR\x0eduplicateProof\x12&\n" +
-	"\x0fhas_other_nodes\x18\x11 \x01(\bR\rhasOtherNodes\x12 \n" +
+	"\x0fhas_other_nodes\x18\x11 \x01(\bR\rhasOtherNodes\x12\x1b\n" +
+	"\tlog_depth\x18\x12 \x01(\x04R\blogDepth\x12 \n" +
 	"\fwall_time_ms\x18\x14 \x01(\x03R\n" +
 	"wallTimeMs\x12!\n" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x12&\n" +
-	"\x0fhas_older_nodes\x18\x1f \x01(\bR\rhasOlderNodes\"X\n" +
+	"\x0fhas_older_nodes\x18\x1f \x01(\bR\rhasOlderNodes\"\x88\x01\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
-	"\freplacing_id\x18\x02 \x01(\x06R\vreplacingId\"\x8e\x01\n" +
+	"\freplacing_id\x18\x02 \x01(\x06R\vreplacingId\x12.\n" +
+	"\x13replacing_log_depth\x18\x03 \x01(\x04R\x11replacingLogDepth\"\x8e\x01\n" +
 	"\vLinkVerdict\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12!\n" +
 	"\fis_duplicate\x18\x02 \x01(\bR\visDuplicate\x12\x1f\n" +
@@ -655,14 +746,20 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\fis_migration\x18\x04 \x01(\bR\visMigration\"C\n" +
 	"\rLinkDirectory\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\"\xa8\x02\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xce\x03\n" +
 	"\vLinkControl\x128\n" +
 	"\tdirectory\x18\x01 \x01(\v2\x1a.rollcall.v1.LinkDirectoryR\tdirectory\x12#\n" +
 	"\rrelay_queries\x18\x02 \x03(\tR\frelayQueries\x12>\n" +
 	"\frelay_offers\x18\x03 \x03(\v2\x1b.rollcall.v1.LinkRelayOfferR\vrelayOffers\x12!\n" +
 	"\fclose_reason\x18\x04 \x01(\tR\vcloseReason\x120\n" +
 	"\x14needs_relay_refusals\x18\x05 \x01(\bR\x12needsRelayRefusals\x12%\n" +
-	"\x0erelay_refusals\x18\x06 \x03(\tR\rrelayRefusals\"U\n" +
+	"\x0erelay_refusals\x18\x06 \x03(\tR\rrelayRefusals\x12W\n" +
+	"\x17pending_instance_change\x18\n" +
+	" \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x15pendingInstanceChange\x12K\n" +
+	"\x10instance_verdict\x18\v \x01(\v2 .rollcall.v1.LinkInstanceVerdictR\x0finstanceVerdict\"a\n" +
+	"\x13LinkInstanceVerdict\x12!\n" +
+	"\freplacing_id\x18\x01 \x01(\x06R\vreplacingId\x12'\n" +
+	"\x0fduplicate_proof\x18\x02 \x01(\fR\x0eduplicateProof\"U\n" +
 	"\x0eLinkRelayOffer\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\"\n" +
@@ -687,28 +784,31 @@ func file_rollcall_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rollcall_v1_link_proto_goTypes = []any{
-	(LinkPurpose)(0),           // 0: rollcall.v1.LinkPurpose
-	(*LinkHello)(nil),          // 1: rollcall.v1.LinkHello
-	(*LinkInstanceChange)(nil), // 2: rollcall.v1.LinkInstanceChange
-	(*LinkVerdict)(nil),        // 3: rollcall.v1.LinkVerdict
-	(*LinkDirectory)(nil),      // 4: rollcall.v1.LinkDirectory
-	(*LinkControl)(nil),        // 5: rollcall.v1.LinkControl
-	(*LinkRelayOffer)(nil),     // 6: rollcall.v1.LinkRelayOffer
-	(*Stamp)(nil),              // 7: rollcall.v1.Stamp
+	(LinkPurpose)(0),            // 0: rollcall.v1.LinkPurpose
+	(*LinkHello)(nil),           // 1: rollcall.v1.LinkHello
+	(*LinkInstanceChange)(nil),  // 2: rollcall.v1.LinkInstanceChange
+	(*LinkVerdict)(nil),         // 3: rollcall.v1.LinkVerdict
+	(*LinkDirectory)(nil),       // 4: rollcall.v1.LinkDirectory
+	(*LinkControl)(nil),         // 5: rollcall.v1.LinkControl
+	(*LinkInstanceVerdict)(nil), // 6: rollcall.v1.LinkInstanceVerdict
+	(*LinkRelayOffer)(nil),      // 7: rollcall.v1.LinkRelayOffer
+	(*Stamp)(nil),               // 8: rollcall.v1.Stamp
 }
 var file_rollcall_v1_link_proto_depIdxs = []int32{
-	7, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
+	8, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
 	0, // 1: rollcall.v1.LinkHello.purpose:type_name -> rollcall.v1.LinkPurpose
 	2, // 2: rollcall.v1.LinkHello.instance_change:type_name -> rollcall.v1.LinkInstanceChange
 	4, // 3: rollcall.v1.LinkControl.directory:type_name -> rollcall.v1.LinkDirectory
-	6, // 4: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 4: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
+	2, // 5: rollcall.v1.LinkControl.pending_instance_change:type_name -> rollcall.v1.LinkInstanceChange
+	6, // 6: rollcall.v1.LinkControl.instance_verdict:type_name -> rollcall.v1.LinkInstanceVerdict
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_link_proto_init() }
@@ -723,7 +823,7 @@ func file_rollcall_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_link_proto_rawDesc), len(file_rollcall_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,12 +35,13 @@ type NodeMessage struct {
 	//	*NodeMessage_Lost
 	//	*NodeMessage_Directory
 	//	*NodeMessage_IsWaitingForDisk
+	//	*NodeMessage_Format6RaftMessage
 	Body isNodeMessage_Body `protobuf_oneof:"body"`
 	// With a leader's raft_message: the last entry that the recipient has acknowledged. The term is zero if it is compacted.
 	Acknowledged *LogPosition `protobuf:"bytes,7,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	// The sender has every entry that it ever acknowledged.
 	IsVerified bool `protobuf:"varint,8,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	// With a report: a random number for each stream. Earlier releases send zero.
+	// With a report: a random number for each stream.
 	StreamId uint64 `protobuf:"fixed64,21,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// With a report: the stream_id of streams from the recipient, which only the node that answers at `address` knows.
 	EchoedStreamIds []uint64 `protobuf:"fixed64,22,rep,packed,name=echoed_stream_ids,json=echoedStreamIds,proto3" json:"echoed_stream_ids,omitempty"`
@@ -146,6 +147,15 @@ func (x *NodeMessage) GetIsWaitingForDisk() bool {
 	return false
 }
 
+func (x *NodeMessage) GetFormat6RaftMessage() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*NodeMessage_Format6RaftMessage); ok {
+			return x.Format6RaftMessage
+		}
+	}
+	return nil
+}
+
 func (x *NodeMessage) GetAcknowledged() *LogPosition {
 	if x != nil {
 		return x.Acknowledged
@@ -205,8 +215,13 @@ type NodeMessage_Directory struct {
 }
 
 type NodeMessage_IsWaitingForDisk struct {
-	// The sender runs, and waits for its disk. Only a node that has sent a stream_id gets this body.
+	// The sender runs, and waits for its disk.
 	IsWaitingForDisk bool `protobuf:"varint,20,opt,name=is_waiting_for_disk,json=isWaitingForDisk,proto3,oneof"`
+}
+
+type NodeMessage_Format6RaftMessage struct {
+	// Replaces raft_message for a leader whose log may have store format 6. Release 0.3 drops it, and so never stores that log.
+	Format6RaftMessage []byte `protobuf:"bytes,24,opt,name=format6_raft_message,json=format6RaftMessage,proto3,oneof"`
 }
 
 func (*NodeMessage_Report) isNodeMessage_Body() {}
@@ -218,6 +233,8 @@ func (*NodeMessage_Lost) isNodeMessage_Body() {}
 func (*NodeMessage_Directory) isNodeMessage_Body() {}
 
 func (*NodeMessage_IsWaitingForDisk) isNodeMessage_Body() {}
+
+func (*NodeMessage_Format6RaftMessage) isNodeMessage_Body() {}
 
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -297,14 +314,16 @@ type NodeReport struct {
 	HasHeardLeader bool `protobuf:"varint,14,opt,name=has_heard_leader,json=hasHeardLeader,proto3" json:"has_heard_leader,omitempty"`
 	// Why the node should not lead, or empty.
 	Problem string `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
-	// The latest room version that the node's release supports. Zero means 2.
+	// The latest room version that the node's release supports. A release before 0.3 sends zero.
 	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
-	// As in NodeState. Version 0.2 sends none.
+	// As in NodeState.
 	TermStarts []*LogPosition `protobuf:"bytes,31,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	// The latest purge request that the node has applied, if it has also served it. Version 0.2 sends none.
+	// The latest purge request that the node has applied, if it has also served it.
 	ServedPurgeRequest []byte `protobuf:"bytes,40,opt,name=served_purge_request,json=servedPurgeRequest,proto3" json:"served_purge_request,omitempty"`
 	// The node has served the purge requests of all entries up to this one. It may have served later ones too.
-	PurgedEntry   *LogPosition `protobuf:"bytes,45,opt,name=purged_entry,json=purgedEntry,proto3" json:"purged_entry,omitempty"`
+	PurgedEntry *LogPosition `protobuf:"bytes,45,opt,name=purged_entry,json=purgedEntry,proto3" json:"purged_entry,omitempty"`
+	// The latest store format that the node's release reads. Release 0.3 sends zero.
+	StoreFormat   uint32 `protobuf:"varint,51,opt,name=store_format,json=storeFormat,proto3" json:"store_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +491,13 @@ func (x *NodeReport) GetPurgedEntry() *LogPosition {
 	return nil
 }
 
+func (x *NodeReport) GetStoreFormat() uint32 {
+	if x != nil {
+		return x.StoreFormat
+	}
+	return 0
+}
+
 // NodeState is what a node stores of itself.
 type NodeState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -616,7 +642,7 @@ type GroupState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Applied *LogPosition           `protobuf:"bytes,1,opt,name=applied,proto3" json:"applied,omitempty"`
 	Members []*GroupMember         `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	// The addresses whose member the leader has removed in order to add its node again. Version 0.2 does not update them.
+	// The addresses whose member the leader has removed in order to add its node again.
 	RejoiningAddresses []string `protobuf:"bytes,10,rep,name=rejoining_addresses,json=rejoiningAddresses,proto3" json:"rejoining_addresses,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -733,6 +759,69 @@ func (x *GroupMember) GetIsVoter() bool {
 	return false
 }
 
+// OrphanedRun is records that a node has, and that its leader was elected without. One without `run` ends the transfer.
+type OrphanedRun struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   *MirrorRun             `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The peer whose log has the records, or empty for the server's own log.
+	Owner string `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The node knows that the records' Raft entries were committed.
+	IsCommitted   bool `protobuf:"varint,3,opt,name=is_committed,json=isCommitted,proto3" json:"is_committed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrphanedRun) Reset() {
+	*x = OrphanedRun{}
+	mi := &file_rollcall_v1_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrphanedRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrphanedRun) ProtoMessage() {}
+
+func (x *OrphanedRun) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrphanedRun.ProtoReflect.Descriptor instead.
+func (*OrphanedRun) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *OrphanedRun) GetRun() *MirrorRun {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *OrphanedRun) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *OrphanedRun) GetIsCommitted() bool {
+	if x != nil {
+		return x.IsCommitted
+	}
+	return false
+}
+
 // EdgeLinkMessage is one message between the leader and the edge of another node. Its times are on the writer's clock.
 type EdgeLinkMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -755,7 +844,7 @@ type EdgeLinkMessage struct {
 
 func (x *EdgeLinkMessage) Reset() {
 	*x = EdgeLinkMessage{}
-	mi := &file_rollcall_v1_node_proto_msgTypes[6]
+	mi := &file_rollcall_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +856,7 @@ func (x *EdgeLinkMessage) String() string {
 func (*EdgeLinkMessage) ProtoMessage() {}
 
 func (x *EdgeLinkMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_node_proto_msgTypes[6]
+	mi := &file_rollcall_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +869,7 @@ func (x *EdgeLinkMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeLinkMessage.ProtoReflect.Descriptor instead.
 func (*EdgeLinkMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EdgeLinkMessage) GetStamp() *Stamp {
@@ -873,7 +962,7 @@ type KeyPayload struct {
 
 func (x *KeyPayload) Reset() {
 	*x = KeyPayload{}
-	mi := &file_rollcall_v1_node_proto_msgTypes[7]
+	mi := &file_rollcall_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +974,7 @@ func (x *KeyPayload) String() string {
 func (*KeyPayload) ProtoMessage() {}
 
 func (x *KeyPayload) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_node_proto_msgTypes[7]
+	mi := &file_rollcall_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +987,7 @@ func (x *KeyPayload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPayload.ProtoReflect.Descriptor instead.
 func (*KeyPayload) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyPayload) GetServerName() string {
@@ -926,7 +1015,7 @@ var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\"\xef\x03\n" +
+	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\x1a\x18rollcall/v1/mirror.proto\"\xa3\x04\n" +
 	"\vNodeMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x121\n" +
@@ -934,7 +1023,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\fraft_message\x18\x04 \x01(\fH\x00R\vraftMessage\x12.\n" +
 	"\x04lost\x18\x05 \x01(\v2\x18.rollcall.v1.LogPositionH\x00R\x04lost\x12\x1e\n" +
 	"\tdirectory\x18\x06 \x01(\fH\x00R\tdirectory\x12/\n" +
-	"\x13is_waiting_for_disk\x18\x14 \x01(\bH\x00R\x10isWaitingForDisk\x12<\n" +
+	"\x13is_waiting_for_disk\x18\x14 \x01(\bH\x00R\x10isWaitingForDisk\x122\n" +
+	"\x14format6_raft_message\x18\x18 \x01(\fH\x00R\x12format6RaftMessage\x12<\n" +
 	"\facknowledged\x18\a \x01(\v2\x18.rollcall.v1.LogPositionR\facknowledged\x12\x1f\n" +
 	"\vis_verified\x18\b \x01(\bR\n" +
 	"isVerified\x12\x1b\n" +
@@ -944,7 +1034,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xf1\x05\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x94\x06\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -971,7 +1061,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vterm_starts\x18\x1f \x03(\v2\x18.rollcall.v1.LogPositionR\n" +
 	"termStarts\x120\n" +
 	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\x12;\n" +
-	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntryJ\x04\b2\x103\"\xfe\x03\n" +
+	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\x12!\n" +
+	"\fstore_format\x183 \x01(\rR\vstoreFormatJ\x04\b2\x103\"\xfe\x03\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
@@ -1003,7 +1094,11 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vGroupMember\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
-	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"\xc6\x02\n" +
+	"\bis_voter\x18\x03 \x01(\bR\aisVoter\"p\n" +
+	"\vOrphanedRun\x12(\n" +
+	"\x03run\x18\x01 \x01(\v2\x16.rollcall.v1.MirrorRunR\x03run\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12!\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\xc6\x02\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
@@ -1034,7 +1129,7 @@ func file_rollcall_v1_node_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_node_proto_rawDescData
 }
 
-var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rollcall_v1_node_proto_goTypes = []any{
 	(*NodeMessage)(nil),     // 0: rollcall.v1.NodeMessage
 	(*LogPosition)(nil),     // 1: rollcall.v1.LogPosition
@@ -1042,37 +1137,40 @@ var file_rollcall_v1_node_proto_goTypes = []any{
 	(*NodeState)(nil),       // 3: rollcall.v1.NodeState
 	(*GroupState)(nil),      // 4: rollcall.v1.GroupState
 	(*GroupMember)(nil),     // 5: rollcall.v1.GroupMember
-	(*EdgeLinkMessage)(nil), // 6: rollcall.v1.EdgeLinkMessage
-	(*KeyPayload)(nil),      // 7: rollcall.v1.KeyPayload
-	nil,                     // 8: rollcall.v1.NodeState.DeviceUrlsEntry
-	(*NodeStatus)(nil),      // 9: rollcall.v1.NodeStatus
-	(*Stamp)(nil),           // 10: rollcall.v1.Stamp
-	(*EdgeBatch)(nil),       // 11: rollcall.v1.EdgeBatch
-	(*CoreBatch)(nil),       // 12: rollcall.v1.CoreBatch
-	(*RosterDigests)(nil),   // 13: rollcall.v1.RosterDigests
+	(*OrphanedRun)(nil),     // 6: rollcall.v1.OrphanedRun
+	(*EdgeLinkMessage)(nil), // 7: rollcall.v1.EdgeLinkMessage
+	(*KeyPayload)(nil),      // 8: rollcall.v1.KeyPayload
+	nil,                     // 9: rollcall.v1.NodeState.DeviceUrlsEntry
+	(*NodeStatus)(nil),      // 10: rollcall.v1.NodeStatus
+	(*MirrorRun)(nil),       // 11: rollcall.v1.MirrorRun
+	(*Stamp)(nil),           // 12: rollcall.v1.Stamp
+	(*EdgeBatch)(nil),       // 13: rollcall.v1.EdgeBatch
+	(*CoreBatch)(nil),       // 14: rollcall.v1.CoreBatch
+	(*RosterDigests)(nil),   // 15: rollcall.v1.RosterDigests
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
 	1,  // 1: rollcall.v1.NodeMessage.lost:type_name -> rollcall.v1.LogPosition
 	1,  // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
 	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
-	9,  // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
+	10, // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
 	1,  // 5: rollcall.v1.NodeReport.term_starts:type_name -> rollcall.v1.LogPosition
 	1,  // 6: rollcall.v1.NodeReport.purged_entry:type_name -> rollcall.v1.LogPosition
 	1,  // 7: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	8,  // 8: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
+	9,  // 8: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
 	1,  // 9: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
 	5,  // 10: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	10, // 11: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	11, // 12: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	12, // 13: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
-	7,  // 14: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	13, // 15: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 11: rollcall.v1.OrphanedRun.run:type_name -> rollcall.v1.MirrorRun
+	12, // 12: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	13, // 13: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	14, // 14: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	8,  // 15: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
+	15, // 16: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
@@ -1083,14 +1181,16 @@ func file_rollcall_v1_node_proto_init() {
 	file_rollcall_v1_admin_service_proto_init()
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_edge_proto_init()
+	file_rollcall_v1_mirror_proto_init()
 	file_rollcall_v1_node_proto_msgTypes[0].OneofWrappers = []any{
 		(*NodeMessage_Report)(nil),
 		(*NodeMessage_RaftMessage)(nil),
 		(*NodeMessage_Lost)(nil),
 		(*NodeMessage_Directory)(nil),
 		(*NodeMessage_IsWaitingForDisk)(nil),
+		(*NodeMessage_Format6RaftMessage)(nil),
 	}
-	file_rollcall_v1_node_proto_msgTypes[6].OneofWrappers = []any{
+	file_rollcall_v1_node_proto_msgTypes[7].OneofWrappers = []any{
 		(*EdgeLinkMessage_EdgeBatch)(nil),
 		(*EdgeLinkMessage_CoreBatch)(nil),
 		(*EdgeLinkMessage_Keys)(nil),
@@ -1101,7 +1201,7 @@ func file_rollcall_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_node_proto_rawDesc), len(file_rollcall_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
