@@ -8,10 +8,12 @@ package commit
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -47,6 +49,8 @@ type Options struct {
 	Store  *store.Store
 	Mirror Mirror
 	Clock  clock.Clock
+	// ElapsedClock gives each batch of writes and each mirror record its checkpoint.
+	ElapsedClock *elapsed.Clock
 	// Seal returns the result of TakeBatch from a turn of the core, or the error that has stopped the core.
 	Seal func() (*Batch, error)
 	// ObserveDuration is given the seconds of each sync.
@@ -117,9 +121,12 @@ func (p *Pipeline) ApplyWrites() error {
 	if open.writes == nil {
 		return nil
 	}
+	checkpoint := p.options.ElapsedClock.NewCheckpoint(p.options.Clock.Now())
+	open.writes.PutElapsedCheckpoint(checkpoint)
 	if open.record != nil {
+		suffix := wire.Encode(&pb.LogRecord{ElapsedCheckpoint: checkpoint.Encode()})
 		for _, payload := range SplitLogRecord(wire.Encode(open.record)) {
-			open.mirrorIndex = p.options.Mirror.Append(open.writes, payload)
+			open.mirrorIndex = p.options.Mirror.Append(open.writes, slices.Concat(payload, suffix))
 		}
 	}
 	err := p.options.Store.Apply(open.writes)

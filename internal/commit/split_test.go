@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -30,7 +32,7 @@ func TestOversizedLogRecordIsMirroredInParts(t *testing.T) {
 	}
 	defer opened.Close()
 	recorder := &recordingMirror{}
-	pipeline := New(Options{Store: opened, Mirror: recorder})
+	pipeline := New(Options{Store: opened, Mirror: recorder, Clock: clock.System{}, ElapsedClock: elapsed.NewSource(elapsed.Boot{}).StartClock(elapsed.Checkpoint{}, clock.Epoch)})
 	pipeline.GetWrites()
 	expected := pipeline.GetLogRecord(0)
 	const keySize = 1000
@@ -46,6 +48,10 @@ func TestOversizedLogRecordIsMirroredInParts(t *testing.T) {
 		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(payload, merged); err != nil || len(payload) > mirror.MaxPayloadSize {
 			t.Errorf("payload %d has %d bytes and the error %v, expected a record of at most %d", index, len(payload), err, mirror.MaxPayloadSize)
 		}
+		if merged.ElapsedCheckpoint == nil {
+			t.Errorf("payload %d has no checkpoint", index)
+		}
+		merged.ElapsedCheckpoint = nil
 	}
 	if !proto.Equal(merged, expected) || pipeline.GetMirrorIndex() != uint64(len(recorder.payloads)) {
 		t.Errorf("%d payloads with %d expiries end at index %d, expected the whole record", len(recorder.payloads), len(merged.Expiries), pipeline.GetMirrorIndex())

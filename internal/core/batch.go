@@ -13,7 +13,8 @@ import (
 
 func (e *Engine) newPipeline() *commit.Pipeline {
 	return commit.New(commit.Options{
-		Store: e.options.Store, Mirror: e.options.Mirror, Clock: e.options.Clock, ObserveDuration: e.options.Metrics.commitDuration.Observe,
+		Store: e.options.Store, Mirror: e.options.Mirror, Clock: e.options.Clock, ElapsedClock: e.elapsedClock,
+		ObserveDuration: e.options.Metrics.commitDuration.Observe,
 		Seal: func() (sealed *commit.Batch, err error) {
 			err = e.submit(&task{lane: commitLane, change: func() error {
 				e.seal()

@@ -39,6 +39,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -101,8 +102,10 @@ type Options struct {
 	GraphTuning *graph.Tuning
 	Limits      Limits
 	Clock       clock.Clock
-	Logger      *slog.Logger
-	Metrics     *Metrics
+	// ElapsedClock continues from the checkpoint of Store.
+	ElapsedClock *elapsed.Clock
+	Logger       *slog.Logger
+	Metrics      *Metrics
 }
 
 // Engine is one run of a server. Its exported methods are safe for concurrent use.
@@ -112,8 +115,9 @@ type Engine struct {
 	options Options
 	lanes   [laneCount]chan *task
 	// stopped is closed when the event loop has ended, and err is then constant.
-	stopped  chan struct{}
-	pipeline *commit.Pipeline
+	stopped      chan struct{}
+	pipeline     *commit.Pipeline
+	elapsedClock *elapsed.Clock
 	// stagingLock is a semaphore for the store's staged decisions.
 	stagingLock chan struct{}
 
@@ -158,6 +162,8 @@ type Engine struct {
 
 	outageWait   outageWait
 	nextUnloadAt clock.Time
+	// checkpointsRequestedAt is the time of requestCheckpoints, or zero.
+	checkpointsRequestedAt, nextCheckpointAt clock.Time
 	// retainedRoomCount is the rooms that the last unloading during the replay has left.
 	retainedRoomCount int
 }
@@ -173,6 +179,7 @@ func NewIncarnation() (incarnation event.Incarnation) {
 func New(options Options) (*Engine, error) {
 	e := &Engine{
 		options:      options,
+		elapsedClock: options.ElapsedClock,
 		stopped:      make(chan struct{}),
 		stagingLock:  make(chan struct{}, 1),
 		now:          options.Clock.Now(),
@@ -191,6 +198,7 @@ func New(options Options) (*Engine, error) {
 
 		suspendedWriteCounts: make(map[string]int),
 	}
+	e.nextCheckpointAt = e.now.Add(maxCheckpointInterval)
 	e.pipeline = e.newPipeline()
 	e.graphs = e.newGraphPool()
 	e.calls = call.New(call.Options{
@@ -324,6 +332,7 @@ func (e *Engine) stop(cause error) {
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
 	e.refreshRoomVersions()
+	e.storeDueCheckpoint()
 	e.replication.Tick()
 	e.advanceResync()
 	e.executeEffects()

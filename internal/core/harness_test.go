@@ -29,6 +29,7 @@ import (
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
@@ -63,6 +64,8 @@ type testServer struct {
 	key        ed25519.PrivateKey
 	disk       *vfs.MemFS
 	limits     Limits
+	// bootID identifies the boot of the server's machine, whose uptime is the server's clock.
+	bootID uint64
 	// retentionPeriod is nil unless the server runs a retention.Worker.
 	retentionPeriod *time.Duration
 	// hasPeerClock makes a peer state the federation's time to that worker.
@@ -148,14 +151,16 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 	opened := must(store.Open(store.Options{Directory: "/data", FS: s.disk}))
 	s.tuning = newTestTuning()
 	s.tuning.Throttle = s.throttleJob
+	engineClock := cmp.Or[clock.Clock](s.clock, f.clock)
 	s.engine = must(New(Options{
-		GraphTuning: s.tuning,
-		ServerName:  s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
+		ElapsedClock: elapsed.NewSource(elapsed.Boot{ID: s.bootID}).StartClock(must(opened.ReadElapsedCheckpoint()), engineClock.Now()),
+		GraphTuning:  s.tuning,
+		ServerName:   s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
 		Mirror:        absentMirror{s}, InheritedLeases: s.inheritedLeases,
 		GetRoomSupport: f.getRoomSupport,
 		RequireLink:    func(string) func() { return func() {} },
-		Limits:         s.limits, Clock: cmp.Or[clock.Clock](s.clock, f.clock), Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		Limits:         s.limits, Clock: engineClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 	}))
 	packets := budget.New(budget.Options{Clock: f.clock})
 	s.edge = connectEdge(s.engine, packets, f.clock)
@@ -217,6 +222,12 @@ func (s *testServer) crash() {
 	s.stop()
 	s.disk, s.stop = survivor, nil
 	s.jobs.blocked.Clear()
+}
+
+// reboot is crash, after which the elapsed clock does not count the downtime.
+func (s *testServer) reboot() {
+	s.crash()
+	s.bootID++
 }
 
 func (s *testServer) copyDisk() *vfs.MemFS { return s.disk.CrashClone(vfs.CrashCloneCfg{}) }

@@ -20,6 +20,7 @@ import (
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -80,7 +81,8 @@ func loadEngine(opened *store.Store, tuning *graph.Tuning) *Engine {
 	runtimeClock := clock.NewRuntime()
 	holder := directory.NewHolder(must(directory.Create(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))), nil)
 	return must(New(Options{
-		ServerName: "a", Directory: holder, Store: opened, GraphTuning: tuning, Mirror: absentMirror{},
+		ElapsedClock: elapsed.NewSource(elapsed.Boot{}).StartClock(elapsed.Checkpoint{}, runtimeClock.Now()),
+		ServerName:   "a", Directory: holder, Store: opened, GraphTuning: tuning, Mirror: absentMirror{},
 		Limits: testLimits, Clock: runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 		GetRoomSupport: func(string) federation.RoomSupport { return federation.SupportFull },
 		RequireLink:    func(string) func() { return func() {} },

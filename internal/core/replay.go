@@ -2,7 +2,6 @@ package core
 
 import (
 	"context"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,14 +19,14 @@ type replayedRecord struct {
 
 // Replay applies records of this server's log from a mirror, in order. It is idempotent.
 func (e *Engine) Replay(payloads ...[]byte) error {
+	records, err := e.decodeRecords(payloads)
+	if err != nil {
+		return err
+	}
 	var group []replayedRecord
 	groupSize := 0
-	for index, payload := range payloads {
-		record, err := decodeRecord(payload)
-		if err != nil {
-			return fmt.Errorf("decode log record: %w", err)
-		}
-		group, groupSize = append(group, record), groupSize+len(payload)
+	for index, record := range records {
+		group, groupSize = append(group, record), groupSize+len(payloads[index])
 		if groupSize >= replayGroupSize || index == len(payloads)-1 {
 			if err := e.replayGroup(group); err != nil {
 				return err
@@ -41,12 +40,11 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 // Recommit replays records that only another node of this server has, and appends them to the log. It returns when
 // they are durable.
 func (e *Engine) Recommit(ctx context.Context, payloads [][]byte) error {
-	records := make([]replayedRecord, len(payloads))
-	for index, payload := range payloads {
-		var err error
-		if records[index], err = decodeRecord(payload); err != nil {
-			return fmt.Errorf("decode log record: %w", err)
-		}
+	records, err := e.decodeRecords(payloads)
+	if err != nil {
+		return err
+	}
+	for index := range records {
 		records[index].ProtoReflect().SetUnknown(nil) // The end of a snapshot is valid only in its own segment.
 	}
 	return e.await(ctx, func() error {

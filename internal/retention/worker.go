@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -348,10 +349,21 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 	record.Expiries = slices.DeleteFunc(record.Expiries, func(expiry *pb.Expiry) bool {
 		stored, readError := f.store.FindExpiry(expiry.DeviceKey)
 		err = errors.Join(err, readError)
-		return !proto.Equal(stored, expiry)
+		return stored == nil || !isEqualWithoutReadings(stored, expiry)
 	})
 	if err != nil {
 		return nil, err
 	}
+	if proto.Equal(record, &pb.LogRecord{ElapsedCheckpoint: record.ElapsedCheckpoint}) {
+		record.ElapsedCheckpoint = nil
+	}
 	return proto.Marshal(record)
+}
+
+// isEqualWithoutReadings ignores the readings of the elapsed clock, which a replay converts.
+func isEqualWithoutReadings(stored, logged proto.Message) bool {
+	stored, logged = proto.Clone(stored), proto.Clone(logged)
+	commit.ConvertReadings(stored, func(elapsed.Time) elapsed.Time { return 0 })
+	commit.ConvertReadings(logged, func(elapsed.Time) elapsed.Time { return 0 })
+	return proto.Equal(stored, logged)
 }

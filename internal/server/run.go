@@ -26,6 +26,7 @@ import (
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -35,9 +36,10 @@ const maxFirstSealDelay = 400 * time.Millisecond
 
 // run is one incarnation of the server. It implements federation.Handler by lane.
 type run struct {
-	store  *store.Store
-	engine *core.Engine
-	mirror *mirror.Mirror
+	store        *store.Store
+	engine       *core.Engine
+	mirror       *mirror.Mirror
+	elapsedClock *elapsed.Clock
 	// loaded is closed once engine and handleKeys are set, or the load has failed.
 	loaded chan struct{}
 	// leadership is nil for a server of one node.
@@ -129,6 +131,9 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		if err := r.store.RestoreNodeCopy(); err != nil {
 			return startError{error: err}
 		}
+	}
+	if err := s.prepareStore(r); err != nil {
+		return startError{error: err}
 	}
 	incarnation := core.NewIncarnation()
 	if err := s.createNetwork(r, incarnation); err != nil {
@@ -275,6 +280,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		MajorityStartedAt: majorityStartedAt,
 		GetSigningKey:     s.getSigningKey,
 		Directory:         s.Directory,
+		ElapsedClock:      r.elapsedClock,
 		Store:             r.store,
 		Mirror:            r.mirror,
 		GetLogDepth:       r.mirror.GetDepth,

@@ -9,6 +9,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -38,6 +39,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/admission"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -57,6 +59,8 @@ type Options struct {
 	Logger       *slog.Logger
 
 	Clock clock.Clock
+	// Boot relates Clock to the machine's uptime. With a Clock and without a Boot, the elapsed clock counts no downtime.
+	Boot elapsed.Boot
 	// FS holds the store.
 	FS     vfs.FS
 	Listen func(address string) (net.Listener, error)
@@ -72,11 +76,12 @@ type Options struct {
 // server is the part that outlives runs.
 type server struct {
 	Options
-	secrets    atomic.Pointer[config.Secrets]
-	signingKey atomic.Pointer[ed25519.PrivateKey]
-	edge       *edge.Edge
-	gateway    *gateway.Gateway
-	health     healthState
+	secrets       atomic.Pointer[config.Secrets]
+	signingKey    atomic.Pointer[ed25519.PrivateKey]
+	edge          *edge.Edge
+	gateway       *gateway.Gateway
+	health        healthState
+	elapsedSource *elapsed.Source
 	// nodes is nil for a server of one node.
 	nodes *nodeState
 
@@ -209,8 +214,9 @@ func (s *server) applyDefaults() error {
 		s.Logger = slog.New(slog.DiscardHandler)
 	}
 	if s.Clock == nil {
-		s.Clock = newSystemClock(s.Config.Debug)
+		s.Clock, s.Boot = newSystemClock(s.Config.Debug), elapsed.ReadBoot()
 	}
+	s.elapsedSource = elapsed.NewSource(cmp.Or(s.Boot, elapsed.NewUnknownBoot()))
 	if s.Listen == nil {
 		s.Listen = tcp.Listen
 	}

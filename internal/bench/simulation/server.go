@@ -16,6 +16,8 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/server"
 	"github.com/rollcall/rollcall/internal/store"
 )
@@ -44,6 +46,9 @@ type Server struct {
 	copies     map[int]*vfs.MemFS
 	disk       diskConditions
 	wallOffset time.Duration
+	// bootID and bootedAt describe the machine's boot. bootID is zero after a power loss.
+	bootID   uint64
+	bootedAt time.Time
 	// mirrorQuota is server.Options.MirrorQuota of each later process.
 	mirrorQuota uint64
 	// isOutOfPorts fails the server's dials. Its open connections and its listeners still work.
@@ -116,7 +121,11 @@ func (s *Server) Start() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	termination, terminate := context.WithCancel(context.Background())
 	started := &process{ctx: ctx, cancel: cancel, terminate: terminate, exited: make(chan struct{}), clock: f.newClock(s.host, s.wallOffset)}
+	if s.bootID == 0 {
+		s.bootID, s.bootedAt = elapsed.NewUnknownBoot().ID, time.Now()
+	}
 	options := server.Options{
+		Boot:        elapsed.Boot{ID: s.bootID, UptimeAtEpoch: time.Since(s.bootedAt) - started.clock.Now().Sub(clock.Epoch)},
 		Config:      s.identity.Config,
 		Secrets:     s.identity.Secrets,
 		Logger:      s.logger,
@@ -182,8 +191,11 @@ func (s *Server) Kill() error {
 	return nil
 }
 
-// CutPower stops the machine. Peers get no reset, and unsynced writes are lost.
-func (s *Server) CutPower() { s.stop("power loss", s.host.PowerOff, cloneSynced) }
+// CutPower stops the machine. Peers get no reset, unsynced writes are lost, and the next start is a new boot.
+func (s *Server) CutPower() {
+	s.stop("power loss", s.host.PowerOff, cloneSynced)
+	s.bootID = 0
+}
 
 // Crash kills the process. Its connections are reset, and all its writes survive.
 func (s *Server) Crash() { s.stop("crash", s.host.Crash, cloneWritten) }

@@ -58,6 +58,9 @@ func (System) Sleep(ctx context.Context, duration time.Duration) error {
 // startUptime keeps readings small, so that they encode in few bytes and hide the host's uptime.
 var startUptime = readUptime()
 
+// GetUptimeAtEpoch returns the host's uptime at which System reads Epoch.
+func GetUptimeAtEpoch() time.Duration { return startUptime }
+
 // Runtime is a Clock on the Go runtime's time, which is virtual inside testing/synctest.
 type Runtime struct {
 	System

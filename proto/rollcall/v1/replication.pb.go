@@ -2004,8 +2004,10 @@ type LogRecord struct {
 	FetchMarkers   []*FetchMarker    `protobuf:"bytes,12,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
 	WriteValues    []*WriteValue     `protobuf:"bytes,13,rep,name=write_values,json=writeValues,proto3" json:"write_values,omitempty"`
 	ReadableRanges []*ReadableRange  `protobuf:"bytes,20,rep,name=readable_ranges,json=readableRanges,proto3" json:"readable_ranges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The checkpoint of the elapsed clock. A replay converts each field whose name ends with `elapsed_us`, at any depth.
+	ElapsedCheckpoint []byte `protobuf:"bytes,30,opt,name=elapsed_checkpoint,json=elapsedCheckpoint,proto3" json:"elapsed_checkpoint,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -2104,6 +2106,13 @@ func (x *LogRecord) GetWriteValues() []*WriteValue {
 func (x *LogRecord) GetReadableRanges() []*ReadableRange {
 	if x != nil {
 		return x.ReadableRanges
+	}
+	return nil
+}
+
+func (x *LogRecord) GetElapsedCheckpoint() []byte {
+	if x != nil {
+		return x.ElapsedCheckpoint
 	}
 	return nil
 }
@@ -3152,7 +3161,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xcb\x04\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xfa\x04\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
@@ -3166,7 +3175,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasures\x12=\n" +
 	"\rfetch_markers\x18\f \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\x12:\n" +
 	"\fwrite_values\x18\r \x03(\v2\x17.rollcall.v1.WriteValueR\vwriteValues\x12C\n" +
-	"\x0freadable_ranges\x18\x14 \x03(\v2\x1a.rollcall.v1.ReadableRangeR\x0ereadableRangesJ\x06\b\xe8\a\x10\xe9\a\":\n" +
+	"\x0freadable_ranges\x18\x14 \x03(\v2\x1a.rollcall.v1.ReadableRangeR\x0ereadableRanges\x12-\n" +
+	"\x12elapsed_checkpoint\x18\x1e \x01(\fR\x11elapsedCheckpointJ\x06\b\xe8\a\x10\xe9\a\":\n" +
 	"\n" +
 	"WriteValue\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +

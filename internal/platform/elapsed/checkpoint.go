@@ -1,0 +1,39 @@
+package elapsed
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+)
+
+// checkpointSize is the length of an encoded Checkpoint.
+const checkpointSize = 24
+
+// Checkpoint is a reading with the boot and the uptime at which it was taken. The zero Checkpoint is that of a store
+// without readings.
+type Checkpoint struct {
+	reading Time
+	bootID  uint64
+	uptime  time.Duration
+}
+
+// Encode returns the stored form of c.
+func (c Checkpoint) Encode() []byte {
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, checkpointSize), uint64(c.reading))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, c.bootID), uint64(c.uptime))
+}
+
+// DecodeCheckpoint is the inverse of Encode. An empty input is the zero Checkpoint.
+func DecodeCheckpoint(encoded []byte) (Checkpoint, error) {
+	if len(encoded) == 0 {
+		return Checkpoint{}, nil
+	}
+	if len(encoded) != checkpointSize {
+		return Checkpoint{}, fmt.Errorf("the checkpoint of the elapsed clock has %d bytes, expected %d", len(encoded), checkpointSize)
+	}
+	return Checkpoint{
+		reading: Time(binary.BigEndian.Uint64(encoded)),
+		bootID:  binary.BigEndian.Uint64(encoded[8:]),
+		uptime:  time.Duration(binary.BigEndian.Uint64(encoded[16:])),
+	}, nil
+}

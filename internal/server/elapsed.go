@@ -1,0 +1,27 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// checkpointPollInterval bounds the time that the elapsed clock misses in a failover.
+const checkpointPollInterval = 100 * time.Millisecond
+
+// prepareStore sets r.elapsedClock.
+func (s *server) prepareStore(r *run) error {
+	stored, err := r.store.ReadElapsedCheckpoint()
+	r.elapsedClock = s.elapsedSource.StartClock(stored, s.Clock.Now())
+	return err
+}
+
+// observeCheckpoints measures the time since the leader's last checkpoint until ctx ends.
+func (s *server) observeCheckpoints(ctx context.Context, opened *store.Store) {
+	for s.Clock.Sleep(ctx, checkpointPollInterval) == nil {
+		if stored, err := opened.ReadElapsedCheckpoint(); err == nil { // A read error fails the store.
+			s.elapsedSource.Observe(stored, s.Clock.Now())
+		}
+	}
+}
