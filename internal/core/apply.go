@@ -37,7 +37,7 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	return e.signAsNextEvent(r, body)
 }
 
-// signAsNextEvent is signEvent for a body that has its dates. A call event keeps any control parents that it has.
+// signAsNextEvent is signEvent for a body that has its dates.
 func (e *Engine) signAsNextEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = e.options.ServerName, e.options.Incarnation[:], 1
 	if r != nil {
@@ -81,9 +81,6 @@ func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 		}
 		return r.convertGraphError(r.control.Prepare(body))
 	}
-	if len(body.ControlParents) > 0 {
-		return nil
-	}
 	for _, head := range r.getState().GetHeads() {
 		body.ControlParents = append(body.ControlParents, head[:])
 	}
@@ -92,6 +89,9 @@ func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 
 // commitEvent authorises, signs and applies an event of a local user, and queues it for the peers.
 func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
+	if err := e.upgradeBeforeEvent(r, body); err != nil {
+		return nil, err
+	}
 	signed, err := e.signEvent(r, body)
 	if err == nil && signed.Stream.Class == event.ClassControl {
 		err = r.control.CheckLocalEvent(signed)
@@ -153,21 +153,16 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 	if input.IsCheckpoint {
 		source = fromCheckpoint
 	}
-	e.upgradeRoom(r)
 	e.replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
 		isNew := mayStore && e.applyEvent(r, received, source)
-		switch {
-		case !isNew:
-			r.control.ObserveEvent(received)
-		case received.Stream.Origin == e.options.ServerName && received.Stream.Class == event.ClassControl:
-			r.restoreSource = o
-		default:
+		if isNew {
 			e.checkEventDate(r, received, lane != federation.LaneHistory && o.IsBeyondStated(received))
+		} else {
+			r.control.ObserveEvent(received)
 		}
 		return isNew
 	})
 	e.applyGraphUpdate(r)
-	e.repeatRevertedEvents(r)
 }
 
 // isWithinQuota bounds the memory and the graph that one origin can fill. A control event that another origin
@@ -221,7 +216,6 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		e.getWrites().PutLeave(r.hash, applied)
 		r.leaves.addLeave(applied.MembershipID)
-		r.leaveIndexes[applied.Stream.Origin].addEvent(applied)
 		e.calls.RemoveMembership(applied.MembershipID, content.CallLeave.Reason)
 	default:
 		e.observeControlEvent(r, writer, applied, source)

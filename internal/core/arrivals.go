@@ -47,7 +47,7 @@ func (e *Engine) storeExchangeTimes() {
 	}
 	completeAt, rowCount := reference.GetEarliestTime(e.now, e.options.Clock.WallTime()), 0
 	for _, r := range e.rooms {
-		if r.Roster.HasNoLegacyServer || rowCount >= maxExchangeTimeCount {
+		if r.getState().GetVersion() == event.LatestRoomVersion || rowCount >= maxExchangeTimeCount {
 			continue
 		}
 		for _, remote := range r.ListRemoteOrigins() {

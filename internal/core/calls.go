@@ -34,7 +34,6 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		_, err := e.joinRoomAfterOutageWait(e.rooms[effect.Room.ID], effect)
 		e.calls.HandleRoomJoin(effect.Join, err)
 	case *call.Commit:
-		e.rooms[effect.Room.ID].keepUnrecordedJoinParents(effect.Body)
 		committed, err := e.commitEvent(e.rooms[effect.Room.ID], effect.Body)
 		var eventID event.ID
 		if err == nil {
@@ -152,7 +151,6 @@ func (h callHost) CheckLoad() error  { return h.engine.checkLoad() }
 func (h callHost) CheckAccess(userID, deviceID string) error {
 	return h.engine.requestHooks.CheckAccess(userID, deviceID)
 }
-func (h callHost) HasLegacyPeer() bool { return h.engine.replication.HasLegacyPeer() }
 
 func (h callHost) FindRoom(roomID string) (*call.Room, error) {
 	r, err := h.engine.findRoom(roomID)
@@ -266,18 +264,11 @@ func (r roomState) FindControlEvent(id event.ID) (isAttached, hasTakenEffect boo
 
 func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
 	member := r.getState().GetMemberEvent(userID)
-	if member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && member.Reason == repetitionReason {
-		member.ID = r.FindLastJoin(userID) // The user's stay in the room goes on.
-	}
 	return member.Membership, member.ID
 }
 
-func (r roomState) GetRepetitionDelay(id event.ID) time.Duration {
-	return r.getState().GetRepetitionDelay(id)
-}
-
 func (r roomState) FindLastJoin(userID string) event.ID {
-	return r.getState().FindOriginalJoin(userID, repetitionReason)
+	return r.getState().FindLastJoin(userID)
 }
 
 func (r roomState) GetModeration(userID string, id event.MembershipID) pb.LeaveReason {

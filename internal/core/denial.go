@@ -38,8 +38,5 @@ func (r *room) explainRefusedJoin(userID string, err error) error {
 }
 
 func (r *room) authorizeJoin(userID string) error {
-	if err := r.getState().CheckRevertedRestrictions(userID); err != nil {
-		return err
-	}
 	return r.explainRefusedJoin(userID, r.getState().Authorize(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 }

@@ -35,7 +35,6 @@ import (
 	"github.com/rollcall/rollcall/internal/core/resync"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -92,10 +91,8 @@ type Options struct {
 	Preloaded preload.Rooms
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
-	// GetRoomSupport returns what is known of a server, which may be this one. It must not block.
-	GetRoomSupport func(serverName string) federation.RoomSupport
-	// HasOlderNode is nil, or reports whether another node is known to lack event.LatestRoomVersion. It must not block.
-	HasOlderNode func() bool
+	// KeepsVersion2 is set only by tests that need the rooms of release 0.3. The engine then creates version 2 and signs no upgrade.
+	KeepsVersion2 bool
 	// ListMarkDigests returns the keys of EdgeBatch.resume_probes that can stand for a device.
 	ListMarkDigests func(userID, deviceID string) []uint32
 	// GraphTuning is nil outside tests and the simulation.
@@ -144,9 +141,8 @@ type Engine struct {
 	// joiningRooms have a bootstrap that waits for replication.Machine.ConfirmBootstrap.
 	joiningRooms map[*room]struct{}
 
-	replication  *replication.Machine
-	peers        map[string]*peer
-	roomVersions roomVersions
+	replication *replication.Machine
+	peers       map[string]*peer
 
 	calls        *call.Machine
 	edges        map[*call.Edge]*EdgeLink
@@ -331,7 +327,6 @@ func (e *Engine) stop(cause error) {
 
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
-	e.refreshRoomVersions()
 	e.storeDueCheckpoint()
 	e.replication.Tick()
 	e.advanceResync()
@@ -365,7 +360,7 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		e.applyGraphUpdate(r)
 	}
 	isCatchingUp := e.advanceRoomCatchUp(r)
-	isRepeating, isHealing := e.repeatRevertedEvents(r), e.advanceHeal(r)
+	isHealing := e.advanceHeal(r)
 	isEntering, hasOutageWaiters := e.advanceEntryMarker(r), e.advanceOutageWait(r)
-	return e.advanceRosterCatchUp(r) || isEntering || hasOutageWaiters || isCatchingUp || isBehind || isRepeating || isHealing
+	return e.advanceRosterCatchUp(r) || isEntering || hasOutageWaiters || isCatchingUp || isBehind || isHealing
 }

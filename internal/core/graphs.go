@@ -43,7 +43,6 @@ func (r *room) convertGraphError(err error) error {
 func (e *Engine) observeGraph(control *graph.Graph) {
 	r := e.rooms[control.GetRoomID()]
 	e.applyGraphUpdate(r)
-	e.repeatRevertedEvents(r)
 	e.replication.HandleGraphChange(r.Room)
 	e.advanceRoomCatchUp(r)
 	e.resumeWaiting(r.ID)
@@ -69,7 +68,6 @@ func (e *Engine) applyGraphUpdate(r *room) {
 	if update.IsRebuilt {
 		e.resetParticipants(r)
 	}
-	r.Roster.HasNoLegacyServer = r.getState().GetVersion() == event.LatestRoomVersion
 	e.applyStateChanges(r, update.Changes)
 	if len(update.Changes) > 0 || update.IsRelayDue {
 		e.markDirty(r)

@@ -51,8 +51,8 @@ type testFederation struct {
 	authority ed25519.PrivateKey
 	servers   map[string]*testServer
 	links     map[[2]string]*testLink
-	// roomSupports has the federation.RoomSupport of each server whose support is not full.
-	roomSupports sync.Map
+	// keepsVersion2 is the option of that name.
+	keepsVersion2 bool
 }
 
 type testServer struct {
@@ -109,13 +109,6 @@ func runFederation(t *testing.T, names []string, test func(*testFederation)) {
 	})
 }
 
-func (f *testFederation) getRoomSupport(serverName string) federation.RoomSupport {
-	if support, isSet := f.roomSupports.Load(serverName); isSet {
-		return support.(federation.RoomSupport)
-	}
-	return federation.SupportFull
-}
-
 func must[Value any](value Value, err error) Value {
 	if err != nil {
 		panic(err)
@@ -158,9 +151,9 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		ServerName:   s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
 		GetSigningKey: func() ed25519.PrivateKey { return s.key },
 		Mirror:        absentMirror{s}, InheritedLeases: s.inheritedLeases,
-		GetRoomSupport: f.getRoomSupport,
-		RequireLink:    func(string) func() { return func() {} },
-		Limits:         s.limits, Clock: engineClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		KeepsVersion2: f.keepsVersion2,
+		RequireLink:   func(string) func() { return func() {} },
+		Limits:        s.limits, Clock: engineClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 	}))
 	packets := budget.New(budget.Options{Clock: f.clock})
 	s.edge = connectEdge(s.engine, packets, f.clock)

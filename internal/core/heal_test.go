@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -49,21 +48,20 @@ func TestReversedRestrictionEndsNoDeviceDuringAHeal(t *testing.T) {
 		return func(a *testServer, roomID string) { a.applyMemberAction("owner", roomID, "@guest:b", action) }
 	}
 	for name, scenario := range map[string]struct {
-		support                    federation.RoomSupport
 		prepare, restrict, reverse func(*testServer, string)
 		// needsInvite makes bob invite the guest during the cut.
 		needsInvite bool
 	}{
-		"lock":     {federation.SupportFull, setLevel(50), setJoinRule(pb.JoinRule_JOIN_RULE_INVITE), setJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC), false},
-		"kick":     {federation.SupportFull, applyAction(requests.ActionInvite), applyAction(requests.ActionLeave), applyAction(requests.ActionInvite), false},
-		"ban":      {federation.SupportNone, setLevel(50), applyAction(requests.ActionBan), applyAction(requests.ActionUnban), false},
-		"demotion": {federation.SupportFull, setJoinRule(pb.JoinRule_JOIN_RULE_INVITE), setLevel(-1), setLevel(50), true},
+		"lock":     {setLevel(50), setJoinRule(pb.JoinRule_JOIN_RULE_INVITE), setJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC), false},
+		"kick":     {applyAction(requests.ActionInvite), applyAction(requests.ActionLeave), applyAction(requests.ActionInvite), false},
+		"ban":      {setLevel(50), applyAction(requests.ActionBan), applyAction(requests.ActionUnban), false},
+		"demotion": {setJoinRule(pb.JoinRule_JOIN_RULE_INVITE), setLevel(-1), setLevel(50), true},
 	} {
 		for _, isStalled := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, stalled %t", name, isStalled), func(t *testing.T) {
 				runFederation(t, abc, func(f *testFederation) {
 					a, b := f.servers["a"], f.servers["b"]
-					roomID := f.startModeratedRoom(scenario.support)
+					roomID := f.startModeratedRoom()
 					scenario.prepare(a, roomID)
 					bob := b.join("bob", roomID)
 					time.Sleep(time.Second)
@@ -105,7 +103,7 @@ func TestReversedRestrictionEndsNoDeviceDuringAHeal(t *testing.T) {
 func TestJoinDuringAHealWaitsForAnUnlock(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-		roomID := f.startModeratedRoom(federation.SupportFull)
+		roomID := f.startModeratedRoom()
 		f.stallLinks(2 * backlogDuration)
 		must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
 		f.sendInvites(roomID)
@@ -128,7 +126,7 @@ func TestRestrictionThatStandsEndsADeviceDuringAnEndlessHeal(t *testing.T) {
 			runFederation(t, abc, func(f *testFederation) {
 				const delay = 4 * time.Second
 				a, b := f.servers["a"], f.servers["b"]
-				roomID := f.startModeratedRoom(federation.SupportFull)
+				roomID := f.startModeratedRoom()
 				bob := b.join("bob", roomID)
 				f.stallLinks(delay) // No renewal of a is ever recent again.
 				guest := b.join("guest", roomID)

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rollcall/rollcall/internal/directory"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -88,9 +87,8 @@ func startStandaloneEngine(b *testing.B) *Engine {
 		ServerName: "a", Incarnation: NewIncarnation(), StartedAt: runtimeClock.Now(), Directory: directory.NewHolder(servers, nil), Store: opened, Mirror: absentMirror{},
 		Limits: Limits{MaxCallSize: 1000, MaxDeviceCount: 1 << 20, MaxDevicesPerUser: 8, MaxRoomsPerUser: 8},
 		Clock:  runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
-		GetSigningKey:  func() ed25519.PrivateKey { return key },
-		GetRoomSupport: func(string) federation.RoomSupport { return federation.SupportFull },
-		RequireLink:    func(string) func() { return func() {} },
+		GetSigningKey: func() ed25519.PrivateKey { return key },
+		RequireLink:   func(string) func() { return func() {} },
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)

@@ -6,33 +6,30 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // R7: a revoked kick or ban stays revoked when its sender is promoted again.
 func TestRevokedExclusionEndsNoRejoin(t *testing.T) {
-	for _, support := range []federation.RoomSupport{federation.SupportFull, federation.SupportNone} {
-		for _, action := range []requests.MemberAction{requests.ActionLeave, requests.ActionBan} {
-			t.Run(fmt.Sprint("support ", support, ", action ", action), func(t *testing.T) {
-				runFederation(t, abc, func(f *testFederation) {
-					a, b, roomID := f.servers["a"], f.servers["b"], f.startModeratedRoom(support)
-					device := a.join("u", roomID)
-					time.Sleep(time.Second)
-					b.isolate()
-					must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@bob:b", 0))
-					b.applyMemberAction("bob", roomID, "@u:a", action)
-					device.expireLease()
-					device.rejoinAfterEnd()
-					f.connect("a", "b")
-					time.Sleep(10 * time.Second)
-					must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@bob:b", 50))
-					a.applyMemberAction("owner", roomID, "@anna:a", requests.ActionLeave)
-					time.Sleep(10 * time.Second)
-					f.expectRoster(roomID, abc[:2], "@u:a")
-				})
+	for _, action := range []requests.MemberAction{requests.ActionLeave, requests.ActionBan} {
+		t.Run(fmt.Sprint("action ", action), func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				a, b, roomID := f.servers["a"], f.servers["b"], f.startModeratedRoom()
+				device := a.join("u", roomID)
+				time.Sleep(time.Second)
+				b.isolate()
+				must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@bob:b", 0))
+				b.applyMemberAction("bob", roomID, "@u:a", action)
+				device.expireLease()
+				device.rejoinAfterEnd()
+				f.connect("a", "b")
+				time.Sleep(10 * time.Second)
+				must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@bob:b", 50))
+				a.applyMemberAction("owner", roomID, "@anna:a", requests.ActionLeave)
+				time.Sleep(10 * time.Second)
+				f.expectRoster(roomID, abc[:2], "@u:a")
 			})
-		}
+		})
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/call"
-	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -100,32 +98,6 @@ func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
 					f.expectRoster(roomID, abc[:2], "@u:b")
 				}
 			})
-		})
-	}
-}
-
-// expectNamedRemoval fails unless a removal names the membership of d. Version 0.2 obeys no other removal of one device.
-func (d *testDevice) expectNamedRemoval(expected pb.LeaveReason) {
-	id := event.ComputeMembershipID(d.roomID, d.userID, "phone", d.publicKey)
-	actual := inspectRoom(d.server, d.roomID, func(r *room) pb.LeaveReason { return roomState{r}.GetModeration(d.userID, id) })
-	if actual != expected {
-		d.server.federation.t.Errorf("version 0.2 finds the reason %v for the expired membership, expected %v", actual, expected)
-	}
-}
-
-func TestRemovalNamesAnExpiredMembershipForVersion02(t *testing.T) {
-	for deviceID, expected := range map[string]pb.LeaveReason{"phone": pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, "phon": pb.LeaveReason_LEAVE_REASON_UNSPECIFIED} {
-		runFederation(t, abc[:2], func(f *testFederation) {
-			f.roomSupports.Store("b", federation.SupportNone)
-			a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
-			for range 2 {
-				device := b.join("u", roomID)
-				device.expireLease()
-				device.expectNamedRemoval(pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
-				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", deviceID))
-				time.Sleep(time.Second)
-				device.expectNamedRemoval(expected)
-			}
 		})
 	}
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -84,8 +83,7 @@ func loadEngine(opened *store.Store, tuning *graph.Tuning) *Engine {
 		ElapsedClock: elapsed.NewSource(elapsed.Boot{}).StartClock(elapsed.Checkpoint{}, runtimeClock.Now()),
 		ServerName:   "a", Directory: holder, Store: opened, GraphTuning: tuning, Mirror: absentMirror{},
 		Limits: testLimits, Clock: runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
-		GetRoomSupport: func(string) federation.RoomSupport { return federation.SupportFull },
-		RequireLink:    func(string) func() { return func() {} },
+		RequireLink: func(string) func() { return func() {} },
 	}))
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -16,7 +15,7 @@ import (
 // has reached b, and the unlock follows the lock by lockDuration.
 func (f *testFederation) startReversedLockBacklog(lockDuration time.Duration) (roomID string, guest *testDevice) {
 	a, b := f.servers["a"], f.servers["b"]
-	roomID = f.startModeratedRoom(federation.SupportFull)
+	roomID = f.startModeratedRoom()
 	b.join("bob", roomID)
 	time.Sleep(time.Second)
 	f.stallLinks(lockDuration + 2*time.Second)

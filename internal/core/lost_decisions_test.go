@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -18,7 +17,7 @@ func TestRevokedEndOfACallForbidsNoLaterRejoin(t *testing.T) {
 			t.Run(fmt.Sprintf("earlier end %t, later end %t", hasEarlierEnd, hasLaterEnd), func(t *testing.T) {
 				runFederation(t, abc, func(f *testFederation) {
 					a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-					roomID := f.startModeratedRoom(federation.SupportFull)
+					roomID := f.startModeratedRoom()
 					if hasEarlierEnd {
 						must(b.engine.RemoveFromCall(ctx, roomID, "@bob:b", "", ""))
 						time.Sleep(time.Second)
@@ -58,7 +57,7 @@ func TestDelayedJoinUndoesNoKickThatLostWithItsInvite(t *testing.T) {
 		t.Run(fmt.Sprint("isRevoked=", isRevoked), func(t *testing.T) {
 			runFederation(t, abc, func(f *testFederation) {
 				a, b := f.servers["a"], f.servers["b"]
-				roomID := f.startModeratedRoom(federation.SupportFull)
+				roomID := f.startModeratedRoom()
 				must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@bob:b", 60))
 				a.applyMemberAction("anna", roomID, "@guest:b", requests.ActionInvite)
 				time.Sleep(time.Second)
@@ -94,7 +93,7 @@ func TestDelayedJoinUndoesNoKickThatLostWithItsInvite(t *testing.T) {
 func TestRemovalAfterARevokedOneForbidsARejoin(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-		roomID := f.startModeratedRoom(federation.SupportFull)
+		roomID := f.startModeratedRoom()
 		b.join("guest", roomID)
 		time.Sleep(time.Second)
 		b.isolate()

@@ -71,7 +71,7 @@ func (e *Engine) joinRoomAfterOutageWait(r *room, join call.JoinRoom) (*event.Ev
 			return nil, err
 		}
 	}
-	return e.joinRoom(r, join.UserID, join.IsRejoin, join.ContinuedParents...)
+	return e.joinRoom(r, join.UserID)
 }
 
 // advanceOutageWait reports whether requests or joins of the room still wait.

@@ -64,7 +64,6 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		if reporter, isReporter := link.(federation.WallOffsetReporter); isReporter && reporter.GetWallOffset() != 0 {
 			p.wallTime = e.options.Clock.WallTime().Add(reporter.GetWallOffset())
 		}
-		e.refreshRoomVersions()
 		e.replication.HandleLinkUp(p.Peer)
 		e.erasures.RepeatRequests(p.Peer)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.

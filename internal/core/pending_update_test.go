@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // The SDKs repeat an Update after UNAVAILABLE, also for the membership of an automatic rejoin.
 func TestUpdateDuringAProvisionalRemovalIsRetryable(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		a, b, roomID := f.servers["a"], f.servers["b"], f.startModeratedRoom(federation.SupportFull)
+		a, b, roomID := f.servers["a"], f.servers["b"], f.startModeratedRoom()
 		a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionInvite)
 		b.join("bob", roomID)
 		time.Sleep(time.Second)

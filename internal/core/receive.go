@@ -118,14 +118,10 @@ func (e *Engine) applyOrEnqueue(from *sender, input inbound.Input) {
 
 // applyRoomInput is given nil for an unknown room. Events and proofs are signed; all else holds only on the link that carried it.
 func (e *Engine) applyRoomInput(from *sender, r *room, input inbound.Input) {
-	if e.refuseWithheldRoom(from.Peer, r, input) {
-		return
-	}
 	isLinked := from.peer.link == from.link
 	switch body := input.Body.(type) {
 	case inbound.Events:
 		if r != nil {
-			body.Events = e.omitEventsForOlderNodes(r, body.Events)
 			source := e.ensureOrigin(r, from.Name)
 			e.observeBacklog(r, source, body.Events)
 			e.applyPeerEvents(r, source, body, from.lane)

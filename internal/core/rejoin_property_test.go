@@ -12,7 +12,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -42,9 +41,6 @@ func TestRandomSchedulesKeepTheRejoinInvariant(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			runFederation(t, abc, func(f *testFederation) {
-				if seed%4 == 3 {
-					f.roomSupports.Store("c", federation.SupportNone)
-				}
 				s := &rejoinSchedule{testFederation: f, random: mathrand.New(mathrand.NewPCG(seed, 0)), home: f.servers["b"], roomID: f.shareRoom(abc...)}
 				must(0, s.home.joinRoom("other", s.roomID))
 				must(f.servers["a"].engine.SetPowerLevel(f.t.Context(), s.roomID, "@owner:a", "@u:c", 50))

@@ -10,26 +10,8 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/federation"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-// Server b writes its events as release 0.2 does, and repeats none.
-func TestLockOfAnEarlierReleaseSurvivesAFork(t *testing.T) {
-	runFederation(t, abc, func(f *testFederation) {
-		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-		roomID := f.startModeratedRoom(federation.SupportNone)
-		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@bob:b", 100))
-		time.Sleep(time.Second)
-		lock := &pb.Event{Sender: "@bob:b", Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}}}
-		signed := b.newForger(roomID).signEvent(lock, b.listHeads(roomID)...)
-		f.muteServer("b")
-		must(a.engine.SetRoomName(ctx, roomID, "@owner:a", "concurrent"))
-		must(0, f.injectEvents("b", "a", roomID, signed))
-		time.Sleep(10 * time.Second)
-		f.expectJoinRule(roomID, abc[:1], pb.JoinRule_JOIN_RULE_INVITE)
-	})
-}
 
 // Server m shows b a demotion of the moderator, which the creator's demotion of @u:m revokes. That event and the ban
 // have a parent of m that b lacks. blockFetches stands for the minutes for which m can delay it.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -14,7 +13,7 @@ import (
 // a lease of @guest:b expires and laterCount times after it. It returns that device once the removals are revoked.
 func (f *testFederation) expireAfterRevokedRemovals(targetID string, earlierCount, laterCount int) *testDevice {
 	a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
-	roomID := f.startModeratedRoom(federation.SupportFull)
+	roomID := f.startModeratedRoom()
 	b.isolate()
 	must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@bob:b", 0))
 	removeTarget := func(removalCount int) {

@@ -26,8 +26,6 @@ type room struct {
 	hash    store.RoomHash
 	control *graph.Graph
 	leaves  leaveFilter
-	// leaveIndexes is keyed by server name.
-	leaveIndexes map[string]*leaveIndex
 
 	// catchUp is nil unless a load or a replay may have left a ban unapplied.
 	catchUp *roomCatchUp
@@ -52,11 +50,7 @@ type room struct {
 	isPublished bool
 	// hasFailedUpgrade is set if this server cannot write an upgrade, for example for lack of quota.
 	hasFailedUpgrade bool
-	// restoreSource is a peer that has returned or offered a lost control event of this server, until no further one is expected.
-	restoreSource *replication.Origin
-	// contendedAt is the start of the wait for another server's repetition, or zero.
-	contendedAt clock.Time
-	usedAt      clock.Time
+	usedAt           clock.Time
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {
@@ -113,7 +107,6 @@ func (e *Engine) markTimed(r *room) { e.timedRooms[r] = struct{}{} }
 
 func (e *Engine) unloadIdleRooms() {
 	for _, r := range e.rooms {
-		r.expireLeaveIndexes()
 		if e.isIdle(r) {
 			e.unloadRoom(r)
 		}

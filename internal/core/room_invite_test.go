@@ -76,7 +76,7 @@ func (f *testFederation) inviteGuests(guestCount int) string {
 
 func TestDeclinesDoNotKeepTheirServerOutOfTheRoom(t *testing.T) {
 	const guestCount = replication.MaxOutsiderEventCount + 10
-	for roomVersion, expectedCount := range map[uint32]int{event.RoomVersion: maxVersion2DeclineCount, event.LatestRoomVersion: guestCount} {
+	for _, roomVersion := range []uint32{event.RoomVersion, event.LatestRoomVersion} {
 		runFederation(t, abc[:2], func(f *testFederation) {
 			a, b := f.servers["a"], f.servers["b"]
 			if roomVersion == event.RoomVersion {
@@ -89,29 +89,13 @@ func TestDeclinesDoNotKeepTheirServerOutOfTheRoom(t *testing.T) {
 				}
 			}
 			must(0, b.joinRoom("bob", roomID))
-			if time.Sleep(10 * time.Second); declineCount != expectedCount {
-				t.Errorf("%d declines succeeded in version %d, expected %d", declineCount, roomVersion, expectedCount)
+			if time.Sleep(10 * time.Second); declineCount != guestCount {
+				t.Errorf("%d declines succeeded in version %d, expected %d", declineCount, roomVersion, guestCount)
 			}
-			a.expectMembership(roomID, fmt.Sprintf("@guest%d:b", expectedCount-1), pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+			a.expectMembership(roomID, fmt.Sprintf("@guest%d:b", guestCount-1), pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
 			a.expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 		})
 	}
-}
-
-func TestFormerServerDeclinesAnInviteInVersion2(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		f.keepRoomVersion2()
-		a, b, roomID := f.servers["a"], f.servers["b"], f.inviteGuests(maxVersion2DeclineCount/2)
-		for index := range maxVersion2DeclineCount / 2 {
-			must(0, b.joinRoom(fmt.Sprint("guest", index), roomID))
-			b.leaveRoom(fmt.Sprint("guest", index), roomID)
-		}
-		b.restart()
-		time.Sleep(10 * time.Second)
-		must(b.engine.LeaveRoom(context.Background(), roomID, "@bob:b"))
-		time.Sleep(10 * time.Second)
-		a.expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
-	})
 }
 
 func TestServerThatDeclinedInAnEmptyRoomLearnsOfTheNextJoin(t *testing.T) {

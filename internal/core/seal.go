@@ -11,7 +11,7 @@ import (
 func (e *Engine) seal() {
 	isRenewing := e.recovery.IsRenewing()
 	if isRenewing {
-		e.visitDirtyRooms(func(r *room) { e.repeatRevertedEvents(r); e.upgradeRoom(r) })
+		e.visitDirtyRooms(e.migrateRoom)
 		e.commitDueLeaves()
 		e.renewOwnEntries()
 	}

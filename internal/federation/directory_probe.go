@@ -100,5 +100,4 @@ func (n *Network) recordProbe(c *connection) {
 	defer n.mutex.Unlock()
 	p := n.ensurePeer(c.peerHello.ServerName)
 	p.directoryVersion, p.version = c.peerDirectoryVersion, c.peerHello.Version
-	p.roomSupport = readRoomSupport(c.peerHello)
 }

@@ -81,7 +81,7 @@ func explainFailure(ctx context.Context, err error) error {
 func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *directory.Directory) *pb.LinkHello {
 	hello.ServerName, hello.Incarnation, hello.DirectoryVersion = n.options.ServerName, n.incarnation, current.GetVersion()
 	hello.Version, hello.InstanceId, hello.HasOtherNodes = n.options.Version, n.options.InstanceID, n.options.ConfirmLeadership != nil
-	hello.RoomVersion, hello.HasOlderNodes = event.LatestRoomVersion, n.hasOlderNodes()
+	hello.RoomVersion = event.LatestRoomVersion
 	n.mutex.Lock()
 	if p := n.peers[hello.PeerName]; p != nil {
 		hello.LinkNumber, hello.IsLinkOpen = p.lastLinkNumber, p.getOpenSession() != nil

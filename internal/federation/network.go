@@ -41,9 +41,6 @@ type Options struct {
 	TakeSocket func(ctx context.Context, name string) net.Conn
 	// ConfirmLeadership is set on a server of several nodes, and must succeed in each handshake. A deposed leader's would replace its successor's link.
 	ConfirmLeadership func() error
-	// HasOlderNodes reports whether another node of this server may lack event.LatestRoomVersion. If it is nil, none does,
-	// and peers are not probed for their RoomSupport.
-	HasOlderNodes func() bool
 	// AddressOverrides replaces the directory's addresses of a peer. Spaces separate several.
 	AddressOverrides map[string]string
 
@@ -79,8 +76,6 @@ type Network struct {
 	// relayTargets are the peers that the latest queries named, sorted.
 	relayTargets         []string
 	lastDirectoryProbeAt clock.Time
-	// hadOlderNodes is the result of hasOlderNodes at the last tick.
-	hadOlderNodes bool
 	// stop ends Run.
 	stop context.CancelFunc
 	// isDuplicate is set by a proof against this instance. provenDuplicateID is the last instance that this one signed against.
@@ -225,7 +220,6 @@ func (n *Network) runTimers(ctx context.Context) {
 			n.startDials(p, now)
 		}
 		n.propagateDirectory(current, now)
-		n.probeRoomSupport(now)
 		n.mutex.Unlock()
 
 		previous = now

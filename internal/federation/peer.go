@@ -39,11 +39,6 @@ type peer struct {
 	instanceChecks []instanceCheck
 	// version is the release in the latest authenticated hello.
 	version string
-	// roomSupport is from the same hello. supportProbedAt is when the last probe for it started, or zero.
-	roomSupport     RoomSupport
-	supportProbedAt clock.Time
-	// isOwedSupport is set from a change of this server's own support until a probe of the peer succeeds.
-	isOwedSupport bool
 	// checkedDirectory is the directory under which session was last authenticated.
 	checkedDirectory *directory.Directory
 	// retiredKeySince is set while session runs under a key that is no longer current.
@@ -153,7 +148,6 @@ func (p *peer) isUnreachable(now clock.Time) bool {
 func (p *peer) recordConnection(c *connection) {
 	p.recordResponse(c.relayName)
 	p.hasOtherNodes = c.peerHello.HasOtherNodes
-	p.roomSupport = readRoomSupport(c.peerHello)
 	p.checkedDirectory, p.lastQueryAt, p.version = nil, 0, c.peerHello.Version
 	p.relayed.cancelDials()
 	if c.relayName == "" {

@@ -87,7 +87,6 @@ func (p *Pool) buildGraph(roomID string, load func(*Graph)) (built *Graph, err e
 		}
 	}()
 	load(g)
-	g.current.MarkStoredEvents()
 	g.pages.TrimFully()
 	return g, nil
 }

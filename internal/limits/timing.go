@@ -78,10 +78,6 @@ const (
 	GracePerResume = 10 * time.Millisecond
 	MaxResumeGap   = 5 * time.Second
 
-	// LegacyGraceReduction shortens the grace period while a peer ignores partial renewals.
-	// P3 and P5: that peer needs a full renewal, and its devices their keys, within 10 s.
-	LegacyGraceReduction = 2 * time.Second
-
 	// MaxHeldConfirmationAge is the age of a resumed device's last confirmation at which its call stops waiting for
 	// the other devices. P5: it leaves the device 3 s to rotate.
 	MaxHeldConfirmationAge = KeyValidity - 3*time.Second

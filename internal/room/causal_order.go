@@ -8,7 +8,7 @@ import (
 )
 
 // The control parents of a call entry order it against moderators' decisions, whatever the order in which a server
-// attaches those. A decision precedes the entry if its original is one of the parents, or an ancestor of one. A parent that
+// attaches those. A decision precedes the entry if it is one of the parents, or an ancestor of one. A parent that
 // the graph lacks proves nothing.
 
 // findNodes returns the nodes of those of eventIDs that the graph has.
@@ -82,8 +82,8 @@ func (g *Graph) ListPrecedingEvents(userID string) [][]byte {
 // HasCallEndAfter reports whether the resolved state has an end of the call that does not precede an entry with parentIDs.
 func (g *Graph) HasCallEndAfter(parentIDs [][]byte) bool {
 	return slices.ContainsFunc(g.removalSenders, func(sender keyIndex) bool {
-		original := g.getOriginal(g.getRemovalKey(sender, "").current)
-		return original != noNode && !g.precedesEntry(original, parentIDs)
+		end := g.getRemovalKey(sender, "").current
+		return end != noNode && !g.precedesEntry(end, parentIDs)
 	})
 }
 
@@ -105,7 +105,7 @@ func (g *Graph) HasUserRemovalAfter(userID string, targets, countMarkers []uint6
 		marker := prefixes[len(prefixes)-1]
 		isTarget := slices.Contains(targets, marker)
 		return (isTarget || slices.Contains(countMarkers, marker)) && g.removals.contains(g.findKey(userID), marker) &&
-			!g.precedesEntry(g.getOriginal(index), parentIDs) && (isTarget || !g.isMarkerCopied(g.getOriginal(index), marker, removals)) && g.isKeptRemoval(index)
+			!g.precedesEntry(index, parentIDs) && (isTarget || !g.isMarkerCopied(index, marker, removals)) && g.isKeptRemoval(index)
 	})
 }
 
@@ -147,14 +147,8 @@ func (g *Graph) isDroppedAtHeads(index nodeIndex) bool {
 func (g *Graph) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
 	for index := g.findCurrent(userID); index != noNode; index = g.nodes.At(index).auth[authTarget] {
 		g.countStep()
-		if g.nodes.At(index).getMembership() < membershipLeave {
-			continue
-		}
-		if !g.precedesEntry(g.getOriginal(index), parentIDs) {
-			return true
-		}
-		if !g.isRepetition(index) {
-			break // The rest are its ancestors.
+		if g.nodes.At(index).getMembership() >= membershipLeave {
+			return !g.precedesEntry(index, parentIDs) // The rest are its ancestors.
 		}
 	}
 	return false
@@ -169,7 +163,7 @@ func (g *Graph) HasReplacedExitAfter(userID string, parentIDs [][]byte) bool {
 		switch exit := *g.nodes.At(index); {
 		case index == ancestor || exit.getMembership() >= membershipLeave && g.precedesEntry(index, parentIDs):
 			ancestor = exit.auth[authTarget]
-		case exit.getMembership() < membershipLeave || g.isRepetition(index) && g.precedesEntry(g.getOriginal(index), parentIDs):
+		case exit.getMembership() < membershipLeave:
 		case exit.sender == exit.key || g.isKeptExclusion(index):
 			return true
 		}
@@ -191,7 +185,7 @@ func (g *Graph) isKeptExclusion(index nodeIndex) bool {
 	return !g.isDroppedAtHeads(index)
 }
 
-// isBypassedWithdrawal reports whether the event at index withdraws an invite, and no requested join of its target descends
+// isBypassedWithdrawal reports whether the event at index withdraws an invite, and no join of its target descends
 // from it. A target who is joined then needed no new join, so the withdrawal ended no stay in the room.
 func (g *Graph) isBypassedWithdrawal(index nodeIndex) bool {
 	exit := *g.nodes.At(index)
@@ -200,7 +194,7 @@ func (g *Graph) isBypassedWithdrawal(index nodeIndex) bool {
 	}
 	for later := g.keys.At(exit.key).latest; later > index; later = g.nodes.At(later).previousOfKey {
 		g.countStep()
-		if join := *g.nodes.At(later); join.getMembership() == membershipJoin && !g.isRepetition(later) && g.precedesEntry(index, [][]byte{join.id[:]}) {
+		if join := *g.nodes.At(later); join.getMembership() == membershipJoin && g.precedesEntry(index, [][]byte{join.id[:]}) {
 			return false
 		}
 	}

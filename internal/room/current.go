@@ -35,15 +35,14 @@ func (g *Graph) HasDroppedJoin(userID string) bool {
 	return current.getMembership() != membershipJoin && !g.canRevoke(key.current) && g.nodes.At(key.latest).getMembership() == membershipJoin
 }
 
-// FindOriginalJoin returns the last join of userID that lacks skippedReason, or the zero ID. For a joined user it ignores
-// those after the present one.
-func (g *Graph) FindOriginalJoin(userID, skippedReason string) event.ID {
+// FindLastJoin returns the last join of userID, or the zero ID. For a joined user it ignores those after the present one.
+func (g *Graph) FindLastJoin(userID string) event.ID {
 	key := *g.keys.At(g.findKey(userID))
 	index := key.latest
 	if g.nodes.At(key.current).getMembership() == membershipJoin {
 		index = key.current
 	}
-	for index != noNode && (g.nodes.At(index).getMembership() != membershipJoin || g.readText(index) == skippedReason) {
+	for index != noNode && g.nodes.At(index).getMembership() != membershipJoin {
 		g.countStep()
 		index = g.nodes.At(index).previousOfKey
 	}

@@ -36,18 +36,8 @@ func (g *Graph) describeMemberEvent(index nodeIndex) MemberEvent {
 	return MemberEvent{ID: current.id, Membership: current.getMembership(), Sender: g.copyKeyName(current.sender), Reason: g.readText(index)}
 }
 
-// GetCallEndDigest returns a value that changes whenever a moderator ends the call for everyone. In version 2 it
-// includes the ends that a fork has undone, so that their repetitions do not count as new.
-func (g *Graph) GetCallEndDigest() uint64 {
-	digest := g.callEndDigest
-	if g.GetVersion() == event.RoomVersion {
-		for _, sender := range g.removalSenders {
-			key := g.getRemovalKey(sender, "")
-			digest ^= g.getIDPrefix(key.current) ^ g.getIDPrefix(key.latest)
-		}
-	}
-	return digest
-}
+// GetCallEndDigest returns a value that changes whenever a moderator ends the call for everyone.
+func (g *Graph) GetCallEndDigest() uint64 { return g.callEndDigest }
 
 // getRemovalKey returns the state key of the removals of userID by sender, which has no event if there are none.
 func (g *Graph) getRemovalKey(sender keyIndex, userID string) stateKey {

@@ -53,7 +53,7 @@ type Change struct {
 
 // Graph is the control graph of one room and its resolved state.
 type Graph struct {
-	// LocalServer affects only Result.Changes and the reverted events.
+	// LocalServer affects only Result.Changes.
 	LocalServer string
 	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph, so that the
 	// owner can serve other requests. During the callback the owner may trim the cache and read the graph, in
@@ -75,15 +75,12 @@ type Graph struct {
 	// contents holds the variable-size contents that nodes refer to.
 	contents     paged.Bytes
 	levelChanges paged.Array[levelChangeIndex, levelChange]
-	// lineages is indexed like nodes. In a room of version 2 it ends at the last FindRevertedEvents.
+	// lineages is indexed like nodes. In a room of version 2 it may end earlier.
 	lineages paged.Array[nodeIndex, lineage]
 	// levelKeys has the key of each user whose level an event with a lineage has changed.
 	levelKeys []keyIndex
 	// upgradeKey is noKey until an upgrade is accepted.
 	upgradeKey keyIndex
-	// hasModeration is set by the first accepted event for which isModeration holds.
-	hasModeration bool
-	reverted      revertedEvents
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
@@ -323,9 +320,6 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		g.parents.Append(parent)
 	}
 	appended.parentsEnd = g.parents.Len()
-	if len(parents) > 1 {
-		g.reverted.lastMerge = g.nodes.Len()
-	}
 	if result.isRejected {
 		g.appendNode(node{id: id, kind: kindRejected, depth: appended.depth, parentsEnd: appended.parentsEnd, state: result.state})
 		g.appendLineage(result.dropped)
@@ -350,7 +344,6 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	if added.kind == kindCallRemoval && !slices.Contains(g.removalSenders, appended.sender) {
 		g.removalSenders = append(g.removalSenders, appended.sender)
 	}
-	g.hasModeration = g.hasModeration || g.nodes.At(index).isModeration()
 	if added.kind == kindPowerLevels {
 		g.indexLevelChange(index, added.selectTargetLevels(result.auth, isVersion3), g.selectLevelUser(added, result.auth, isVersion3))
 	}
@@ -363,7 +356,6 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	if writer := g.findOrigin(event.GetServerName(added.sender)); added.isBaseline && g.compareDepths(index, writer.baseline) > 0 {
 		writer.baseline = index
 	}
-	g.observeAppended(index, added.repeatedID)
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.

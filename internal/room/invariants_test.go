@@ -146,7 +146,6 @@ func (h *history) addStep(step historyEvent, createdAtMs int64, parents []int) i
 	case opUnban:
 		body.Intent = intentUnban
 	}
-	body.IsBaseline = event.GetServerName(sender) == h.LocalServer && h.mayBeBaseline()
 	h.sendAt(setTimestamp(body, createdAtMs), ids...)
 	h.steps = append(h.steps, &step)
 	return len(h.steps) - 1

@@ -7,8 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 )
 
-// lineage is what the rules of version 3 need of a node. A room of version 2 gets them only for an upgrade, or
-// for FindRevertedEvents.
+// lineage is what the rules of version 3 need of a node. A room of version 2 gets them only for an upgrade.
 type lineage struct {
 	// ancestors has the node's accepted ancestors, and the node itself if it is accepted.
 	ancestors stateSet

@@ -68,7 +68,6 @@ func (g *Graph) prepare(body *pb.Event, mayResolve bool) error {
 }
 
 func (g *Graph) completeBody(body *pb.Event, parents []nodeIndex, replaced nodeIndex) {
-	body.IsBaseline = event.GetServerName(body.Sender) == g.LocalServer && g.mayBeBaseline()
 	body.ControlParents = make([][]byte, 0, len(parents))
 	for _, id := range g.listIDs(parents) {
 		body.ControlParents = append(body.ControlParents, id[:])

@@ -136,7 +136,7 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 	if r.nodes.At(index).kind == kindUpgrade {
 		return statusKept
 	}
-	if r.upgrades.hasLost(index) || r.upgrades.assumed != nil && r.isSuperseded(index, awaited) {
+	if r.upgrades.hasLost(index) {
 		return statusDropped
 	}
 	// Most events are first joins, which depend on nothing but the join rule.

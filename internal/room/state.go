@@ -100,7 +100,7 @@ func (g *Graph) findCurrent(keyName string) nodeIndex { return g.keys.At(g.findK
 
 // replaceCurrent takes ownership of state as the resolved state, and returns the changes.
 func (g *Graph) replaceCurrent(state stateSet) []Change {
-	changes, isVersion3 := changeList{localServer: g.LocalServer}, g.isVersion3(state)
+	changes := changeList{localServer: g.LocalServer}
 	g.sets.visitDifference(g.current, state, 0, func(index nodeIndex) {
 		g.countStep()
 		keyIndex := g.nodes.At(index).key
@@ -111,9 +111,6 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 			return // The other event of this key was visited first.
 		}
 		key.current = current
-		if !isVersion3 {
-			g.observeReplacement(previous, current)
-		}
 		g.countEvent(previous, -1)
 		g.countEvent(current, +1)
 		change := Change{Type: g.copyKeyName(keyIndex), Previous: g.nodes.At(previous).getMembership(), Current: g.nodes.At(current).getMembership()}

@@ -27,18 +27,6 @@ func (g *Graph) GetVersion() uint32 {
 	return g.roomVersion
 }
 
-// NeedsUpgrade reports whether the room has version 2 and an event that its resolution can lose. A room in which users
-// only join and leave has none, and stays readable by earlier releases.
-func (g *Graph) NeedsUpgrade() bool { return g.hasModeration && g.GetVersion() == event.RoomVersion }
-
-// isModeration reports whether the event concerns another user, or replaces a room's first power levels or join rule.
-func (n *node) isModeration() bool {
-	if n.kind == kindMember {
-		return n.sender != n.key
-	}
-	return n.kind == kindCallRemoval || (n.isPowerEvent() && n.previousOfKey != noNode)
-}
-
 // FindJoinedUser returns a joined user of serverName, the creator if possible, or "" if there is none.
 func (g *Graph) FindJoinedUser(serverName string) string {
 	for key := range g.keys.Len() {

@@ -71,10 +71,6 @@ type ExclusionRule func(*Entry) pb.LeaveReason
 
 // Roster is the call of one room.
 type Roster struct {
-	// HasNoLegacyServer is set if no release up to 0.2 can take part in the room, so that the roster need not agree with theirs (P3).
-	// A partial renewal then restarts the TTL of the entries that it covers, instead of keeping them only while it is fresh.
-	HasNoLegacyServer bool
-
 	getExclusion ExclusionRule
 	origins      []*Origin
 	dirtyEntries []*Entry

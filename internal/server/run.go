@@ -231,7 +231,6 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Handler:           r,
 		InstanceID:        instanceID,
 		ConfirmLeadership: confirmLeadership,
-		HasOlderNodes:     func() bool { return s.hasOlderNodes(r) },
 		Logger:            s.Logger,
 		Registerer:        r.registry,
 	})
@@ -289,8 +288,6 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		InheritedLeases:   inheritedLeases,
 		GetPublishedRoom:  getPublishedRoom,
 		Preloaded:         r.preloaded,
-		GetRoomSupport:    r.network.GetRoomSupport,
-		HasOlderNode:      s.hasReportedOlderNode,
 		RequireLink:       r.network.Require,
 		ListMarkDigests:   s.gateway.ListMarkDigests,
 		Limits: core.Limits{

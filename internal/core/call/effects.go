@@ -27,10 +27,6 @@ type JoinRoom struct {
 	Join   *Join
 	Room   *Room
 	UserID string
-	// IsRejoin marks an automatic rejoin, which is no decision of the user.
-	IsRejoin bool
-	// ContinuedParents is Expiry.ControlParents of the membership that a rejoin continues, or nil.
-	ContinuedParents [][]byte
 	// PendingDuration is the time since the user asked to join. It is zero for a rejoin.
 	PendingDuration time.Duration
 }

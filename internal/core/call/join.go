@@ -167,8 +167,7 @@ func (m *Machine) admitJoin(j *Join) {
 	}
 	m.setState(j, joinCommitting)
 	m.addEffect(JoinRoom{
-		Join: j, Room: j.room, UserID: j.session.userID, IsRejoin: j.message.IsRejoin, ContinuedParents: m.listContinuedParents(j),
-		PendingDuration: j.getPendingDuration(m.now),
+		Join: j, Room: j.room, UserID: j.session.userID, PendingDuration: j.getPendingDuration(m.now),
 	})
 }
 

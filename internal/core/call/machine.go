@@ -58,8 +58,6 @@ type Host interface {
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
 	// is intact.
 	GetLogStatus() (isKnown, isIntact bool)
-	// HasLegacyPeer reports whether a room is shared with a server that ignores partial renewals.
-	HasLegacyPeer() bool
 }
 
 // Recovery is the queries of package recovery that decide about the memberships of earlier runs.

@@ -203,9 +203,6 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 		return pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED
 	}
 	reason := member.room.state.GetExclusion(member.entry)
-	if member.room.state.IsEndedByRevertedExclusion(member.entry) {
-		reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	}
 	if !member.isNew && m.mayAttachLostJoin(member.room) {
 		reason = omitRoomRemoval(member.room.state.GetModeration(member.entry.UserID, member.entry.ID))
 	}

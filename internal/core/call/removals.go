@@ -88,8 +88,6 @@ func (m *Machine) settleRemovals(r *Room) {
 	}
 	r.pendingRemovals = slices.DeleteFunc(r.pendingRemovals, func(pending removal) bool {
 		isAttached, hasTakenEffect := r.state.FindControlEvent(pending.eventID)
-		// A repetition is no new decision. Its original is known only once it is attached.
-		pending.decidedAt = pending.decidedAt.Add(-r.state.GetRepetitionDelay(pending.eventID))
 		if !hasTakenEffect {
 			return isAttached
 		}

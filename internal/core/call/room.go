@@ -1,8 +1,6 @@
 package call
 
 import (
-	"time"
-
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -42,10 +40,6 @@ type RoomState interface {
 	DeferDecision() bool
 	// FindLastJoin returns the user's last join of the room, even if the resolved state has dropped or replaced it.
 	FindLastJoin(userID string) event.ID
-	// IsEndedByRevertedExclusion reports whether a ban or kick that awaits its repetition ends a local entry.
-	IsEndedByRevertedExclusion(entry *roster.Entry) bool
-	// GetRepetitionDelay returns the time from the event that id repeats to the event id, or 0 if the graph has no such event.
-	GetRepetitionDelay(id event.ID) time.Duration
 	// FindDenial returns why a user is outside the room, or nil.
 	FindDenial(userID string) *pb.Denial
 	// MayJoin is false only if a current copy of the room refuses the user.

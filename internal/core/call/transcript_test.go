@@ -59,7 +59,6 @@ func (*transcript) FindJoinRecord(event.MembershipID) *pb.JoinRecord       { ret
 func (*transcript) FindLastRemoval(event.MembershipID) *pb.LastRemoval     { return nil }
 func (*transcript) FindControlEvent(event.ID) (isAttached, isCurrent bool) { return false, false }
 func (s *transcript) GetWallTime() time.Time                               { return time.UnixMicro(int64(s.now)) }
-func (*transcript) HasLegacyPeer() bool                                    { return false }
 
 func (*transcript) HasReplayed() bool                               { return true }
 func (*transcript) IsRenewing() bool                                { return true }
@@ -85,8 +84,6 @@ func (*transcript) GetCallEndDigest() uint64                                { re
 func (*transcript) ListRevokedPrefixes(string) []uint64                     { return nil }
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
-func (*transcript) IsEndedByRevertedExclusion(*roster.Entry) bool           { return false }
-func (*transcript) GetRepetitionDelay(event.ID) time.Duration               { return 0 }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
 func (*transcript) DeferDecision() bool                                     { return false }
 func (*transcript) FindLastJoin(string) event.ID                            { return event.ID{} }

@@ -325,11 +325,3 @@ func (m *Machine) IsAwaitingPeer(r *Room, includesUnlinked bool) bool {
 func (o *Origin) IsOfferingOwnEvents() bool {
 	return slices.ContainsFunc(o.offers, func(offer historyOffer) bool { return offer.stream.Origin == o.Room.Own.Peer.Name })
 }
-
-// MayOfferOwnControlEvents reports whether the peer has named control events that have yet to be fetched, and that may be this server's.
-func (o *Origin) MayOfferOwnControlEvents() bool {
-	return o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, func(offer historyOffer) bool {
-		_, isUnmet := o.Room.getCursor(offer)
-		return isUnmet && offer.stream.Origin == o.Room.Own.Peer.Name && offer.stream.Class == event.ClassControl
-	})
-}

@@ -49,8 +49,6 @@ type History interface {
 	BuildReadFilter(serverName string) (isReadable func(*event.Event) bool, cost int)
 	// IsSuspended reports whether the server has exceeded its quota of control events.
 	IsSuspended(serverName string) bool
-	// IsWithheld reports whether the server's release cannot decode the room's events.
-	IsWithheld(serverName string) bool
 	AuthorizeJoin(userID string) error
 	// DeferJoin reports whether a backlog that is arriving may change the result of AuthorizeJoin. ResumeGuests follows.
 	DeferJoin(userID string) bool

@@ -39,8 +39,6 @@ type Peer struct {
 	linkEpoch uint32
 	// hasHiddenAbsentEntry is set if roster.Origin.HasHiddenAbsentEntry held in any room at the last tick.
 	hasHiddenAbsentEntry bool
-	// ignoresPartialRenewals is set if the peer's last renewal came from a release without them.
-	ignoresPartialRenewals bool
 	// retainCount counts the reasons to have a link.
 	retainCount     int
 	sharedRoomCount int

@@ -36,7 +36,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 	var watermarks []*pb.StreamMark
 	for _, remote := range r.ListRemoteOrigins() {
 		m.checkExit(remote)
-		if !remote.Peer.isLinked || r.history.IsWithheld(remote.Peer.Name) {
+		if !remote.Peer.isLinked {
 			continue
 		}
 		m.askForOmittedOffers(remote) // It may have been an outsider.
@@ -121,7 +121,7 @@ func (o *Origin) wasAdmitted() bool {
 
 // MayRead reports whether a server is sent the room's events.
 func (m *Machine) MayRead(o *Origin) bool {
-	return (o.IsParticipant || m.now < o.guestUntil) && !o.Room.history.IsWithheld(o.Peer.Name)
+	return o.IsParticipant || m.now < o.guestUntil
 }
 
 func newNotResidentError(serverName string) error {

@@ -102,7 +102,7 @@ func (m *Machine) HandleRenewal(p *Peer, renewal *pb.Renewal, kind RenewalKind, 
 	if count := len(renewal.UnreachableOrigins); count > limits.MaxServerCount {
 		return fmt.Errorf("renewal: %d unreachable origins, limit is %d", count, limits.MaxServerCount)
 	}
-	p.incarnation, p.isOverloaded, p.ignoresPartialRenewals = event.Incarnation(renewal.Incarnation), renewal.IsOverloaded, !renewal.AcceptsPartialRenewals
+	p.incarnation, p.isOverloaded = event.Incarnation(renewal.Incarnation), renewal.IsOverloaded
 	if kind == FullRenewal {
 		p.renewedIncarnation, p.logIndex = p.incarnation, renewal.LogIndex
 	}
@@ -130,16 +130,6 @@ const maxSignedRenewalSize = 512
 
 // RenewOwnEntries credits this server's renewal to its own rosters.
 func (m *Machine) RenewOwnEntries(kind RenewalKind) { m.creditRenewal(m.self, kind, m.now) }
-
-// HasLegacyPeer reports whether a room is shared with a server that ignores partial renewals.
-func (m *Machine) HasLegacyPeer() bool {
-	for _, p := range m.peers {
-		if p.ignoresPartialRenewals && p.sharedRoomCount > 0 {
-			return true
-		}
-	}
-	return false
-}
 
 // creditRenewal applies a renewal to every room that the peer's renewals cover. Those rooms share the peer's
 // times, so it visits only the rooms that changed or were detached since the previous renewal.

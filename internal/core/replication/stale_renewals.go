@@ -18,7 +18,7 @@ const refusalDelay = 6 * time.Second
 // isStale reports whether forwarded, and each renewal of o that has been applied, precedes the server's start or a peer's refusal.
 func (m *Machine) isStale(o *Origin, forwarded *forwardedRenewal) bool {
 	latestAt := max(forwarded.latestAt, o.Entries.GetLatestRenewalTime())
-	return latestAt < o.refusedAt || o.Room.Roster.HasNoLegacyServer && latestAt < m.options.ServerStartedAt
+	return latestAt < max(o.refusedAt, m.options.ServerStartedAt)
 }
 
 // refuseForwardedRenewal tells forwarder that this server shows no entry of o. A forwarder repeats its renewal each second.

@@ -69,7 +69,6 @@ func (*transcript) ReadReadableRange(string) map[event.Stream]uint64 { return ni
 func (*transcript) BuildReadFilter(string) (func(*event.Event) bool, int) {
 	return func(*event.Event) bool { return false }, 0
 }
-func (*transcript) IsWithheld(string) bool                                { return false }
 func (*transcript) IsSuspended(string) bool                               { return false }
 func (s *transcript) AuthorizeJoin(string) error                          { return s.joinError }
 func (*transcript) HasMissingParents() bool                               { return false }

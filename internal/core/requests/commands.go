@@ -25,7 +25,7 @@ func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, cmp.Or(r.CheckIdle(), r.checkRevertedExclusion(userID), r.CheckEntries())
+	return r, cmp.Or(r.CheckIdle(), r.CheckEntries())
 }
 
 // findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
@@ -59,21 +59,16 @@ func (s *Service) commitControl(ctx context.Context, roomID, userID string, buil
 func (s *Service) commitControls(ctx context.Context, roomID, userID string, change func(r *Room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
 	return s.commitRequest(ctx, func() (committed *event.Event, err error) {
 		r, err := s.findJoinedRoom(roomID, userID)
-		if err == nil {
-			err = r.refreshRevertedEvents()
-		}
 		if err != nil {
 			return nil, err
 		}
 		err = change(r, func(body *pb.Event, err error) error {
-			if err == nil {
-				body.Sender = userID
-			}
-			if err = cmp.Or(r.checkRevertedAuthority(userID, body), err); err != nil {
+			if err != nil {
 				// While the room's state is being resolved, err may be based on a stale state. The busy error
 				// makes the request run again afterwards.
 				return cmp.Or(r.CheckIdle(), r.CheckOutageEvents(event.ClassControl), err)
 			}
+			body.Sender = userID
 			if committed, err = r.CommitEvent(body); apierror.IsFinal(err) {
 				return cmp.Or(r.CheckOutageEvents(event.ClassControl), err)
 			}
@@ -164,15 +159,6 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 	}
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
 		relation := r.getState().GetMembership(targetID)
-		if action == ActionUnban {
-			exclusion, err := r.buildRevertedExclusion(targetID)
-			if err != nil {
-				return nil, err
-			}
-			if exclusion.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
-				relation = pb.RoomMembership_ROOM_MEMBERSHIP_BAN
-			}
-		}
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has no open invite", typedID)
@@ -224,24 +210,17 @@ func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID str
 func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, deviceID string) (*pb.Receipt, error) {
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
-		build := func(r *Room, targetID string) (*pb.Event, error) {
+		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
 			if err := cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err
 			}
-			endedPrefixes, err := r.listEndedPrefixes(targetID, deviceID)
-			if err != nil {
-				return nil, err
-			}
-			return r.buildRemoval(userID, targetID, deviceID, endedPrefixes), nil
-		}
-		return s.commitWithLeaveIndex(ctx, roomID, func() (*pb.Receipt, error) {
-			return s.commitModeration(ctx, roomID, userID, typedID, joined, build)
+			return r.buildRemoval(userID, targetID, deviceID), nil
 		})
 	}
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", "", nil), cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall))
+		return r.buildRemoval(userID, "", ""), cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall))
 	})
 	return attachResult(receipt, result), err
 }
@@ -271,9 +250,9 @@ const maxRepeatedPrefixCount = 1024
 
 // buildRemoval returns an event that removes the matching devices from the call. In the room's state it replaces
 // this moderator's previous removal of targetID, so it also names the memberships that were removed earlier. That
-// includes those that have left, because one whose lease fired first could rejoin. It names endedPrefixes too.
-func (r *Room) buildRemoval(moderatorID, targetID, deviceID string, endedPrefixes []uint64) *pb.Event {
-	removal := &pb.CallRemoval{UserId: targetID, MembershipPrefixes: endedPrefixes}
+// includes those that have left, because one whose lease fired first could rejoin.
+func (r *Room) buildRemoval(moderatorID, targetID, deviceID string) *pb.Event {
+	removal := &pb.CallRemoval{UserId: targetID}
 	for entry := range r.Roster.ListEntries() {
 		isMatch := (targetID == "" || entry.UserID == targetID) && (deviceID == "" || entry.Content.DeviceId == deviceID)
 		if isMatch || (entry.UserID == targetID && r.Control.GetExclusion(targetID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) {

@@ -51,12 +51,7 @@ func newPageTokenError() error {
 
 // isModerator reports whether userID may end the call, and so read its attendance.
 func (r *Room) isModerator(userID string) bool {
-	body := newCallEndBody(userID)
-	return r.getState().Authorize(body) == nil && r.getState().CheckRevertedDemotion(body) == nil
-}
-
-func newCallEndBody(sender string) *pb.Event {
-	return &pb.Event{Sender: sender, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}
+	return r.getState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) == nil
 }
 
 // isReadableByMember reports whether body shows nothing about the attendance of a user other than userID.

@@ -39,7 +39,7 @@ func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRo
 			}
 			// A rebuilt or reloaded graph numbers its state keys differently, so the listing starts again.
 			if r.getState() != state {
-				if err := cmp.Or(r.CheckIdle(), r.checkRevertedExclusion(userID), r.CheckEntries()); err != nil {
+				if err := cmp.Or(r.CheckIdle(), r.CheckEntries()); err != nil {
 					return err
 				}
 				response, state, members = s.describeRoom(r), r.getState(), roomgraph.MemberList{}

@@ -93,11 +93,6 @@ type RoomHost interface {
 	CheckHistory() error
 	// CheckRoster fails while the roster omits members that are expected back within seconds.
 	CheckRoster() error
-	// ListEndedPrefixes returns the ID prefixes of the last ended memberships of a device, whose server must be a remote origin.
-	// They come from that server's leave index, which it creates if needed. Only AdvanceLeaveIndex changes isComplete afterwards.
-	ListEndedPrefixes(userID, deviceID string) (prefixes []uint64, isComplete bool)
-	// AdvanceLeaveIndex scans a bounded number of events for the leave index of serverName, and reports whether more remain.
-	AdvanceLeaveIndex(serverName string) (isPending bool)
 	// CommitEvent authorises, signs and applies body.
 	CommitEvent(body *pb.Event) (*event.Event, error)
 }

@@ -57,11 +57,7 @@ func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID 
 		isTarget := func(entry *roster.Entry) bool { return slices.Contains(result.UserIds, entry.UserID) }
 		previousCount := r.countAdmittedEntries(isTarget)
 		for index, targetID := range result.UserIds {
-			body, err := build(r, targetID)
-			if err == nil {
-				err = r.applyRevertedExclusion(userID, body, commit)
-			}
-			err = commit(body, err)
+			err := commit(build(r, targetID))
 			if index > 0 && apierror.IsFinal(err) { // A final refusal means that nothing has changed.
 				return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the request may have taken effect for %s, and has failed for %s: %v", result.UserIds[0], targetID, err)
 			}
@@ -96,8 +92,7 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 		body, err := build(r, targetID)
 		isInvite := body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
 		if !isInvite && targetID != userID && !r.isModerator(userID) { // err could reveal whether targetID has attended.
-			return nil, cmp.Or[error](r.getState().CheckRevertedDemotion(newCallEndBody(userID)),
-				apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s does not have the power level of a moderator in room %s", userID, r.ID))
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s does not have the power level of a moderator in room %s", userID, r.ID)
 		}
 		if err != nil {
 			buildError = cmp.Or(buildError, err)
