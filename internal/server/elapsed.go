@@ -10,8 +10,11 @@ import (
 // checkpointPollInterval bounds the time that the elapsed clock misses in a failover.
 const checkpointPollInterval = 100 * time.Millisecond
 
-// prepareStore sets r.elapsedClock.
+// prepareStore migrates the store of r, and sets r.elapsedClock.
 func (s *server) prepareStore(r *run) error {
+	if err := r.store.Migrate(s.Clock.WallTime()); err != nil {
+		return err
+	}
 	stored, err := r.store.ReadElapsedCheckpoint()
 	r.elapsedClock = s.elapsedSource.StartClock(stored, s.Clock.Now())
 	return err

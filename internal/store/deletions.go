@@ -81,7 +81,6 @@ func (b *Batch) PutDeletion(roomID string, position *stream.Position) {
 	room := HashRoomID(roomID)
 	b.PutPosition(room, position)
 	b.putMessage(encodeStreamKey(prefixDeletion, room, position.Stream), position.Deletion.Encode(roomID))
-	b.raiseFormat(deletionsFormatVersion)
 }
 
 // ScanDeletions visits the Deletion of every stream.

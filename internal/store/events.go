@@ -63,9 +63,6 @@ func (b *Batch) PutEvent(room RoomHash, stored *event.Event) {
 	if stored.Stream.Class == event.ClassControl {
 		b.putRow(append(encodeRoomKey(prefixControl, room), stored.ID[:]...), key)
 	}
-	if event.RequiresLatestVersion(stored.Body) {
-		b.raiseFormat(latestRoomsFormatVersion)
-	}
 }
 
 // FindControlEvent returns a control event, or nil if the log lacks it.

@@ -7,16 +7,13 @@ import (
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 const (
-	// FormatVersion is the layout of keys and values in a new store.
-	FormatVersion = 3
-	// deletionsFormatVersion marks a store from its first deleted event on. A build without deletions would misread its streams.
-	deletionsFormatVersion = 4
-	// latestRoomsFormatVersion marks a store from its first event of event.LatestRoomVersion on, which earlier builds cannot decode.
-	latestRoomsFormatVersion = 5
+	// FormatVersion is the layout of keys and values that this build writes.
+	FormatVersion = 6
+	// oldestFormatVersion is the first that Migrate converts.
+	oldestFormatVersion = 3
 )
 
 // ErrUnsupportedFormat means that the store has another format version. Its rows are unchanged.
@@ -30,7 +27,7 @@ const (
 	barrierKey = "v/barrier"
 )
 
-// checkFormat refuses another format. A database without a version is new, or crashed before its
+// checkFormat refuses a format that Migrate cannot convert. A database without a version is new, or crashed before its
 // first sync, so it is marked as needing a restore.
 func (s *Store) checkFormat() error {
 	value, isPresent, err := s.readMetadata(formatVersionKey)
@@ -45,10 +42,10 @@ func (s *Store) checkFormat() error {
 		return fmt.Errorf("format version %.40q is not a number", value)
 	}
 	switch {
-	case version > latestRoomsFormatVersion:
-		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads up to %d", ErrUnsupportedFormat, version, latestRoomsFormatVersion)
-	case version < FormatVersion:
-		return fmt.Errorf("%w: a development build wrote format version %d, and this build reads %d; start the first release on it once to migrate it", ErrUnsupportedFormat, version, FormatVersion)
+	case version > FormatVersion:
+		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads up to %d", ErrUnsupportedFormat, version, FormatVersion)
+	case version < oldestFormatVersion:
+		return fmt.Errorf("%w: a development build wrote format version %d, and this build reads from %d; start the first release on it once to migrate it", ErrUnsupportedFormat, version, oldestFormatVersion)
 	}
 	return nil
 }
@@ -62,46 +59,14 @@ func (s *Store) writeFormat(needsRestore bool) error {
 	return s.applyAndSync(b)
 }
 
-// HasLatestRooms reports whether the store has, or an open batch adds, an event of event.LatestRoomVersion. Only
-// its first call reads the disk, so it misses what another node writes afterwards.
-func (s *Store) HasLatestRooms() bool {
-	if !s.hasReadFormat.Load() {
-		return s.ReadHasLatestRooms()
-	}
-	return s.hasLatestRooms.Load()
-}
+// HasLatestRooms is deprecated.
+func (s *Store) HasLatestRooms() bool { return true }
 
-// ReadHasLatestRooms is HasLatestRooms, but always reads the format. A read error changes nothing.
-func (s *Store) ReadHasLatestRooms() bool {
-	if value, err := s.getRow([]byte(formatVersionKey)); err == nil {
-		s.hasLatestRooms.CompareAndSwap(false, string(value) == strconv.Itoa(latestRoomsFormatVersion))
-		s.hasReadFormat.Store(true)
-	}
-	return s.hasLatestRooms.Load()
-}
+// ReadHasLatestRooms is deprecated.
+func (s *Store) ReadHasLatestRooms() bool { return true }
 
-// AddsLatestRooms reports whether entry, from Overlay.TakeEntries, makes HasLatestRooms true once it is applied.
-func AddsLatestRooms(entry []byte) bool {
-	for reader := batchrepr.Read(entry); ; {
-		_, key, value, hasWrite, _ := reader.Next() // Batch.AddEntry returns the error.
-		if !hasWrite {
-			return false
-		}
-		if string(key) == formatVersionKey && string(value) == strconv.Itoa(latestRoomsFormatVersion) {
-			return true
-		}
-	}
-}
-
-// raiseFormat makes the store's format version at least version, which is above FormatVersion.
-func (b *Batch) raiseFormat(version int) {
-	if version == latestRoomsFormatVersion {
-		b.store.hasLatestRooms.Store(true)
-	} else if b.store.ReadHasLatestRooms() {
-		return
-	}
-	b.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(version)))
-}
+// AddsLatestRooms is deprecated.
+func AddsLatestRooms([]byte) bool { return false }
 
 // RequireRestore marks the database as one that may lack acknowledged writes. It sets NeedsRestore, and records the
 // loss in the server's own log.

@@ -73,8 +73,6 @@ type Store struct {
 	overlay  *Overlay
 	watch    atomic.Pointer[RoomWatch]
 	rowCache atomic.Pointer[RowCache]
-	// hasLatestRooms is the result of HasLatestRooms once hasReadFormat is set.
-	hasLatestRooms, hasReadFormat atomic.Bool
 	// iterators is nil outside a RoomReader.
 	iterators map[byte]*rowIterator
 

@@ -106,7 +106,7 @@ func TestRestoreMarkSurvivesCrashesUntilFinished(t *testing.T) {
 func TestOpenRefusesNewerFormat(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	s := openTestStore(t, fileSystem)
-	requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte(strconv.Itoa(latestRoomsFormatVersion+1)), nil))
+	requireNoError(t, s.db.Set([]byte(formatVersionKey), []byte(strconv.Itoa(FormatVersion+1)), nil))
 	requireNoError(t, s.Close())
 	if _, err := Open(Options{Directory: testDirectory, FS: fileSystem}); !errors.Is(err, ErrUnsupportedFormat) {
 		t.Fatalf("Open returned %v, expected ErrUnsupportedFormat", err)
