@@ -8,7 +8,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// dropRequestsToFormerServer makes the server from ask the server to for no watermarks, like one of release 0.2 after an exit.
+// dropRequestsToFormerServer makes the server from ask the server to for no watermarks.
 func (f *testFederation) dropRequestsToFormerServer(from, to string) {
 	link := f.getLink(from, to)
 	link.configure(func() {
@@ -87,28 +87,17 @@ func TestLoadOfAnIdleRoomAsksNoFormerServer(t *testing.T) {
 }
 
 func TestRestartedServerLearnsThatAnEmptiedRoomRevokedItsFirstJoin(t *testing.T) {
-	for _, isFirstRequestIgnored := range []bool{false, true} {
-		runFederation(t, abc[:2], func(f *testFederation) {
-			a, b := f.servers["a"], f.servers["b"]
-			roomID := a.createRoom()
-			time.AfterFunc(linkDelay/2, func() { f.dropMessages("b", "a") })
-			must(0, b.joinRoom("u", roomID))
-			b.crash()
-			must(a.engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
-			a.leaveRoom("owner", roomID)
-			b.start()
-			link := f.getLink("a", "b")
-			link.configure(func() {
-				// Release 0.2 only fetches after that request.
-				link.isDropped = func(message *pb.ReplicationMessage) bool {
-					return isFirstRequestIgnored && message.RoomId == roomID && message.GetHistoryRequest() == nil
-				}
-			})
-			time.Sleep(2 * time.Second)
-			link.configure(func() { link.isDropped = nil })
-			time.Sleep(5 * time.Second)
-			expectErrorCode(f.t, b.joinRoom("uninvited", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
-			f.waitForUnloading("a", "b")
-		})
-	}
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b := f.servers["a"], f.servers["b"]
+		roomID := a.createRoom()
+		time.AfterFunc(linkDelay/2, func() { f.dropMessages("b", "a") })
+		must(0, b.joinRoom("u", roomID))
+		b.crash()
+		must(a.engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+		a.leaveRoom("owner", roomID)
+		b.start()
+		time.Sleep(7 * time.Second)
+		expectErrorCode(f.t, b.joinRoom("uninvited", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+		f.waitForUnloading("a", "b")
+	})
 }

@@ -105,38 +105,6 @@ func (f *testFederation) checkRestoreAfterFutureDatedStays(stayCount int) {
 	f.expectCallEventCounts(roomID, b.getUserID("later"), map[string]int{"a": 0, "b": 2})
 }
 
-// D3: b acts as release 0.2, which lists no rooms and serves a former server no call event.
-func TestExportFailsUntilAPeerServesTheStaysOfALeftRoom(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("b", "a")
-		backup := a.copyDisk()
-		b.visitCall("earlier", roomID)
-		a.leaveRoom("u", roomID)
-		f.waitForUnloading("a", "b")
-		a.crash()
-		a.disk = backup
-		a.start()
-		link := f.getLink("a", "b")
-		link.configure(func() {
-			link.isDropped = func(message *pb.ReplicationMessage) bool {
-				return message.GetRoomListRequest() != nil || message.GetHistoryRequest() != nil
-			}
-		})
-		reverse := f.getLink("b", "a")
-		reverse.configure(func() {
-			reverse.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetSummary() != nil }
-		})
-		time.Sleep(20 * time.Second)
-		expectErrorCode(f.t, a.engine.WaitForResync(context.Background()), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "upgrade b")
-		_, err := a.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID})
-		expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "upgrade b")
-		b.restart()
-		time.Sleep(5 * time.Second)
-		must(0, a.engine.WaitForResync(context.Background()))
-		f.expectCallEventCounts(roomID, b.getUserID("earlier"), map[string]int{"a": 2})
-	})
-}
-
 // D3: a and b lose their read limits with their disks, and the exit of c is dated before the stay.
 func TestExportFailsWhilePeersWithholdStaysByDate(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {

@@ -64,7 +64,6 @@ func (e *Engine) applyInput(from *sender, input inbound.Input) error {
 		e.handleAnnouncement(from.peer, store.RoomHash(body.Announcement))
 	case *pb.ReplicationMessage_Offer:
 		e.replication.HandleOffer(from.Peer, body.Offer)
-		e.resync.HandleOffer(from.Peer, body.Offer)
 	case *pb.ReplicationMessage_RoomListRequest:
 		if e.recovery.HasReplayed() {
 			e.resync.ServePage(from.Peer, body.RoomListRequest)
@@ -178,7 +177,7 @@ func (e *Engine) applyOriginInput(r *room, o *replication.Origin, body any) {
 	case inbound.Deletions:
 		e.handleDeletions(r, o, body)
 	case inbound.HistoryRequest:
-		e.replication.ServeHistory(o, body.Cursors, body.AcceptsDeletions)
+		e.replication.ServeHistory(o, body.Cursors)
 	case inbound.WithheldCursors:
 		o.SetWithheldCursors(body)
 	case inbound.HistoryPageEnd:

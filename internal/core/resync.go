@@ -55,9 +55,6 @@ func (e *Engine) WaitForResync(ctx context.Context) error {
 	if len(progress.LinkedPeers) > 0 {
 		return e.newResyncError(progress.LinkedPeers...)
 	}
-	if len(progress.OutdatedPeers) > 0 {
-		return e.newOutdatedPeerError(progress.OutdatedPeers...)
-	}
 	if progress.WithheldRoomID != "" {
 		return e.newWithheldEventsError(progress.WithholdingPeer, progress.WithheldRoomID)
 	}
@@ -83,9 +80,6 @@ func (e *Engine) WaitForResync(ctx context.Context) error {
 // In a room that this server has left, every server must be compared.
 func (e *Engine) checkResync(r *room) error {
 	for _, remote := range r.ListRemoteOrigins() {
-		if e.resync.NeedsUpgrade(remote.Peer.Name) && r.IsFormerServerTo(remote.Peer.Name) {
-			return e.newOutdatedPeerError(remote.Peer.Name)
-		}
 		if slices.Contains(e.resync.ListWithheldRooms(remote.Peer.Name), r.ID) {
 			return e.newWithheldEventsError(remote.Peer.Name, r.ID)
 		}
@@ -118,12 +112,6 @@ func (e requestHost) CheckUnknownRooms() error {
 func (e *Engine) newResyncError(peerNames ...string) error {
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 		"the history is incomplete: server %s has lost data, and has yet to compare its rooms with %s; revoke a server that is gone for good",
-		e.options.ServerName, strings.Join(peerNames, ", "))
-}
-
-func (e *Engine) newOutdatedPeerError(peerNames ...string) error {
-	return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"the history may be incomplete: server %s has lost data, and release 0.2 returns no stay of a room that it has left; upgrade %s",
 		e.options.ServerName, strings.Join(peerNames, ", "))
 }
 

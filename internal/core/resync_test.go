@@ -56,20 +56,6 @@ func TestRolledBackServerFetchesTheEventsOfIdleRooms(t *testing.T) {
 	}
 }
 
-func TestRestoredServerComparesIdleRoomsWithAPeerWithoutRoomLists(t *testing.T) {
-	runFederation(t, abc[:2], func(f *testFederation) {
-		roomID := f.rollBackIdleRoom(true)
-		f.servers["a"].start()
-		link := f.getLink("a", "b")
-		link.configure(func() {
-			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetRoomListRequest() != nil }
-		})
-		time.Sleep(5 * time.Second)
-		f.expectSameEventCount(roomID)
-		must(0, f.servers["a"].engine.WaitForResync(context.Background()))
-	})
-}
-
 func TestServerThatLostItsDiskFetchesRoomsThatOnlyAPeerHas(t *testing.T) {
 	slow.SkipIfShort(t)
 	runFederation(t, abc[:2], func(f *testFederation) {
@@ -155,37 +141,18 @@ func TestRoomListNamesOnlyTheRoomsOfItsReader(t *testing.T) {
 	})
 }
 
-// A peer ignores a request while it replays its mirrors, and an offer may answer the probe of a job that has been replaced.
-func TestOfferWithoutAPageDoesNotMakeACurrentPeerOutdated(t *testing.T) {
-	for _, repeatsOffer := range []bool{false, true} {
-		runFederation(t, abc[:2], func(f *testFederation) {
-			a, roomID := f.servers["a"], f.shareRoom("b", "a")
-			a.leaveRoom("u", roomID)
-			f.waitForUnloading("a", "b")
-			a.restart()
-			link, probes, isReplaying := f.getLink("a", "b"), make(chan []byte, 100), true
-			link.configure(func() {
-				link.extraDelay = 500 * time.Millisecond // Ticks then run between the repeated offer and the page.
-				link.isDropped = func(message *pb.ReplicationMessage) bool {
-					if hash := message.GetAnnouncement(); hash != nil {
-						isReplaying = false
-						probes <- hash
-					}
-					return isReplaying && message.GetRoomListRequest() != nil
-				}
-			})
-			firstHash := <-probes
-			select {
-			case <-probes:
-			case <-time.After(5 * time.Second):
-			}
-			if repeatsOffer {
-				must(0, f.inject("b", "a", &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: &pb.RoomOffer{RoomHash: firstHash}}}))
-			}
-			time.Sleep(time.Minute)
-			if err := a.engine.WaitForResync(context.Background()); err != nil {
-				f.t.Errorf("repeatsOffer=%t: %v", repeatsOffer, err)
-			}
+// A peer ignores a request while it replays its mirrors.
+func TestIgnoredRoomListRequestIsRepeated(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		roomID := f.rollBackIdleRoom(true)
+		f.servers["a"].start()
+		link := f.getLink("a", "b")
+		link.configure(func() {
+			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetRoomListRequest() != nil }
 		})
-	}
+		time.Sleep(3 * time.Second)
+		link.configure(func() { link.isDropped = nil })
+		must(0, f.servers["a"].engine.WaitForResync(context.Background()))
+		f.expectSameEventCount(roomID)
+	})
 }

@@ -43,8 +43,7 @@ type Refusal struct {
 
 // HistoryRequest asks for the events after Cursors, which are by origin.
 type HistoryRequest struct {
-	Cursors          map[string][]stream.Watermark
-	AcceptsDeletions bool
+	Cursors map[string][]stream.Watermark
 }
 
 // OwnRoom precedes the Events of a room's beginning that include an event of this server.

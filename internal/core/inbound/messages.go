@@ -78,7 +78,7 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 		if err != nil {
 			return err
 		}
-		return r.addRequest(HistoryRequest{cursors, body.HistoryRequest.AcceptsDeletions})
+		return r.addRequest(HistoryRequest{cursors})
 	case *pb.ReplicationMessage_ParentRequest:
 		if err := validateEventIDs("event_ids of a parent request", body.ParentRequest.EventIds, replication.MaxRequestedParentCount); err != nil {
 			return err

@@ -113,7 +113,7 @@ func (m *Machine) CheckHistory(r *Room) error {
 }
 
 // resumeFetch repeats the offers of the peer's last link, or asks for a link. No summary replaces them unless both servers are
-// in the room, and release 0.2 answers no former server's request for one. Every release answers a fetch.
+// in the room.
 func (m *Machine) resumeFetch(remote *Origin) {
 	if !remote.Peer.isLinked {
 		if !remote.isAwaitingWatermarks {

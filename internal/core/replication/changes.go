@@ -42,7 +42,7 @@ func (m *Machine) runPeriodicComparison(r *Room) {
 	}
 	frame := EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_SummaryChanges{SummaryChanges: changes}})
 	for _, remote := range r.ListRemoteOrigins() {
-		if remote.isPushing && remote.acceptsChanges && m.MayRead(remote) {
+		if remote.isPushing && remote.hasSummary && m.MayRead(remote) {
 			m.sendEncodedToPeer(remote.Peer, frame)
 		} else {
 			remote.needsSummary = true

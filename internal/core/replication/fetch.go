@@ -269,19 +269,11 @@ func (m *Machine) FinishFetch(source *Origin, page []*event.Event) {
 }
 
 // ServeHistory answers a history request on the history lane, where it delays no event and no key.
-func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Watermark, acceptsDeletions bool) {
+func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Watermark) {
 	r, page := reader.Room, &pb.EventBatch{}
-	if !reader.hasStated {
-		// Release 0.2 fetches a first join that it finds revoked, and sends neither an answer nor a refusal.
-		m.recordRefusal(reader)
-	}
 	if mayRead := m.MayRead(reader); mayRead || reader.wasAdmitted() {
-		// A stream is skipped if its events cannot advance the
-		// reader's cursor, because they lie beyond this server's watermark or beyond a deletion that the reader does
-		// not support. They would displace those of other streams.
-		isUseless := func(cursor stream.Watermark) bool {
-			return r.GetWatermark(cursor.Stream).Complete <= cursor.Complete || !acceptsDeletions && r.hasDeletionAfter(cursor)
-		}
+		// A stream that cannot advance the reader's cursor would displace the events of other streams.
+		isUseless := func(cursor stream.Watermark) bool { return r.GetWatermark(cursor.Stream).Complete <= cursor.Complete }
 		served := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless)
 		// Control events go first, since joins wait for them.
 		slices.SortStableFunc(served, func(a, b stream.Watermark) int { return cmp.Compare(a.Stream.Class, b.Stream.Class) })
@@ -303,9 +295,7 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 				page.Events, page.Withheld = m.readFormerEvents(reader, served)
 			}
 		}
-		if acceptsDeletions {
-			page.Deletions = r.encodeDeletions(cursors)
-		}
+		page.Deletions = r.encodeDeletions(cursors)
 	}
 	if reader.Peer.isLinked {
 		message, effects := &pb.ReplicationMessage{RoomId: reader.Room.ID, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}}, m.getEffects()

@@ -83,8 +83,8 @@ type exchange struct {
 	// own streams.
 	hasStated bool
 	stated    []stream.Watermark
-	// hasSummary is set once the peer has sent a summary. acceptsChanges is from the last one.
-	hasSummary, acceptsChanges bool
+	// hasSummary is set once the peer has sent a summary.
+	hasSummary bool
 	// reportedMemberCount is the member_count of the peer's last answer.
 	reportedMemberCount int
 	// request is the peer's summary that this server has yet to answer. With needsControlEvents it gets that

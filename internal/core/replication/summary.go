@@ -80,7 +80,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 		m.handleRequest(sender, summary.EnteringUserId, watermarks)
 	}
 	hasSameEvents := m.collectOffers(sender, watermarks, summary.IsAnswer)
-	sender.hasSummary, sender.acceptsChanges, sender.interruptedOffers = true, summary.AcceptsChanges, nil
+	sender.hasSummary, sender.interruptedOffers = true, nil
 	if summary.IsAnswer {
 		sender.reportedMemberCount = int(summary.MemberCount)
 	}

@@ -5,12 +5,11 @@
 // is loaded, at a bounded rate, and replication then fetches its events. With evidence of a loss, the peers that
 // remain are stored, and exports fail until they have been heard.
 //
-// The methods of Table run in turns of the core.
+// The methods of Table run on the core's event loop.
 package resync
 
 import (
 	"bytes"
-	"crypto/rand"
 	"maps"
 	"slices"
 	"time"
@@ -80,18 +79,11 @@ type job struct {
 	// cursor is the first room hash of the next page, and requestedAt when that was asked for, or zero.
 	cursor      []byte
 	requestedAt clock.Time
-	// probeHash is the hash of no room, and is drawn for each new request. A release without room lists ignores the request, but
-	// answers an announcement of probeHash that follows it.
-	probeHash store.RoomHash
-	// hasAnsweredProbe shows that the peer has replayed its mirrors, and so ignores no later request for that reason.
-	hasAnsweredProbe bool
-	// hasSentPage is set once the peer has shown that it lists its rooms, and lacksLists once it has shown the opposite.
-	hasSentPage, lacksLists, hasListEnded bool
+	// hasSentPage shows that the peer has replayed its mirrors, and so ignores no later request.
+	hasSentPage, hasListEnded bool
 	// queue has the IDs of the rooms that differ, and running when the exchange of each room began.
 	queue   []string
 	running map[string]clock.Time
-	// hasRefusedRoom is set if the peer, which lacksLists, has refused the call events of a room that this server has left.
-	hasRefusedRoom bool
 	// withheldRoomIDs has the rooms in which LacksEventsWithheldBy holds for the peer after a loss. They stay loaded.
 	withheldRoomIDs []string
 }
@@ -99,9 +91,7 @@ type job struct {
 func (j *job) hasEnded() bool { return j.hasListEnded && len(j.queue)+len(j.running) == 0 }
 
 // isBlocked reports whether the comparison has ended without events that the peer refuses.
-func (j *job) isBlocked() bool {
-	return j.hasEnded() && (j.hasRefusedRoom || len(j.withheldRoomIDs) > 0)
-}
+func (j *job) isBlocked() bool { return j.hasEnded() && len(j.withheldRoomIDs) > 0 }
 
 // New returns a Table that continues the comparisons after an earlier loss. With needsRestore it begins them again.
 func New(options Options, needsRestore bool) *Table {
@@ -161,13 +151,6 @@ func (t *Table) MayHaveLostEvents(serverName string) bool {
 	return j != nil && j.isAfterLoss && !j.isBlocked()
 }
 
-// NeedsUpgrade reports whether serverName has been compared after a loss, except for the call events of rooms that this server
-// has left, which release 0.2 does not serve. The comparison begins again on each new link.
-func (t *Table) NeedsUpgrade(serverName string) bool {
-	j := t.jobs[serverName]
-	return j != nil && j.hasRefusedRoom && j.hasEnded()
-}
-
 // ListWithheldRooms returns the rooms in which serverName withholds call events that this server may have lost.
 func (t *Table) ListWithheldRooms(serverName string) []string {
 	if j := t.jobs[serverName]; j != nil {
@@ -182,8 +165,6 @@ type Progress struct {
 	IsRunning bool
 	// LinkedPeers and UnlinkedPeers are the servers for which MayHaveLostEvents holds, sorted.
 	LinkedPeers, UnlinkedPeers []string
-	// OutdatedPeers has those for which NeedsUpgrade holds, sorted.
-	OutdatedPeers []string
 	// WithheldRoomID is one result of ListWithheldRooms, for WithholdingPeer, or empty.
 	WithholdingPeer, WithheldRoomID string
 }
@@ -191,10 +172,6 @@ type Progress struct {
 // GetProgress returns the present Progress.
 func (t *Table) GetProgress() (progress Progress) {
 	for _, name := range slices.Sorted(maps.Keys(t.jobs)) {
-		if t.NeedsUpgrade(name) {
-			progress.OutdatedPeers = append(progress.OutdatedPeers, name)
-			continue
-		}
 		j := t.jobs[name]
 		if j.isBlocked() {
 			progress.WithholdingPeer, progress.WithheldRoomID = name, j.withheldRoomIDs[0]
@@ -242,20 +219,17 @@ func (t *Table) advanceJob(j *job, now clock.Time) {
 		return
 	}
 	if epoch := j.peer.GetLinkEpoch(); epoch != j.linkEpoch {
-		// The requests were lost with the previous link, and the peer may run another release now.
-		j.linkEpoch, j.requestedAt, j.hasSentPage, j.lacksLists, j.hasAnsweredProbe = epoch, 0, false, false, false
+		// The requests were lost with the previous link.
+		j.linkEpoch, j.requestedAt, j.hasSentPage = epoch, 0, false
 		j.queue = slices.AppendSeq(j.queue, maps.Keys(j.running))
 		clear(j.running)
-		if j.hasRefusedRoom || len(j.withheldRoomIDs) > 0 {
-			j.cursor, j.queue, j.hasListEnded, j.hasRefusedRoom, j.withheldRoomIDs = nil, nil, false, false, nil
+		if len(j.withheldRoomIDs) > 0 {
+			j.cursor, j.queue, j.hasListEnded, j.withheldRoomIDs = nil, nil, false, nil
 		}
 	}
 	maps.DeleteFunc(j.running, func(roomID string, startedAt clock.Time) bool {
 		r, err := t.options.Host.FindRoom(roomID)
 		isFinished := err == nil && t.options.Replication.FinishResync(r, j.peer, now.Sub(startedAt) >= summaryTimeout)
-		if isFinished && j.isAfterLoss && j.lacksLists && r != nil && r.IsFormerServerTo(j.peer.Name) {
-			j.hasRefusedRoom = true
-		}
 		if isFinished && j.isAfterLoss && r != nil && r.LacksEventsWithheldBy(j.peer.Name) {
 			j.withheldRoomIDs = append(j.withheldRoomIDs, roomID)
 		}
@@ -286,32 +260,9 @@ func (t *Table) setRetained(j *job, isRetained bool) {
 }
 
 func (t *Table) requestPage(j *job, now clock.Time) {
-	switch {
-	case j.lacksLists && j.isAfterLoss:
-		// Every room in which the peer has an event may differ.
-		page := t.readPage(j.peer.Name, j.cursor)
-		t.addPage(j, page, func(*pb.RoomDigest) bool { return true })
-	case j.lacksLists:
-		j.hasListEnded = true
-	case j.requestedAt == 0 || !j.hasSentPage && now.Sub(j.requestedAt) >= listRetryInterval:
-		if j.requestedAt == 0 {
-			rand.Read(j.probeHash[:])
-		}
+	if j.requestedAt == 0 || !j.hasSentPage && now.Sub(j.requestedAt) >= listRetryInterval {
 		j.requestedAt = now
 		t.options.Replication.SendToPeer(j.peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_RoomListRequest{RoomListRequest: &pb.RoomListRequest{FirstRoomHash: j.cursor}}})
-		if !j.hasSentPage {
-			t.options.Replication.SendToPeer(j.peer, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Announcement{Announcement: bytes.Clone(j.probeHash[:])}})
-		}
-	}
-}
-
-// HandleOffer handles any answer of p to an announcement.
-func (t *Table) HandleOffer(p *replication.Peer, offer *pb.RoomOffer) {
-	if j := t.jobs[p.Name]; j != nil && j.requestedAt != 0 && !j.hasSentPage && bytes.Equal(offer.RoomHash, j.probeHash[:]) {
-		// The peer's replay may have ended between the request and the probe, so the first answer only repeats the request.
-		if j.lacksLists = j.hasAnsweredProbe; !j.lacksLists {
-			j.hasAnsweredProbe, j.requestedAt = true, 0
-		}
 	}
 }
 
@@ -321,20 +272,12 @@ func (t *Table) HandlePage(p *replication.Peer, page *pb.RoomListPage) {
 	if j == nil || j.requestedAt == 0 || !bytes.Equal(page.FirstRoomHash, j.cursor) {
 		return
 	}
-	j.hasSentPage, j.lacksLists = true, false
-	t.addPage(j, page, func(listed *pb.RoomDigest) bool {
-		hash := store.HashRoomID(listed.RoomId)
-		stored, _ := t.readDigests(hash[:], 1)
-		return len(stored) == 0 || stored[0].Room != hash || !bytes.Equal(stored[0].Digest[:], listed.Digest)
-	})
-}
-
-func (t *Table) addPage(j *job, page *pb.RoomListPage, isSelected func(*pb.RoomDigest) bool) {
 	t.lists.ReserveN(time.Now(), len(page.Rooms))
 	for _, listed := range page.Rooms {
-		if isSelected(listed) {
+		hash := store.HashRoomID(listed.RoomId)
+		if stored, _ := t.readDigests(hash[:], 1); len(stored) == 0 || stored[0].Room != hash || !bytes.Equal(stored[0].Digest[:], listed.Digest) {
 			j.queue = append(j.queue, listed.RoomId)
 		}
 	}
-	j.cursor, j.requestedAt, j.hasListEnded = page.NextRoomHash, 0, len(page.NextRoomHash) == 0
+	j.cursor, j.requestedAt, j.hasSentPage, j.hasListEnded = page.NextRoomHash, 0, true, len(page.NextRoomHash) == 0
 }
