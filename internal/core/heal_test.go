@@ -61,6 +61,7 @@ func TestReversedRestrictionEndsNoDeviceDuringAHeal(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, stalled %t", name, isStalled), func(t *testing.T) {
 				runFederation(t, abc, func(f *testFederation) {
 					a, b := f.servers["a"], f.servers["b"]
+					f.setKeepsVersion2(name == "ban") // In version 3 an unban restores no concurrent join.
 					roomID := f.startModeratedRoom()
 					scenario.prepare(a, roomID)
 					bob := b.join("bob", roomID)

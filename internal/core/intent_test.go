@@ -51,6 +51,9 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 				if time.Sleep(time.Second); b.isExcluded(roomID, "@target:b") {
 					t.Errorf("%s: the ban applies during the partition", name)
 				}
+				if roomVersion == event.RoomVersion {
+					return // Its resolution selects one of the two events as a whole.
+				}
 				f.connect("a", "b")
 				// The lower of two concurrent levels of one user wins, so the resolved state itself authorises this ban.
 				expected := name == "smaller promotion"
