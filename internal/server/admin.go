@@ -47,7 +47,8 @@ func (s *server) getStatus() *pb.GetStatusResponse {
 		}
 	}
 	if s.nodes != nil {
-		response.Nodes, err = s.getNodeStatus().Nodes, s.checkNodeReady()
+		nodeStatus := s.getNodeStatus()
+		response.Nodes, response.NodeUrls, err = nodeStatus.Nodes, nodeStatus.DeviceURLs, s.checkNodeReady()
 	}
 	response.Checks = s.runHealthChecks(current)
 	response.IsReady = err == nil

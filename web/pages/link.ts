@@ -1,5 +1,7 @@
 // What a page learns from its own address.
 
+const storageKey = `link ${location.pathname}`;
+
 /** Returns the URL of the server, with the path prefix of a proxy. */
 export function getServerUrl(): string {
   return new URL(".", location.href).href;
@@ -15,7 +17,6 @@ export function isWellFormedToken(token: string): boolean {
  * a reload works while the address bar shows no token.
  */
 export function takeLinkParameters(): URLSearchParams {
-  const storageKey = `link ${location.pathname}`;
   if (location.hash) {
     sessionStorage.setItem(storageKey, location.hash.slice(1));
     history.replaceState(null, "", location.pathname);
@@ -23,4 +24,9 @@ export function takeLinkParameters(): URLSearchParams {
   // Opening another link in this tab changes only the fragment, which loads nothing by itself.
   addEventListener("hashchange", () => location.reload());
   return new URLSearchParams(sessionStorage.getItem(storageKey) ?? "");
+}
+
+/** Replaces what `takeLinkParameters` returns after a reload. */
+export function saveLinkParameters(parameters: URLSearchParams): void {
+  sessionStorage.setItem(storageKey, parameters.toString());
 }

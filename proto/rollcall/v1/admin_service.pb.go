@@ -181,7 +181,9 @@ type GetStatusResponse struct {
 	// The conditions that readiness does not cover.
 	Checks []*HealthCheck `protobuf:"bytes,11,rep,name=checks,proto3" json:"checks,omitempty"`
 	// Empty for a server of one node.
-	Nodes         []*NodeStatus `protobuf:"bytes,20,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []*NodeStatus `protobuf:"bytes,20,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The nodes.device_url of each node that has one. A client can send its next requests there if this node fails.
+	NodeUrls      []string `protobuf:"bytes,30,rep,name=node_urls,json=nodeUrls,proto3" json:"node_urls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +298,13 @@ func (x *GetStatusResponse) GetChecks() []*HealthCheck {
 func (x *GetStatusResponse) GetNodes() []*NodeStatus {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetNodeUrls() []string {
+	if x != nil {
+		return x.NodeUrls
 	}
 	return nil
 }
@@ -2430,7 +2439,7 @@ var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
 const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1frollcall/v1/admin_service.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x1erollcall/v1/room_service.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf0\x03\n" +
+	"\x10GetStatusRequest\"\x8d\x04\n" +
 	"\x11GetStatusResponse\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
@@ -2446,7 +2455,8 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\amirrors\x18\n" +
 	" \x03(\v2\x19.rollcall.v1.MirrorStatusR\amirrors\x120\n" +
 	"\x06checks\x18\v \x03(\v2\x18.rollcall.v1.HealthCheckR\x06checks\x12-\n" +
-	"\x05nodes\x18\x14 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"i\n" +
+	"\x05nodes\x18\x14 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\x12\x1b\n" +
+	"\tnode_urls\x18\x1e \x03(\tR\bnodeUrls\"i\n" +
 	"\vHealthCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x05level\x18\x02 \x01(\x0e2\x18.rollcall.v1.HealthLevelR\x05level\x12\x16\n" +

@@ -21,6 +21,7 @@ const silenceTimeoutMs = 5_000;
 /** The phases in which the roster is not current. */
 const rosterLabels: Partial<Record<CallState["phase"], string>> = {
   reconnecting: "when last connected",
+  leaving: "when you left",
   ended: "when you left",
 };
 
@@ -39,16 +40,19 @@ export class CallView {
     this.#roster = new RosterView((member) => showMemberDialog(context, call, member));
     this.#receiver = new FrameReceiver(call, (sender, text) =>
       context.messages.add({
-        name: getDisplayName(sender),
-        userId: sender.userId,
+        name: sender ? getDisplayName(sender) : "Unknown sender",
+        userId: sender?.userId ?? "no longer in the call",
         text: text ?? "A message arrived, but it did not decrypt.",
         isError: text === undefined,
       }),
     );
-    call.on("roster", () => (this.#hasRosterChanged = true));
+    call.on("roster", (changes) => {
+      this.#hasRosterChanged = true;
+      context.departedUsers.applyChanges(changes);
+    });
     call.on("state", ({ phase }) => {
       // A dialog would cover the notice that says why.
-      if (phase === "ended") for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+      if (isOver({ phase })) for (const dialog of document.querySelectorAll("dialog")) dialog.close();
       this.render();
     });
   }
@@ -77,7 +81,7 @@ export class CallView {
   render(): void {
     const { client, room, media, messages, isMutedByUser } = this.context;
     const state = this.call.getState();
-    const hasEnded = state.phase === "ended";
+    const hasEnded = isOver(state);
     // When the call ends for everyone, its last roster describes nobody.
     const hasRoster = state.reason !== LeaveReason.CALL_ENDED && (!hasEnded || this.#receiver.members.size > 0);
     this.#receiver.expireFrames();
@@ -91,7 +95,7 @@ export class CallView {
     setVisible("call", hasRoster || !messages.isEmpty);
     setVisible("members", hasRoster);
     setVisible("controls", !hasEnded);
-    setVisible("show-moderation", room.isModerator(client.getUserId()));
+    setVisible("show-moderation", room.isModerator());
     setText("mute", isMutedByUser ? "Unmute" : "Mute");
     const input = getElement("message", HTMLInputElement);
     input.disabled = hasEnded;
@@ -143,6 +147,11 @@ export class CallView {
     const result = `${failureCount.toLocaleString("en")} of ${formatCount(receptions.length, "sender")}`;
     return `Frames still arrive, and this page tries its old keys: ${result} no longer decrypt.`;
   }
+}
+
+/** A hang-up takes effect on this page at once, whenever the server confirms it. */
+export function isOver({ phase }: Pick<CallState, "phase">): boolean {
+  return phase === "leaving" || phase === "ended";
 }
 
 function isRecent({ receivedAtMs }: Reception): boolean {

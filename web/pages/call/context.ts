@@ -1,4 +1,5 @@
 import type { Client } from "@rollcall/client";
+import type { DepartedUsers } from "./departed-users.js";
 import type { MediaConnection } from "./media.js";
 import type { MessageLog } from "./messages.js";
 import type { PinStore } from "./pins.js";
@@ -11,5 +12,6 @@ export interface PageContext {
   readonly pins: PinStore;
   readonly media: MediaConnection;
   readonly messages: MessageLog;
+  readonly departedUsers: DepartedUsers;
   isMutedByUser: boolean;
 }

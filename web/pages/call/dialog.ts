@@ -22,17 +22,22 @@ export class Dialog {
     this.#element.close();
   }
 
-  showError(text: string): void {
-    setText(`${this.name}-error`, text);
+  /** With `control`, the error moves below that control's row or list, and into view. */
+  showError(text: string, control?: HTMLElement): void {
+    const element = getElement(`${this.name}-error`, HTMLElement);
+    if (text) (control?.closest("ul") ?? control?.closest(".row"))?.after(element);
+    setText(element, text);
+    if (text) element.scrollIntoView({ block: "nearest" });
   }
 
   /** Runs `request` and shows its failure. `button` is disabled meanwhile, so that it sends no second one. */
   async runRequest(request: () => Promise<unknown>, button: HTMLButtonElement): Promise<void> {
     if (button.ariaDisabled) return;
     this.showError("");
+    const anchor = button.closest("ul") ?? button; // The request may remove the button's row.
     // A button with the property `disabled` would lose the focus.
     button.ariaDisabled = "true";
-    await request().catch((error: unknown) => this.showError(describeRequestFailure(error)));
+    await request().catch((error: unknown) => this.showError(describeRequestFailure(error), anchor));
     button.ariaDisabled = null;
   }
 }

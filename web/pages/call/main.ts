@@ -1,12 +1,14 @@
 // The call page. It reads its link, and connects the controls to the present call.
 
-import { Client, createServices, SystemClock } from "@rollcall/client";
+import { Client, SystemClock } from "@rollcall/client";
 import { addClickListener, getElement, setText, setVisible } from "../dom.js";
 import { getServerUrl } from "../link.js";
 import { type CallLink, takeCallLink } from "./call-link.js";
-import { CallView } from "./call-view.js";
+import { CallView, isOver } from "./call-view.js";
 import type { PageContext } from "./context.js";
+import { DepartedUsers } from "./departed-users.js";
 import { loadOrCreateDevice } from "./device.js";
+import { persistDraft } from "./draft.js";
 import { describeDenial, describeLinkFailure, describeStartFailure } from "./failures.js";
 import { MediaConnection } from "./media.js";
 import { MessageLog } from "./messages.js";
@@ -37,6 +39,7 @@ async function startPage(): Promise<void> {
   if (!isSecureContext) {
     throw new NoticeError({ text: "This page can encrypt only over HTTPS. Ask the organiser for an https:// link." });
   }
+  persistDraft(link, messageInput);
   const context = await createContext(link);
   bindControls(context);
   bindLifecycle(link, context);
@@ -68,12 +71,17 @@ async function createContext({ roomId, token, mediaUrl }: CallLink): Promise<Pag
   const device = await loadOrCreateDevice();
   const server = { serverUrl: getServerUrl(), token };
   const client = new Client({ ...server, deviceId: device.id, identityKey: device.identityKey, clock });
+  const messages = new MessageLog();
   return {
     client,
-    room: new Room(() => createServices({ serverUrl: client.getPreferredUrl(), token }).rooms, roomId),
+    room: new Room(client, token, roomId),
     pins: new PinStore(client),
-    media: new MediaConnection(mediaUrl, roomId, (frame) => view?.handleFrame(frame)),
-    messages: new MessageLog(),
+    media: new MediaConnection(mediaUrl, roomId, {
+      handleFrame: (frame) => view?.handleFrame(frame),
+      handleLoss: () => view && !isOver(view.call.getState()) && messages.addGap(),
+    }),
+    messages,
+    departedUsers: new DepartedUsers(),
     isMutedByUser: false,
   };
 }
@@ -113,7 +121,7 @@ function joinCall(context: PageContext, rejoinState?: RejoinState): void {
 }
 
 function bindControls(context: PageContext): void {
-  const moderationDialog = new ModerationDialog(context.room);
+  const moderationDialog = new ModerationDialog(context.room, context.departedUsers);
   getElement("join-form", HTMLFormElement).addEventListener("submit", (event) => {
     event.preventDefault();
     joinCall(context);
@@ -127,7 +135,8 @@ function bindControls(context: PageContext): void {
   addClickListener("mute", () => (context.isMutedByUser = !context.isMutedByUser));
   addClickListener("hang-up", async () => {
     await pendingSends;
-    await hangUp();
+    void hangUp();
+    view?.render();
     // Not the button "Join again", which a repeated Enter would press.
     getElement("notice", HTMLElement).focus();
   });
@@ -139,7 +148,7 @@ function bindControls(context: PageContext): void {
 }
 
 function bindLifecycle(link: CallLink, context: PageContext): void {
-  const isInCall = () => !["leaving", "ended"].includes(view?.call.getState().phase ?? "ended");
+  const isInCall = () => view !== undefined && !isOver(view.call.getState());
   const leaveForUnload = () => {
     const rejoinKey = view?.call.getState().phase === "reconnecting" ? undefined : view?.call.leaveForRejoin();
     const rejoinState = view &&

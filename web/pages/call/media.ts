@@ -8,6 +8,12 @@ const senderSize = 32;
 /** "connecting" lasts until the first dial has a result. */
 export type MediaState = "connecting" | "open" | "failed";
 
+export interface MediaListener {
+  readonly handleFrame: (frame: Frame) => void;
+  /** An open connection has failed. The forwarder keeps no frames for the next one. */
+  readonly handleLoss: () => unknown;
+}
+
 /** A connection to the frame forwarder, which redials for as long as the page lives. */
 export class MediaConnection {
   state: MediaState = "connecting";
@@ -18,7 +24,7 @@ export class MediaConnection {
   constructor(
     mediaUrl: URL,
     roomId: string,
-    private readonly onFrame: (frame: Frame) => void,
+    private readonly listener: MediaListener,
   ) {
     const url = new URL(mediaUrl);
     if (url.pathname === "/") url.pathname = "/v1/media";
@@ -44,6 +50,7 @@ export class MediaConnection {
 
   #handleMessage(message: WorkerMessage): void {
     if (message.type === "status") {
+      if (this.state === "open" && !message.isOpen) this.listener.handleLoss();
       this.state = message.isOpen ? "open" : "failed";
     } else if (message.type === "result") {
       this.#resultListeners.get(message.frameNumber)?.(message.isConfirmed);
@@ -52,7 +59,10 @@ export class MediaConnection {
       let offset = 0;
       for (const size of message.sizes) {
         const bytes = message.data.subarray(offset, (offset += size));
-        this.onFrame({ sender: decodeMembershipId(bytes.subarray(0, senderSize)), data: bytes.subarray(senderSize) });
+        this.listener.handleFrame({
+          sender: decodeMembershipId(bytes.subarray(0, senderSize)),
+          data: bytes.subarray(senderSize),
+        });
       }
       this.#postToWorker({ type: "acknowledge" });
     }

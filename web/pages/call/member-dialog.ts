@@ -4,6 +4,7 @@ import type { Call, Member } from "@rollcall/client";
 import { encodeHex } from "../../src/bytes.js";
 import { getElement, setText, setVisible } from "../dom.js";
 import type { PageContext } from "./context.js";
+import type { DepartedUser } from "./departed-users.js";
 import { confirmAction } from "./dialog.js";
 import { callOptions, type Room } from "./room.js";
 import { getDisplayName } from "./roster-view.js";
@@ -19,37 +20,44 @@ export function showMemberDialog(context: PageContext, call: Call, member: Membe
   setText("member-user", member.userId);
   setText("member-device", member.deviceId);
   const isOtherMember = call.getState().phase !== "ended" && member.id !== call.getMembershipId();
-  const canRemove = isOtherMember && room.canModerate(client.getUserId(), member.userId);
-  setVisible("remove-device", canRemove);
-  setVisible("ban-user", canRemove && member.userId !== client.getUserId());
-  getElement("remove-device", HTMLButtonElement).onclick = () => confirmRemoval(room, member);
-  getElement("ban-user", HTMLButtonElement).onclick = () => confirmBan(room, member);
+  const isOwnUser = member.userId === client.getUserId();
+  const canModerate = isOtherMember && room.canModerate(member.userId);
+  setVisible("remove-device", canModerate || (isOtherMember && isOwnUser));
+  setText("remove-device", isOwnUser ? "Hang up that device" : "Remove from call");
+  setVisible("ban-user", canModerate);
+  getElement("remove-device", HTMLButtonElement).onclick = () => confirmRemoval(room, member, isOwnUser);
+  getElement("ban-user", HTMLButtonElement).onclick = () => {
+    dialog.close();
+    confirmBan(room, { userId: member.userId, name: getDisplayName(member) });
+  };
   dialog.showModal();
   void showIdentity(context, call, member);
 }
 
-function confirmRemoval(room: Room, member: Member): void {
-  const { roomId } = room;
-  const { userId, deviceId } = member;
+function confirmRemoval(room: Room, member: Member, isOwnUser: boolean): void {
+  const request = { roomId: room.roomId, userId: member.userId, deviceId: member.deviceId };
   dialog.close();
   confirmAction({
-    question: `Remove ${getDisplayName(member)} from the call?`,
-    consequence: `This device of ${userId} leaves the call, and can join again. ${lockoutText}`,
-    buttonLabel: "Remove",
-    action: () => room.service.removeFromCall({ roomId, userId, deviceId }, callOptions),
+    question: isOwnUser ? "Hang up your other device?" : `Remove ${getDisplayName(member)} from the call?`,
+    consequence: `This device of ${member.userId} leaves the call, and can join again. ${lockoutText}`,
+    buttonLabel: isOwnUser ? "Hang up that device" : "Remove",
+    action: () =>
+      isOwnUser
+        ? room.service.removeFromCall(request, callOptions)
+        : room.moderate((service) => service.removeFromCall(request, callOptions), member.userId),
   });
 }
 
-function confirmBan(room: Room, member: Member): void {
+/** `onSettled` runs when the request has succeeded or failed. */
+export function confirmBan(room: Room, { userId, name }: DepartedUser, onSettled?: () => void): void {
   const { roomId } = room;
-  const { userId } = member;
-  dialog.close();
   confirmAction({
-    question: `Ban ${getDisplayName(member)}?`,
+    question: `Ban ${name}?`,
     consequence: `Every device of ${userId} leaves the call, and cannot return until you lift the ban under Moderate. ${lockoutText}`,
     buttonLabel: "Ban",
     hasReason: true,
-    action: (reason) => room.service.banUser({ roomId, userId, reason }, callOptions),
+    action: (reason) =>
+      room.moderate((service) => service.banUser({ roomId, userId, reason }, callOptions), userId).finally(onSettled),
   });
 }
 

@@ -20,14 +20,19 @@ export interface Message {
  */
 export class MessageLog {
   readonly #list = getElement("message-list", HTMLElement);
-  readonly #queue: Message[] = [];
+  readonly #queue: (Message | "gap")[] = [];
 
   get isEmpty(): boolean {
     return this.#queue.length === 0 && this.#list.childElementCount === 0;
   }
 
-  add(message: Message): void {
+  add(message: Message | "gap"): void {
     if (this.#queue.push(message) > maxMessageCount) this.#queue.shift();
+  }
+
+  /** Marks the position at which messages may be missing. */
+  addGap(): void {
+    this.add("gap");
   }
 
   scrollToEnd(): void {
@@ -36,9 +41,16 @@ export class MessageLog {
 
   render(): void {
     if (this.#queue.length === 0) return;
-    this.#list.append(...this.#queue.splice(0).map(createMessageElement));
+    this.#list.append(
+      ...this.#queue.splice(0).map((item) => (item === "gap" ? createGapElement() : createMessageElement(item))),
+    );
     while (this.#list.childElementCount > maxMessageCount) this.#list.firstElementChild?.remove();
   }
+}
+
+function createGapElement(): HTMLElement {
+  const text = `Messages may be missing here: the connection to the media server was lost by ${timeFormat.format()}.`;
+  return createElement("p", "message-gap secondary", text);
 }
 
 function createMessageElement({ name, userId, text, isError, delivery }: Message): HTMLElement {

@@ -3,18 +3,25 @@
 import { JoinRule, RoomMembership, RoomView } from "@rollcall/client";
 import type { GetRoomResponse } from "../../src/generated/rollcall/v1/room_service_pb.js";
 import { addClickListener, createElement, getElement, setChildren, setText, setVisible } from "../dom.js";
+import type { DepartedUsers } from "./departed-users.js";
 import { confirmAction, Dialog } from "./dialog.js";
 import { describeRequestFailure } from "./failures.js";
-import { NoticeError } from "./notice.js";
+import { confirmBan } from "./member-dialog.js";
 import { callOptions, type Room } from "./room.js";
 
 /** Keeps the DOM small in a room with thousands of invitations. The filter reaches the others. */
 const maxRowCount = 50;
 const pollIntervalMs = 2_000;
 
+interface UserRow {
+  readonly userId: string;
+  readonly detail: string;
+}
+
 export class ModerationDialog {
   readonly #dialog = new Dialog("moderation");
   readonly #inviteInput = getElement("invitee", HTMLInputElement);
+  readonly #banInput = getElement("ban-target", HTMLInputElement);
   readonly #filterInput = getElement("user-filter", HTMLInputElement);
   /** Its members are the invited and the banned. It is undefined while loading, and after a failed read. */
   #settings: GetRoomResponse | undefined;
@@ -22,12 +29,20 @@ export class ModerationDialog {
   #readCount = 0;
   #isReading = false;
 
-  constructor(private readonly room: Room) {
+  constructor(
+    private readonly room: Room,
+    private readonly departedUsers: DepartedUsers,
+  ) {
     addClickListener("lock-room", () => this.#toggleLock());
     addClickListener("end-call", () => this.#confirmEnd());
     getElement("invite-form", HTMLFormElement).addEventListener("submit", (event) => {
       event.preventDefault();
       this.#inviteUser();
+    });
+    getElement("ban-form", HTMLFormElement).addEventListener("submit", (event) => {
+      event.preventDefault();
+      const userId = this.#readUserId(this.#banInput);
+      if (userId) this.#confirmBan({ userId, detail: userId });
     });
     this.#filterInput.addEventListener("input", () => this.#render());
     setInterval(() => {
@@ -39,7 +54,7 @@ export class ModerationDialog {
     this.#filterInput.value = "";
     this.#settings = undefined;
     this.#readFailure = "";
-    setText("invite-result", "");
+    this.#clearResults();
     this.#render();
     this.#dialog.open();
     void this.#refreshRoom();
@@ -57,19 +72,41 @@ export class ModerationDialog {
     this.#render();
   }
 
+  /** Each action ends what the previous one has shown. */
+  #clearResults(): void {
+    this.#dialog.showError("");
+    for (const id of ["invite-result", "unban-result"]) setText(id, "");
+  }
+
+  #showResult(id: string, text: string): void {
+    setText(id, text);
+    getElement(id, HTMLElement).scrollIntoView({ block: "nearest" });
+  }
+
+  #readUserId(input: HTMLInputElement): string | undefined {
+    const userId = input.value.trim();
+    if (/^@[^:\s]+:\S+$/.test(userId)) return userId;
+    this.#clearResults();
+    this.#dialog.showError("Enter a full user ID, in the form @name:server.", input);
+    return undefined;
+  }
+
   #changeRoom(button: HTMLButtonElement, request: () => Promise<unknown>): void {
+    this.#clearResults();
     void this.#dialog.runRequest(() => request().finally(() => void this.#refreshRoom()), button);
   }
 
   #toggleLock(): void {
     const { roomId } = this.room;
-    const setJoinRule = (joinRule: JoinRule) => this.room.service.setJoinRule({ roomId, joinRule }, callOptions);
+    const setJoinRule = (joinRule: JoinRule) =>
+      this.room.moderate((service) => service.setJoinRule({ roomId, joinRule }, callOptions));
     const button = getElement("lock-room", HTMLButtonElement);
     // The label is what the moderator saw, and a poll may have changed the room's settings since.
     if (button.textContent === "Lock room") {
       this.#changeRoom(button, () => setJoinRule(JoinRule.INVITE));
       return;
     }
+    this.#clearResults();
     confirmAction({
       question: "Make this room public?",
       consequence:
@@ -86,37 +123,45 @@ export class ModerationDialog {
       question: "End the call for everyone?",
       consequence: "Every member leaves the call, you included. They stay in the room, and can start a new call.",
       buttonLabel: "End call",
-      action: () => this.room.service.endCall({ roomId }, callOptions),
+      action: () => this.room.moderate((service) => service.endCall({ roomId }, callOptions)),
     });
   }
 
   #inviteUser(): void {
-    const { service, roomId } = this.room;
-    const userId = this.#inviteInput.value.trim();
-    setText("invite-result", "");
-    if (!/^@[^:\s]+:\S+$/.test(userId)) {
-      this.#dialog.showError("Enter a full user ID, in the form @name:server.");
-      return;
-    }
+    const { roomId } = this.room;
+    const userId = this.#readUserId(this.#inviteInput);
+    if (!userId) return;
     this.#changeRoom(getElement("invite", HTMLButtonElement), async () => {
-      const { receipt } = await service.inviteUser({ roomId, userId }, callOptions);
+      const { receipt } = await this.room.moderate((service) => service.inviteUser({ roomId, userId }, callOptions));
       if (this.#inviteInput.value.trim() === userId) this.#inviteInput.value = "";
       // Servers keep no list of their users, so none can check the name of somebody who has never entered the room.
       if (receipt?.moderation?.isKnownUser !== false) return;
       const advice = "The invitation works only if the ID is exact, letter case included.";
-      setText("invite-result", `${userId} is new to this room. ${advice}`);
+      this.#showResult("invite-result", `${userId} is new to this room. ${advice}`);
     });
   }
 
-  /** It reads the room first, because a leader of release 0.2 ignores `onlyIfInvited` and ejects a user who has joined. */
-  async #withdrawInvite(userId: string): Promise<void> {
-    const { members } = await this.room.refreshSettings(RoomView.INVITES_AND_BANS).catch((error: unknown) => {
-      throw new NoticeError({ text: describeRequestFailure(error, false) });
-    });
-    if (!members.some((member) => member.userId === userId && member.membership === RoomMembership.INVITE)) {
-      throw new NoticeError({ text: `${userId} has no open invitation any more, so nothing was changed.` });
-    }
-    await this.room.service.kickUser({ roomId: this.room.roomId, userId, onlyIfInvited: true }, callOptions);
+  #withdrawInvite(userId: string): Promise<unknown> {
+    const { roomId } = this.room;
+    return this.room.moderate(
+      (service) => service.kickUser({ roomId, userId, onlyIfInvited: true }, callOptions),
+      userId,
+    );
+  }
+
+  #confirmBan({ userId, detail }: UserRow): void {
+    this.#clearResults();
+    confirmBan(this.room, { userId, name: detail }, () => void this.#refreshRoom());
+  }
+
+  async #liftBan(userId: string): Promise<void> {
+    const { roomId } = this.room;
+    await this.room.moderate((service) => service.unbanUser({ roomId, userId }, callOptions), userId);
+    if (this.#settings?.joinRule !== JoinRule.INVITE) return;
+    this.#showResult(
+      "unban-result",
+      `The ban is lifted. The room is locked, so ${userId} also needs an invitation to return.`,
+    );
   }
 
   #render(): void {
@@ -127,33 +172,46 @@ export class ModerationDialog {
     setText("lock-state", this.#settings ? lockState : this.#readFailure || "Loading…");
     setText("lock-room", isLocked ? "Unlock room" : "Lock room");
     setVisible("lock-room", this.#settings !== undefined);
-    this.#filterInput.hidden = (this.#settings?.members.length ?? 0) <= maxRowCount && this.#filterInput.value === "";
-    this.#renderList("invites", RoomMembership.INVITE, "Withdraw", (userId) => this.#withdrawInvite(userId));
-    this.#renderList("bans", RoomMembership.BAN, "Lift ban", (userId) =>
-      this.room.service.unbanUser({ roomId: this.room.roomId, userId }, callOptions),
+    const listUsers = (membership: RoomMembership): UserRow[] =>
+      (this.#settings?.members ?? [])
+        .filter((member) => member.membership === membership)
+        .map(({ userId, reason }) => ({ userId, detail: reason }));
+    const [invites, bans] = [listUsers(RoomMembership.INVITE), listUsers(RoomMembership.BAN)];
+    const bannedIds = new Set(bans.map(({ userId }) => userId));
+    const departures = this.departedUsers
+      .list()
+      .filter(({ userId }) => this.#settings && !bannedIds.has(userId) && this.room.canModerate(userId))
+      .map(({ userId, name }) => ({ userId, detail: name }));
+    this.#filterInput.hidden =
+      invites.length + bans.length + departures.length <= maxRowCount && this.#filterInput.value === "";
+    this.#renderList("invites", invites, "Withdraw", (button, { userId }) =>
+      this.#changeRoom(button, () => this.#withdrawInvite(userId)),
     );
+    this.#renderList("bans", bans, "Lift ban", (button, { userId }) =>
+      this.#changeRoom(button, () => this.#liftBan(userId)),
+    );
+    this.#renderList("departures", departures, "Ban…", (_, user) => this.#confirmBan(user));
   }
 
   #renderList(
     id: string,
-    membership: RoomMembership,
+    users: UserRow[],
     buttonLabel: string,
-    undoMembership: (userId: string) => Promise<unknown>,
+    handleClick: (button: HTMLButtonElement, user: UserRow) => void,
   ): void {
     const query = this.#filterInput.value.trim().toLowerCase();
-    const matches = (this.#settings?.members ?? []).filter(
-      (member) => member.membership === membership && member.userId.toLowerCase().includes(query),
-    );
+    const matches = users.filter(({ userId }) => userId.toLowerCase().includes(query));
     const list = getElement(id, HTMLElement);
     const previousRows = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key, row]));
-    const rows = matches.slice(0, maxRowCount).map(({ userId, reason }) => {
+    const rows = matches.slice(0, maxRowCount).map((user) => {
+      const { userId, detail } = user;
       // A row that stays keeps its focus, and its button's request.
-      const key = `${userId} ${reason}`;
+      const key = `${userId} ${detail}`;
       const previous = previousRows.get(key);
       if (previous) return previous;
       const button = createElement("button", "", buttonLabel);
-      button.onclick = () => this.#changeRoom(button, () => undoMembership(userId));
-      const label = createElement("span", "", createElement("bdi", "", userId), createElement("bdi", "detail", reason));
+      button.onclick = () => handleClick(button, user);
+      const label = createElement("span", "", createElement("bdi", "", userId), createElement("bdi", "detail", detail));
       const row = createElement("li", "row", label, button);
       row.dataset.key = key;
       return row;

@@ -19,6 +19,9 @@ import { decodeHeader } from "../../src/sframe.js";
 const keyTimeoutMs = 2_000;
 /** How long the SDK keeps the keys of a sender that has left. */
 const departedRetentionMs = 10_000;
+/** How long a message waits for its sender to enter the roster. It covers an outage that this device's membership outlasts. */
+const senderTimeoutMs = 60_000;
+const maxUnattributedFrameCount = 200;
 const maxPendingSenderCount = 16_384;
 const maxPendingFramesPerSender = 4;
 const maxMessageIdCount = 16_384;
@@ -35,6 +38,8 @@ export interface Reception {
 
 interface ReceivedFrame extends Frame, FrameHeader {
   readonly receivedAtMs: number;
+  /** Until when it waits for its key. */
+  readonly keyDeadlineMs: number;
 }
 
 interface Departure {
@@ -52,29 +57,43 @@ export class FrameReceiver {
   /** Oldest first. A sender's last frames take another path than its leave, and can arrive after it. */
   readonly #departures = new Map<MembershipId, Departure>();
   readonly #pendingFrames = new Map<MembershipId, ReceivedFrame[]>();
+  /** The messages of senders that the roster lacks, oldest first. A server that does not answer delays their joins. */
+  #unattributedFrames: ReceivedFrame[] = [];
+  /** When the call last became current again after an outage of its server. */
+  #resumedAtMs: number | undefined;
   /** Every key that the device held when it left, by sender and generation. */
   #retainedKeys: Promise<Map<string, FrameDecryptor>> | undefined;
 
-  /** `onMessage` gets each frame that is not silence, with its text if it decrypted. */
+  /** `onMessage` gets each frame that is not silence, with its text if it decrypted, and its sender if that is known. */
   constructor(
     private readonly call: Call,
-    private readonly onMessage: (sender: Member, text: string | undefined) => void,
+    private readonly onMessage: (sender: Member | undefined, text: string | undefined) => void,
   ) {
     call.on("roster", (changes) => {
       for (const change of changes) {
         if (change.kind === "removed") this.#removeMember(change.member, change.reason);
         else this.members.set(change.member.id, change.member);
       }
+      this.#attributeFrames();
     });
     call.on("receiverKey", (sender) => this.#retryFrames(sender));
+    let wasInterrupted = false;
     call.on("state", ({ phase }) => {
+      if (phase === "joined" && wasInterrupted) this.#resumedAtMs = performance.now();
+      wasInterrupted = phase === "reconnecting" || (wasInterrupted && phase === "joining");
       if (phase === "ended") this.#retainedKeys = call.exportReceiverKeys().then(createDecryptors);
     });
   }
 
   handleFrame(frame: Frame): void {
     try {
-      void this.#processFrame({ ...frame, ...parseFrameHeader(frame.data), receivedAtMs: performance.now() });
+      const receivedAtMs = performance.now();
+      void this.#processFrame({
+        ...frame,
+        ...parseFrameHeader(frame.data),
+        receivedAtMs,
+        keyDeadlineMs: receivedAtMs + keyTimeoutMs,
+      });
     } catch {
       // Anyone can send to the forwarder, and a frame without a header says nothing about a member.
     }
@@ -89,6 +108,29 @@ export class FrameReceiver {
       if (performance.now() - leftAtMs <= departedRetentionMs) break;
       this.#departures.delete(id);
     }
+    const [nowMs, resumedAtMs] = [performance.now(), this.#resumedAtMs];
+    if (resumedAtMs !== undefined && nowMs - resumedAtMs > keyTimeoutMs) {
+      // Their senders have come and gone during the outage.
+      this.#resumedAtMs = undefined;
+      this.#takeUnattributedFrames((frame) => frame.receivedAtMs <= resumedAtMs).forEach(() =>
+        this.onMessage(undefined, undefined),
+      );
+    }
+    // Anyone can send to the forwarder, so nothing is shown for a sender that a current roster lacks.
+    if (this.call.getState().phase !== "reconnecting" && this.#resumedAtMs === undefined)
+      this.#takeUnattributedFrames((frame) => nowMs - frame.receivedAtMs > senderTimeoutMs);
+  }
+
+  /** Gives the messages of the senders that have entered the roster a new wait for their keys. */
+  #attributeFrames(): void {
+    for (const frame of this.#takeUnattributedFrames(({ sender }) => this.members.has(sender)))
+      void this.#processFrame({ ...frame, keyDeadlineMs: performance.now() + keyTimeoutMs });
+  }
+
+  #takeUnattributedFrames(isTaken: (frame: ReceivedFrame) => boolean): ReceivedFrame[] {
+    const taken = this.#unattributedFrames.filter(isTaken);
+    if (taken.length > 0) this.#unattributedFrames = this.#unattributedFrames.filter((frame) => !taken.includes(frame));
+    return taken;
   }
 
   #removeMember(member: Member, reason: LeaveReason): void {
@@ -118,6 +160,11 @@ export class FrameReceiver {
     // The SDK refuses the frames of a member that a moderator has removed, and the page does not announce them.
     const isReportable = plaintext !== undefined || departure?.reason === LeaveReason.HANG_UP;
     const sender = this.members.get(frame.sender) ?? (isReportable ? departure?.member : undefined);
+    if (!sender && !departure && frame.plaintextSize > 0 && !this.#retainedKeys) {
+      // A copy, because `data` is a view of a whole batch.
+      if (this.#unattributedFrames.push({ ...frame, data: frame.data.slice() }) > maxUnattributedFrameCount)
+        this.#unattributedFrames.shift();
+    }
     if (!sender || (plaintext?.length && !recordMessage(frame))) return;
     const { keyIndex, receivedAtMs } = frame;
     if (this.members.has(sender.id) && receivedAtMs >= (this.receptions.get(sender.id)?.receivedAtMs ?? 0)) {
@@ -162,5 +209,5 @@ function formatGeneration(sender: MembershipId, keyIndex: KeyIndex): string {
 }
 
 function isOverdue(frame: ReceivedFrame): boolean {
-  return performance.now() - frame.receivedAtMs > keyTimeoutMs;
+  return performance.now() > frame.keyDeadlineMs;
 }

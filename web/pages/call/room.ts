@@ -1,6 +1,8 @@
-import { JoinRule, RoomView, type Services } from "@rollcall/client";
+import { Code, ConnectError } from "@connectrpc/connect";
+import { type Client, createServices, JoinRule, RoomView, type Services } from "@rollcall/client";
 import type { GetRoomResponse } from "../../src/generated/rollcall/v1/room_service_pb.js";
 import { getElement, setBadge, setText } from "../dom.js";
+import { NoticeError } from "./notice.js";
 
 export const callOptions = { timeoutMs: 10_000 };
 /** Longer than the interval of the polls. */
@@ -17,21 +19,43 @@ export class Room {
   #refreshedAtMs = -Infinity;
 
   constructor(
-    private readonly createService: () => Services["rooms"],
+    private readonly client: Client,
+    private readonly token: string,
     readonly roomId: string,
   ) {}
 
   /** Uses the node that the call is connected to, so it must not be kept for a later request. */
   get service(): Services["rooms"] {
-    return this.createService();
+    return createServices({ serverUrl: this.client.getPreferredUrl(), token: this.token }).rooms;
   }
 
-  isModerator(userId: string): boolean {
-    return this.#getLevel(userId) >= (this.#settings?.powerLevels?.kick ?? defaultModeratorLevel);
+  isModerator(): boolean {
+    return this.#getLevel(this.client.getUserId()) >= (this.#settings?.powerLevels?.kick ?? defaultModeratorLevel);
   }
 
-  canModerate(userId: string, targetId: string): boolean {
-    return this.isModerator(userId) && (userId === targetId || this.#getLevel(userId) > this.#getLevel(targetId));
+  /** Returns whether this page's user may remove or ban another user. */
+  canModerate(targetId: string): boolean {
+    return this.isModerator() && this.#getLevel(this.client.getUserId()) > this.#getLevel(targetId);
+  }
+
+  /** Sends a moderator's request. If the levels explain its refusal, it fails with a NoticeError that says so. */
+  async moderate<Response>(
+    request: (service: Services["rooms"]) => Promise<Response>,
+    targetId?: string,
+  ): Promise<Response> {
+    try {
+      return await request(this.service);
+    } catch (error) {
+      if (ConnectError.from(error).code !== Code.PermissionDenied) throw error;
+      await this.refreshSettings().catch(() => undefined); // The refusal is the error to report.
+      if (!this.isModerator())
+        throw new NoticeError({ text: "You are no longer a moderator of this room, so nothing was changed." });
+      if (targetId && !this.canModerate(targetId))
+        throw new NoticeError({
+          text: `Only someone with a higher role than ${targetId} can do this, so nothing was changed.`,
+        });
+      throw error;
+    }
   }
 
   /** Reads the settings, and shows the name in the header. */

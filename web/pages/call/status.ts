@@ -22,16 +22,21 @@ const removalNotices: Partial<Record<LeaveReason, Notice>> = {
 
 export function describeCall(state: CallState, mediaState: MediaState, isMutedByUser: boolean): CallStatus {
   if (state.phase === "ended") return describeEnd(state);
-  if (state.phase === "leaving") return { severity: "neutral", label: "Hanging up" };
+  if (state.phase === "leaving") {
+    const text = "You hung up. Until your server confirms that, the others may still list you, for up to a minute.";
+    return { severity: "neutral", label: "Left", notice: { text, canRejoin: true } };
+  }
   if (state.phase === "joining") return describeJoin(state);
+  const mediaFailure =
+    mediaState === "failed" ? " The media server does not answer either, so no messages arrive." : "";
   if (state.isMuted) {
     const text = "Your server has not confirmed who is in the call, so this page sends nothing until it does.";
     const progress = state.phase === "reconnecting" ? " Reconnecting." : "";
-    return { severity: "error", label: "Muted for safety", notice: { text: text + progress } };
+    return { severity: "error", label: "Muted for safety", notice: { text: text + mediaFailure + progress } };
   }
   if (state.phase === "reconnecting") {
-    const text =
-      "The connection to your server is lost. Messages continue for a few seconds while this page reconnects.";
+    const outcome = mediaFailure || " Messages may continue for a few seconds.";
+    const text = `The connection to your server is lost.${outcome} Reconnecting.`;
     return { severity: "warning", label: "Reconnecting", notice: { text } };
   }
   if (mediaState === "connecting") return { severity: "neutral", label: "Joining" };

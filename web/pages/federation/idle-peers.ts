@@ -1,4 +1,5 @@
-import { PeerPath, type PeerStatus, type Services } from "@rollcall/client";
+import { PeerPath, type PeerStatus } from "@rollcall/client";
+import type { AdminClient } from "./admin-client.js";
 
 const checkIntervalMs = 10_000;
 const maxResultAgeMs = 60_000;
@@ -22,7 +23,7 @@ interface Check {
 export class IdlePeerMonitor {
   #checks = new Map<string, Check>();
 
-  constructor(private readonly admin: Services["admin"]) {}
+  constructor(private readonly admin: AdminClient) {}
 
   /** Returns undefined unless the peer has had a recent check. */
   getReachability(serverName: string): Reachability | undefined {
@@ -49,7 +50,7 @@ export class IdlePeerMonitor {
     check.startedAtMs = Date.now();
     check.isRunning = true;
     // A failed request says nothing about the peer, and the status poll reports its cause.
-    const response = await this.admin.diagnosePeer({ serverName }, callOptions).catch(() => undefined);
+    const response = await this.admin.service.diagnosePeer({ serverName }, callOptions).catch(() => undefined);
     check.isRunning = false;
     check.result = response && { failedStep: response.steps.find((step) => !step.hasPassed), checkedAtMs: Date.now() };
     if (response && !document.hidden) this.#startDueChecks();

@@ -1,10 +1,10 @@
 // The federation view: one server's peers, mirrors and calls, polled with the admin token.
 
 import { Code, ConnectError } from "@connectrpc/connect";
-import { createServices, type Services } from "@rollcall/client";
 import { type GetStatusResponse, HealthLevel } from "../../src/generated/rollcall/v1/admin_service_pb.js";
 import { getElement, setBadge, setText, setVisible } from "../dom.js";
-import { getServerUrl, isWellFormedToken, takeLinkParameters } from "../link.js";
+import { isWellFormedToken, saveLinkParameters, takeLinkParameters } from "../link.js";
+import { AdminClient } from "./admin-client.js";
 import { IdlePeerMonitor } from "./idle-peers.js";
 import { pollSection } from "./poller.js";
 import { isConnected, renderCalls, renderMirrors, renderNodes, renderPeers } from "./tables.js";
@@ -13,8 +13,9 @@ const callOptions = { timeoutMs: 5_000 };
 const listedCallCount = 50;
 const readiness = getElement("readiness", HTMLElement);
 
-async function refreshStatus(admin: Services["admin"], idlePeers: IdlePeerMonitor): Promise<void> {
-  const status = await admin.getStatus({}, callOptions);
+async function refreshStatus(admin: AdminClient, idlePeers: IdlePeerMonitor): Promise<void> {
+  const status = await admin.service.getStatus({}, callOptions);
+  admin.setNodeUrls(status.nodeUrls);
   setText("server-summary", `${status.serverName} · version ${status.version}`);
   renderHealth(status);
   // A server that is not ready may report 0 for a count that it does not know.
@@ -44,8 +45,8 @@ function renderHealth({ isReady, unreadyReason, checks }: GetStatusResponse): vo
   else setBadge(readiness, { severity: "success", label: "Ready" });
 }
 
-async function refreshCalls(admin: Services["admin"]): Promise<void> {
-  const { calls } = await admin.listCalls({ limit: listedCallCount, compare: true }, callOptions);
+async function refreshCalls(admin: AdminClient): Promise<void> {
+  const { calls } = await admin.service.listCalls({ limit: listedCallCount, compare: true }, callOptions);
   setText("call-summary", calls.length === listedCallCount ? `The largest ${listedCallCount}` : "");
   renderCalls(calls);
 }
@@ -57,7 +58,8 @@ function signIn(token: string): void {
     return;
   }
   setVisible("sign-in", false);
-  const { admin } = createServices({ serverUrl: getServerUrl(), token });
+  saveLinkParameters(new URLSearchParams({ token }));
+  const admin = new AdminClient(token);
   const idlePeers = new IdlePeerMonitor(admin);
   const signOut = new AbortController();
   void pollSection({
@@ -67,6 +69,7 @@ function signIn(token: string): void {
     onError: (error) => {
       if ([Code.Unauthenticated, Code.PermissionDenied].includes(ConnectError.from(error).code)) {
         signOut.abort();
+        saveLinkParameters(new URLSearchParams());
         showSignIn("The server refused the token. Enter the admin token of this server.");
       } else {
         setBadge(readiness, { severity: "error", label: "No answer" });

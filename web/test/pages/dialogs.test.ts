@@ -101,7 +101,7 @@ test("Withdraw does not eject a user who has accepted the invitation", async (co
   const bob = await room.addMember(1, "bob");
   await waitUntil("server 0 has the member", 5_000, async () => (await room.listUserIds()).includes(userId));
   await pressButton(alice, "Withdraw");
-  await alice.getByText(`${userId} has no open invitation`).waitFor();
+  await alice.getByText(/refused this: .*has no open invite/).waitFor();
   assert.ok((await room.listUserIds()).includes(userId));
   await waitForStatus(bob, "Connected", 1_000);
 });

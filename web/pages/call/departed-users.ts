@@ -1,0 +1,31 @@
+import type { RosterChange } from "@rollcall/client";
+import { getDisplayName } from "./roster-view.js";
+
+const maxUserCount = 2_000;
+
+export interface DepartedUser {
+  readonly userId: string;
+  readonly name: string;
+}
+
+/** The users of whom a device has left the call while this page was in it, so that a moderator can still ban them. */
+export class DepartedUsers {
+  /** By user ID, oldest first. */
+  readonly #names = new Map<string, string>();
+
+  applyChanges(changes: readonly RosterChange[]): void {
+    for (const { kind, member } of changes) {
+      this.#names.delete(member.userId);
+      if (kind === "removed") this.#names.set(member.userId, getDisplayName(member));
+    }
+    for (const userId of this.#names.keys()) {
+      if (this.#names.size <= maxUserCount) break;
+      this.#names.delete(userId);
+    }
+  }
+
+  /** Returns the latest departure first. */
+  list(): DepartedUser[] {
+    return Array.from(this.#names, ([userId, name]) => ({ userId, name })).reverse();
+  }
+}
