@@ -36,6 +36,8 @@ test("the view needs the admin token", async (context) => {
   await page.keyboard.press("Enter");
   await findPeer(page, 1).getByText("Direct").waitFor();
   assert.equal(await page.getByRole("alert").count(), 0);
+  await page.reload();
+  await findPeer(page, 1).getByText("Direct").waitFor();
 });
 
 // This precedes the next test, because a server that has lost a peer dials the idle ones in search of a relay.

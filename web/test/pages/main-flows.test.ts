@@ -112,7 +112,11 @@ async function runMainFlows(browser: Browser, { cluster, callLinks, federationLi
   // The pin holds only if Bob's identity key survives the reload.
   await pressButton(alice, ".server:nth-child(2) .member");
   await pressButton(alice, "#pin");
+  await bob.type("#message", "a draft ");
   await bob.reload();
+  await waitForText(bob, "#call-status", /^Connected$/);
+  assert.equal(await bob.$eval("#message", (input) => (input as HTMLInputElement).value), "a draft ");
+  await bob.$eval("#message", (input) => ((input as HTMLInputElement).value = ""));
   await exchangeMessages("after the reload");
   await waitForText(alice, ".server:nth-child(2) .member", /Pinned/);
 
@@ -136,6 +140,11 @@ async function runMainFlows(browser: Browser, { cluster, callLinks, federationLi
   await submitText(alice, "#reason", "Off topic");
   await waitForText(bob, "#notice", /banned you from this room.*Off topic/);
   await pressButton(alice, "#show-moderation");
+  await pressButton(alice, "#departures button");
+  await pressButton(alice, "#confirm");
+  await waitForText(alice, "#bans", /@carol:/);
+  await pressButton(alice, "#bans li:nth-child(2) button");
+  await waitForText(alice, "#bans", /^(?![^]*@carol:)/);
   await pressButton(alice, "#bans button");
   await waitForText(alice, "#bans", /Nobody/);
   await pressButton(alice, "#end-call");

@@ -81,9 +81,9 @@ test("after the loss of its node, the call page follows the room and moderates i
   assert.equal((await rooms.getRoom({ roomId })).joinRule, JoinRule.PUBLIC);
 });
 
-test("the federation view shows a new leader, a warning, and what it cannot know", async (context) => {
-  const { server, page, leader, follower, otherFollower } = await startNodes(context);
-  await page.goto(server.federation_view_url.replace(server.url, follower.url));
+test("the federation view outlasts its node, and shows a new leader, a warning, and what it cannot know", async (context) => {
+  const { server, page, leader, otherFollower } = await startNodes(context);
+  await page.goto(server.federation_view_url.replace(server.url, leader.url));
   const nodes = page.locator("#nodes");
   await nodes.getByText("Leader").waitFor();
   process.kill(leader.pid, "SIGKILL");
