@@ -38,7 +38,7 @@ func (n *Node) handleReady(ready raft.Ready) error {
 		return err
 	}
 	for _, message := range ready.Messages {
-		if !isFromLeader(message) && !n.isForbiddenAcknowledgement(message) {
+		if !isFromLeader(message) {
 			n.sendRaftMessage(message)
 		}
 	}
@@ -69,8 +69,13 @@ func (n *Node) persistLog(ready raft.Ready) error {
 	if state := n.log.state; !raft.IsEmptyHardState(ready.HardState) {
 		state.Term, state.Vote, state.CommitIndex = ready.GetTerm(), ready.GetVote(), ready.GetCommit()
 	}
+	replacesEntries := hasSnapshot || len(ready.Entries) > 0 && ready.Entries[0].GetIndex() <= n.log.state.LastIndex
 	n.log.appendEntries(batch, ready.Entries)
-	return n.saveLog(batch, ready.MustSync || hasSnapshot)
+	n.hasNewFormat = n.hasNewFormat || slices.ContainsFunc(ready.Entries, writesNewFormat)
+	if err := n.saveLog(batch, ready.MustSync || hasSnapshot); err != nil || !replacesEntries {
+		return err
+	}
+	return n.loadFormat()
 }
 
 func (n *Node) saveLog(batch *store.Batch, needsSync bool) error {
@@ -104,7 +109,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 	if l := n.getLeadership(); l != nil {
 		l.releaseEntries(entries)
 	} else if status := n.raft.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == n.group.Applied.Term && !n.isStopping {
-		if !n.hasResigned() && !n.resignForProblem() {
+		if !n.hasResigned() && !n.resignForProblem() && !n.lacksUpgradedMajority() {
 			n.startLeadership()
 		}
 	}

@@ -2,11 +2,8 @@ package node
 
 import (
 	"errors"
-	"slices"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -33,7 +30,7 @@ func (l *raftLog) outranksWithout(committed *pb.LogPosition) bool {
 	return term != committed.Term
 }
 
-// getReportedLog returns the positions of the log of p, which may be nil. It returns nil for a node of version 0.2.
+// getReportedLog returns the positions of the log of p, which may be nil. It returns nil before a report.
 func (p *peer) getReportedLog() *raftLog {
 	if p == nil || len(p.report.GetTermStarts()) == 0 {
 		return nil
@@ -49,43 +46,8 @@ func (n *Node) isOnOtherBranch(p *peer) bool {
 
 // outranksBranchOf reports whether this node's log outranks the committed entries of p, which may be nil, without having them.
 func (n *Node) outranksBranchOf(p *peer) bool {
-	if p == nil || p.groupID != n.log.state.GroupId {
-		return false
-	}
-	if reported := p.getReportedLog(); reported != nil {
-		return n.log.outranksWithout(reported.getCommittedEntry())
-	}
-	return n.log.outranksOldReport(p.report)
-}
-
-// outranksOldReport is outranksWithout for a report of version 0.2, which has the term of its last entry only. If that entry
-// is not applied, its term shows a branch only if it is a skipped one that the log lacks.
-func (l *raftLog) outranksOldReport(report *pb.NodeReport) bool {
-	last, appliedIndex := report.GetLastEntry(), report.GetAppliedIndex()
-	isNearLastTerm := func(start *pb.LogPosition) bool {
-		return max(start.Term, last.GetTerm())-min(start.Term, last.GetTerm()) < minTermGap/2
-	}
-	if appliedIndex == 0 || appliedIndex < last.GetIndex() && slices.ContainsFunc(l.state.TermStarts, isNearLastTerm) {
-		return false
-	}
-	return l.outranksWithout(&pb.LogPosition{Term: last.GetTerm(), Index: appliedIndex})
-}
-
-// isForbiddenVoteRequest makes the check of mayHandle on behalf of p, which may be nil, if it runs version 0.2.
-func (n *Node) isForbiddenVoteRequest(p *peer, message *raftpb.Message) bool {
-	isRequest := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote
-	return isRequest && p.getReportedLog() == nil && n.outranksBranchOf(p)
-}
-
-// hideOtherBranch returns the report message for p. A node of version 0.2 would wait to catch up with this node's log, and
-// prefer it as a candidate, although it is on another branch. So it is told of an empty, unverified log until there is a leader.
-func (n *Node) hideOtherBranch(p *peer, message *pb.NodeMessage) *pb.NodeMessage {
-	if message.GetReport().HasLeader || p.getReportedLog() != nil || !n.outranksBranchOf(p) {
-		return message
-	}
-	hidden := proto.CloneOf(message)
-	hidden.IsVerified, hidden.GetReport().LastEntry = false, &pb.LogPosition{}
-	return hidden
+	reported := p.getReportedLog()
+	return reported != nil && p.groupID == n.log.state.GroupId && n.log.outranksWithout(reported.getCommittedEntry())
 }
 
 // recordOutrankedBranch runs for each report, and so before this node answers p with its term. That closes the gap in
@@ -101,7 +63,11 @@ func (n *Node) recordOutrankedBranch(p *peer) error {
 // describeMissingLeader returns why a node that takes part has no leader.
 func (n *Node) describeMissingLeader() string {
 	for _, address := range n.listVoters() {
-		if p := n.peers[address]; p != nil && n.isInGroup(p) && (n.isOnOtherBranch(p) || n.outranksBranchOf(p)) {
+		switch p := n.peers[address]; {
+		case p == nil:
+		case n.isRefused(p):
+			return "this node reaches no leader, and no majority may include " + describeRefusal(p)
+		case n.isInGroup(p) && (n.isOnOtherBranch(p) || n.outranksBranchOf(p)):
 			return "node " + address + " has another branch of the log since a rollback, and no branch has a majority; " +
 				"start the missing nodes, or if their disks are lost, run `rollcall node detach` on the node that served last"
 		}

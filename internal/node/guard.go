@@ -187,8 +187,8 @@ func (n *Node) isFirstCandidate() bool {
 		if heardCount > len(voters)/2 {
 			order = cmp.Or(leaseOrder, order)
 		}
-		problemOrder := countTrue(n.getProblem() != "") - countTrue(p.report.Problem != "")
-		if p.report.HasLeader || !n.isOutdated(p) && cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
+		problemOrder := countTrue(n.getReportedProblem() != "") - countTrue(p.report.Problem != "")
+		if p.report.HasLeader || !n.isRefused(p) && cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
 			return false
 		}
 	}
@@ -245,10 +245,7 @@ func (n *Node) mayHandle(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate, lastEntry := n.findPeerByID(message.GetFrom()), &pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
-		return comparePositions(lastEntry, n.guard.floor) >= 0 && !n.isOnOtherBranch(candidate) &&
-			(!n.isOutdated(candidate) || n.isAheadOfUpgradedNodes(lastEntry))
-	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		return !n.wouldStartOutdatedLeader(n.findPeerByID(message.GetFrom()), message.GetTerm(), n.log.getLastEntry().GetIndex())
+		return comparePositions(lastEntry, n.guard.floor) >= 0 && !n.isOnOtherBranch(candidate)
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()
 	default:

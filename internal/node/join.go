@@ -142,9 +142,13 @@ func (n *Node) checkOtherNodes() error {
 func (n *Node) describeMissingNodes() string {
 	var missing []string
 	for _, address := range n.options.Addresses {
-		if p := n.peers[address]; p != nil && p.dialError != nil {
+		switch p := n.peers[address]; {
+		case p == nil:
+		case p.dialError != nil:
 			missing = append(missing, p.dialError.Error())
-		} else if p != nil && !n.isReachable(p) {
+		case n.isRefused(p):
+			missing = append(missing, describeRefusal(p))
+		case !n.isReachable(p):
 			missing = append(missing, "node "+address)
 		}
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -18,6 +19,8 @@ import (
 type raftLog struct {
 	store *store.Store
 	state *pb.NodeState
+	// readError is set once Entries has found the stored log damaged, at which Raft panics.
+	readError error
 }
 
 // comparePositions orders two logs by their last entries, as an election does.
@@ -78,21 +81,29 @@ func (l *raftLog) compact(batch *store.Batch, index uint64) {
 	l.state.TermStarts = slices.Insert(later, 0, &pb.LogPosition{Term: term, Index: index})
 }
 
-// Entries implements raft.Storage.
+// Entries implements raft.Storage. Raft compares the errors by identity, so they are not wrapped.
 func (l *raftLog) Entries(firstIndex, endIndex, maxSize uint64) (entries []*raftpb.Entry, err error) {
 	if firstIndex <= l.getCompactedIndex() {
 		return nil, raft.ErrCompacted
 	}
-	var size uint64
+	if endIndex > l.state.LastIndex+1 {
+		return nil, raft.ErrUnavailable
+	}
+	size, isFull := uint64(0), false
 	err = l.store.ScanLogEntries(firstIndex, endIndex, func(encoded []byte) (bool, error) {
 		size += uint64(len(encoded))
-		if size > maxSize && len(entries) > 0 {
+		isFull = size > maxSize && len(entries) > 0
+		entry := &raftpb.Entry{}
+		if isFull || proto.Unmarshal(encoded, entry) != nil || entry.GetIndex() != firstIndex+uint64(len(entries)) {
 			return false, nil
 		}
-		entry := &raftpb.Entry{}
 		entries = append(entries, entry)
-		return true, proto.Unmarshal(encoded, entry)
+		return true, nil
 	})
+	if missingIndex := firstIndex + uint64(len(entries)); err == nil && !isFull && missingIndex < endIndex {
+		l.readError = fmt.Errorf("entry %d of the node's Raft log is missing or damaged; start this node with an empty data_directory: %w", missingIndex, raft.ErrUnavailable)
+		return nil, raft.ErrUnavailable
+	}
 	return entries, err
 }
 

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -47,7 +46,8 @@ func (n *Node) reconcileMembers() {
 			continue
 		}
 		switch member := n.findMember(p.address); {
-		case member == nil && n.cannotReadStore(p):
+		case n.isRefused(p):
+			n.logRefusal(p)
 			continue
 		case member == nil:
 			n.proposeMemberChange(newMemberChange(raftpb.ConfChangeAddLearnerNode, p.report.NodeId, p.address))
@@ -65,15 +65,13 @@ func (n *Node) reconcileMembers() {
 	}
 }
 
-// cannotReadStore is isOutdated, and logs that once for each node.
-func (n *Node) cannotReadStore(p *peer) bool {
-	isUnreadable := n.isOutdated(p)
-	if isUnreadable && p.refusedNodeID != p.report.NodeId {
+// logRefusal logs once for each node that it is refused.
+func (n *Node) logRefusal(p *peer) {
+	if p.refusedNodeID != p.report.NodeId {
 		p.refusedNodeID = p.report.NodeId
-		n.options.Logger.Error("a node cannot join until it is upgraded, because its release lacks the version of the server's rooms",
-			"address", p.address, "release", p.report.Version, "room_version", event.LatestRoomVersion)
+		n.options.Logger.Error("a node is refused until it is upgraded, because its release cannot read the store's format",
+			"node", p.address, "release", p.report.Version, "store_format", storeFormat)
 	}
-	return isUnreadable
 }
 
 func newMemberChange(kind raftpb.ConfChangeType, nodeID uint64, address string) *raftpb.ConfChange {

@@ -5,13 +5,14 @@
 // and Confirm return only when a quorum has confirmed this node in this same term (leadership.go). The database of
 // every node holds only committed entries (apply.go). A node takes part only once enough others have reported what
 // its disk may have forgotten (guard.go). The first node with a database creates the group, and the leader adds
-// every node that reports to it (join.go, members.go). docs/nodes.md has the operator's view.
+// every node that reports to it (join.go, members.go). upgrade.go has the rules beside an earlier release. docs/nodes.md has the operator's view.
 //
 // One goroutine, Run, owns all state. Other goroutines pass it functions, and act for it while it waits for the disk
 // (watchdog.go). A leader that cannot do its work hands over to another node (resign.go).
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/rollcall/rollcall/internal/directory"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -91,8 +91,6 @@ type Node struct {
 	status       atomic.Pointer[Status]
 	publishMutex sync.Mutex
 	watchdog     watchdog
-	// roomVersion is that of the node's reports.
-	roomVersion uint32
 	// problem is the argument of SetProblem.
 	problem atomic.Pointer[string]
 	// servedPurgeRequest is the last result of Store.FindServedPurgeRequest. Run owns it.
@@ -110,6 +108,10 @@ type Node struct {
 	peers          map[string]*peer
 	// leadership is set from the first entry of its term that this node commits as the leader.
 	leadership *Leadership
+	// servedTerm is the term of the last Leadership.
+	servedTerm uint64
+	// hasNewFormat is set if the store or a stored entry has storeFormat.
+	hasNewFormat bool
 	// endedTerm is the last term in which this node stopped serving as the leader, at endedAt.
 	endedTerm uint64
 	endedAt   clock.Time
@@ -133,16 +135,18 @@ func New(options Options) (*Node, error) {
 	if n.options.RetainedEntryCount == 0 {
 		n.options.RetainedEntryCount = defaultRetainedEntryCount
 	}
-	if err := n.loadState(); err != nil {
+	err := n.loadState()
+	if err == nil {
+		err = n.loadFormat()
+	}
+	if err != nil {
 		return nil, err
 	}
-	var err error
 	if n.guard.hasCopyMark, err = options.Store.HasNodeCopyMark(); err != nil {
 		return nil, err
 	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
-	n.roomVersion = event.LatestRoomVersion
 	n.SetProblem("")
 	n.leader.Store(n.newLeader("", 0, nil))
 	n.publishStatus()
@@ -158,7 +162,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	defer n.endLeadership()
 	defer func() {
 		// Raft panics when it cannot read its log.
-		if cause := n.options.Store.GetError(); cause != nil && recover() != nil {
+		if cause := cmp.Or(n.options.Store.GetError(), n.log.readError); cause != nil && recover() != nil {
 			err = cause
 		}
 	}()

@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -54,8 +54,10 @@ type peer struct {
 	lostTerm uint64
 	// catchUpIndex is what the leader had applied one tick ago.
 	catchUpIndex uint64
-	// refusedNodeID is the last node at this address that cannotReadStore has logged.
+	// refusedNodeID is the last node at this address that logRefusal has logged.
 	refusedNodeID uint64
+	// unsupportedRelease is set, and report is nil, if the latest report came from a release before 0.3.
+	unsupportedRelease string
 }
 
 // ensurePeer returns nil for this node's own address.
@@ -160,12 +162,10 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
 		n.sendSnapshot(p, message)
-	case p == nil || p.writer == nil || n.isForbiddenVoteRequest(p, message):
+	case p == nil || p.writer == nil || n.isRefused(p) && isFromLeader(message):
 		n.raft.ReportUnreachable(message.GetTo())
 	default:
-		n.trimForOutdatedNode(p, message)
-		wrapped := n.newMessage()
-		wrapped.Body = &pb.NodeMessage_RaftMessage{RaftMessage: encodeMessage(message)}
+		wrapped := n.wrapRaftMessage(message)
 		wrapped.IsVerified = wrapped.IsVerified || n.guard.isFloorVerified
 		if isFromLeader(message) {
 			wrapped.Acknowledged = &pb.LogPosition{Index: n.getProgress(message.GetTo()).Match}
@@ -180,8 +180,9 @@ func (n *Node) sendReports() {
 	report := &pb.NodeReport{
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
-		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL, RoomVersion: n.roomVersion,
-		Problem: n.getProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
+		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL,
+		RoomVersion: event.LatestRoomVersion, StoreFormat: storeFormat,
+		Problem: n.getReportedProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()
@@ -191,8 +192,8 @@ func (n *Node) sendReports() {
 		if p.writer == nil {
 			continue
 		}
-		message.Body, message.StreamId, message.EchoedStreamIds = &pb.NodeMessage_Report{Report: report}, p.streamID, p.listEchoedStreamIDs()
-		p.writer.Send(n.hideOtherBranch(p, message))
+		message.Body, message.StreamId, message.EchoedStreamIds = &pb.NodeMessage_Report{Report: n.adaptReport(p, report)}, p.streamID, p.listEchoedStreamIDs()
+		p.writer.Send(message)
 		if n.isReachable(p) && p.report.DirectoryVersion < current.GetVersion() {
 			message.Body = &pb.NodeMessage_Directory{Directory: current.Encode()}
 			p.writer.Send(message)
@@ -223,8 +224,8 @@ func (n *Node) readMessages(accepted net.Conn) {
 			}
 			continue
 		}
-		decoded := &raftpb.Message{}
-		if err := proto.Unmarshal(message.GetRaftMessage(), decoded); err != nil {
+		decoded, err := unwrapRaftMessage(message)
+		if err != nil {
 			return
 		}
 		n.checkReplacement(message)
@@ -240,6 +241,9 @@ func (n *Node) readMessages(accepted net.Conn) {
 }
 
 func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.Message) error {
+	if report := message.GetReport(); report != nil && !n.checkRelease(p, report) || p.unsupportedRelease != "" {
+		return nil
+	}
 	if p.hasDiskNotice = message.GetIsWaitingForDisk(); p.hasDiskNotice {
 		p.diskNoticeAt = n.now
 		return nil

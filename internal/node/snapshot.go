@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protodelim"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/store"
@@ -20,12 +19,11 @@ import (
 // sendSnapshot sends the store to p, which may be nil. handleReady calls it before it applies an entry, so the rows are those
 // that message describes.
 func (n *Node) sendSnapshot(p *peer, message *raftpb.Message) {
-	if p == nil || !n.isReachable(p) || message.GetSnapshot().GetMetadata().GetIndex() != n.group.Applied.Index {
+	if p == nil || !n.isReachable(p) || n.isRefused(p) || message.GetSnapshot().GetMetadata().GetIndex() != n.group.Applied.Index {
 		n.raft.ReportSnapshot(message.GetTo(), raft.SnapshotFailure)
 		return
 	}
-	header, sender := n.newMessage(), n.raft
-	header.Body = &pb.NodeMessage_RaftMessage{RaftMessage: encodeMessage(message)}
+	header, sender := n.wrapRaftMessage(message), n.raft
 	export, err := n.options.Store.StartExport()
 	n.goroutines.Go(func() {
 		if err == nil {
@@ -61,11 +59,12 @@ func (n *Node) writeSnapshot(address string, header *pb.NodeMessage, export *sto
 
 // receiveSnapshot runs on its own goroutine for each accepted connection.
 func (n *Node) receiveSnapshot(accepted net.Conn) {
-	reader, header, message := link.NewReader(link.WithTimeout(accepted, streamTimeout)), &pb.NodeMessage{}, &raftpb.Message{}
+	reader, header := link.NewReader(link.WithTimeout(accepted, streamTimeout)), &pb.NodeMessage{}
 	if err := link.ReadMessage(reader, header); err != nil {
 		return
 	}
-	if err := proto.Unmarshal(header.GetRaftMessage(), message); err != nil {
+	message, err := unwrapRaftMessage(header)
+	if err != nil {
 		return
 	}
 	staged, err := n.options.Store.StageImport(reader)
@@ -76,7 +75,7 @@ func (n *Node) receiveSnapshot(accepted net.Conn) {
 	err = n.call(n.ctx, func() error {
 		n.staged = staged
 		switch {
-		case n.raft == nil || header.GroupId != n.log.state.GroupId:
+		case n.raft == nil || header.GroupId != n.log.state.GroupId || n.peers[header.Address] != nil && n.peers[header.Address].unsupportedRelease != "":
 		case message.GetTerm() >= n.raft.BasicStatus().GetTerm() && n.contradictsLeader(message, n.peers[header.Address].getCompactedEntry()):
 			return n.leaveGroup()
 		default:

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/node/link"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -41,14 +40,11 @@ type Status struct {
 	Nodes []*pb.NodeStatus
 	// DeviceURLs are those of the members and of the nodes that are about to join. It is sorted and read-only.
 	DeviceURLs []string
-	// HasOlderNode is set if a member has reported a release without event.LatestRoomVersion, and HasUnheardNode if one
-	// has not reported since this node started.
-	HasOlderNode, HasUnheardNode bool
 
 	// appliedTerm is the term of the last applied entry.
 	appliedTerm uint64
 
-	// The fields below are for the watchdog. noticeWriters are the streams to the nodes whose release reads its notices.
+	// The fields below are for the watchdog. noticeWriters are the streams to the other nodes.
 	groupID       uint64
 	noticeWriters []*link.Writer
 }
@@ -132,17 +128,8 @@ func (n *Node) publishStatus() {
 	}
 	status.DeviceURLs = n.listDeviceURLs()
 	for _, p := range n.peers {
-		if p.writer != nil && p.accepted != nil && p.accepted.id != 0 {
+		if p.writer != nil {
 			status.noticeWriters = append(status.noticeWriters, p.writer)
-		}
-	}
-	for _, member := range n.group.Members {
-		switch p := n.peers[member.Address]; {
-		case member.Address == n.options.Address:
-		case p == nil || p.report == nil:
-			status.HasUnheardNode = true
-		case p.report.RoomVersion < event.LatestRoomVersion:
-			status.HasOlderNode = true
 		}
 	}
 	n.status.Store(status)
@@ -182,8 +169,6 @@ func (n *Node) describeProblem(p *peer, member *pb.GroupMember) string {
 	switch {
 	case p.report.Problem != "":
 		return p.report.Problem
-	case n.isOutdated(p):
-		return OutdatedProblem
 	case p.report.NodeId != member.NodeId:
 		return "it has not joined with its new database yet"
 	case n.isWaitingForDisk(p) && p.diskNoticeAt.Sub(p.reportedAt) >= silenceTimeout:
@@ -207,13 +192,15 @@ func (n *Node) listNodes() (nodes []*pb.NodeStatus) {
 	for _, member := range n.group.Members {
 		listed := &pb.NodeStatus{Address: member.Address, IsVoter: member.IsVoter}
 		if p := n.peers[member.Address]; p != nil {
-			listed.IsReachable, listed.Version = n.isReachable(p), p.report.GetVersion()
-			if listed.IsReachable {
+			listed.IsReachable, listed.Version = n.isReachable(p), p.getRelease()
+			if n.isRefused(p) && (listed.IsReachable || p.unsupportedRelease != "") {
+				listed.Problem = OutdatedProblem
+			} else if listed.IsReachable {
 				listed.Problem = n.describeProblem(p, member)
 			}
 		} else if member.Address == n.options.Address {
 			listed.IsReachable, listed.IsLeader, listed.Version = true, n.leadership != nil, n.options.Version
-			listed.Problem = n.getProblem()
+			listed.Problem = n.getReportedProblem()
 		}
 		if applied := n.group.Applied.Index; n.leadership != nil {
 			listed.LagEntryCount = applied - min(applied, n.getStoredIndex(member))

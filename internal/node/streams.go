@@ -51,14 +51,13 @@ func (n *Node) admitMessage(p *peer, stream *acceptedStream, message *pb.NodeMes
 	return true
 }
 
-// needsProof reports whether the sender of a report would displace a proven node or a member. An earlier release
-// cannot give a proof, so it may replace a silent member.
+// needsProof reports whether the sender of a report would displace a proven node or a member.
 func (n *Node) needsProof(p *peer, message *pb.NodeMessage) bool {
 	if p.accepted != nil && p.accepted.isProven && (n.now.Sub(p.heardAt) < provenStreamTimeout || n.isWaitingForDisk(p)) {
 		return true
 	}
 	member := n.findMember(p.address)
-	return message.StreamId != 0 && member != nil && member.NodeId != message.GetReport().NodeId
+	return member != nil && member.NodeId != message.GetReport().NodeId
 }
 
 // listEchoedStreamIDs includes a stream that is not admitted, because each of two nodes may need the other's proof.

@@ -69,10 +69,10 @@ func checkNodes(status node.Status) *pb.HealthCheck {
 	var hasLeader, hasOutdatedNode bool
 	for _, listed := range status.Nodes {
 		switch {
-		case !listed.IsReachable:
-			details = append(details, listed.Address+" is unreachable")
 		case listed.Problem != "":
 			details = append(details, listed.Address+": "+listed.Problem)
+		case !listed.IsReachable:
+			details = append(details, listed.Address+" is unreachable")
 		case !listed.IsVoter || listed.LagEntryCount > maxLagEntryCount:
 			details = append(details, listed.Address+" is catching up")
 		default:

@@ -59,15 +59,6 @@ func (s *Store) writeFormat(needsRestore bool) error {
 	return s.applyAndSync(b)
 }
 
-// HasLatestRooms is deprecated.
-func (s *Store) HasLatestRooms() bool { return true }
-
-// ReadHasLatestRooms is deprecated.
-func (s *Store) ReadHasLatestRooms() bool { return true }
-
-// AddsLatestRooms is deprecated.
-func AddsLatestRooms([]byte) bool { return false }
-
 // RequireRestore marks the database as one that may lack acknowledged writes. It sets NeedsRestore, and records the
 // loss in the server's own log.
 func (b *Batch) RequireRestore() {
