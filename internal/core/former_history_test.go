@@ -105,8 +105,8 @@ func (f *testFederation) checkRestoreAfterFutureDatedStays(stayCount int) {
 	f.expectCallEventCounts(roomID, b.getUserID("later"), map[string]int{"a": 0, "b": 2})
 }
 
-// D3: a and b lose their read limits with their disks, and the exit of c is dated before the stay.
-func TestExportFailsWhilePeersWithholdStaysByDate(t *testing.T) {
+// D3: a and b lose their read limits with their disks.
+func TestExportFailsWhileNoPeerHasAReadLimit(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		roomID := f.shareRoomWithClockOffset(-time.Hour)
 		f.servers["b"].visitCall("u", roomID)

@@ -1,11 +1,14 @@
 package core
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
 
@@ -111,8 +114,8 @@ func TestServerThatWasDownAtItsKickFetchesTheEarlierStays(t *testing.T) {
 	})
 }
 
-// D3: c gets the second stay of a through b alone, so its read limit on a excludes that stay. R10: the third follows its exit.
-func TestRestoredFormerServerFetchesAStayThatARevokedServerRelayed(t *testing.T) {
+// c gets the second stay of a through b alone, so its read limit on a excludes that stay.
+func TestExportFailsWithoutAStayThatARevokedServerRelayed(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, c, roomID := f.servers["a"], f.servers["c"], f.shareRoom(abc...)
 		a.visitCall("owner", roomID)
@@ -128,6 +131,46 @@ func TestRestoredFormerServerFetchesAStayThatARevokedServerRelayed(t *testing.T)
 		a.restart()
 		c.restartWithEmptyDisk()
 		time.Sleep(time.Minute)
-		f.expectCallEventCounts(roomID, "@owner:a", map[string]int{"a": 6, "c": 4})
+		f.expectCallEventCounts(roomID, "@owner:a", map[string]int{"a": 6, "c": 2})
+		expectErrorCode(f.t, c.engine.WaitForResync(f.t.Context()), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "withholds stays")
 	})
+}
+
+// The later stay follows the ban, of which b may not know. c never gets it (R10), and has the earlier one or says that it may not (D3).
+func TestNoClockDisclosesAStayToAFormerServer(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for _, name := range abc {
+					f.servers[name].clock = offsetWallClock{f.clock, time.Duration(random.IntN(5)-2) * time.Hour}
+					f.servers[name].restart()
+				}
+				time.Sleep(3 * time.Second)
+				a, b, c, roomID := f.servers["a"], f.servers["b"], f.servers["c"], f.shareRoom(abc...)
+				b.visitCall("earlier", roomID)
+				if random.IntN(4) > 0 {
+					b.isolate()
+				}
+				a.applyMemberAction("owner", roomID, "@u:c", requests.ActionBan)
+				time.Sleep(20 * time.Second)
+				b.visitCall("u", roomID) // The user is in the room, so the stay has no new control parent.
+				if f.getLink("a", "b") == nil {
+					f.connect("a", "b")
+				}
+				for _, restored := range []*testServer{a, b} {
+					if time.Sleep(10 * time.Second); random.IntN(3) > 0 {
+						restored.restartWithEmptyDisk()
+					}
+				}
+				time.Sleep(10 * time.Second)
+				c.restartWithEmptyDisk()
+				time.Sleep(20 * time.Second)
+				f.expectCallEventCounts(roomID, "@u:b", map[string]int{"b": 2, "c": 0})
+				if c.engine.WaitForResync(f.t.Context()) == nil {
+					f.expectCallEventCounts(roomID, "@earlier:b", map[string]int{"c": 2})
+				}
+			})
+		})
+	}
 }

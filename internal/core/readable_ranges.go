@@ -13,7 +13,7 @@ import (
 )
 
 // A readable range is the part of a former server's read limit that the mirrors keep. It may lack a later stay of that
-// server in the room, so it only adds to what the dates allow.
+// server in the room, so it is a lower bound.
 
 // maxReadableMarkCount bounds the size of one pb.ReadableRange.
 const maxReadableMarkCount = 256

@@ -136,12 +136,12 @@ func (h roomHistory) IsCreated() bool { return h.room.isCreated() }
 func (h roomHistory) WasAdmitted(serverName string) bool {
 	return h.room.getState().WasAdmitted(serverName)
 }
-func (h roomHistory) BuildReadFilter(serverName string) (func(*event.Event) bool, int) {
+func (h roomHistory) BuildExitFilter(serverName string) (func(*event.Event) bool, int) {
 	const stepsPerEvent = 64
 	state := h.room.getState()
 	previousStepCount := state.GetStepCount()
-	isReadable := state.BuildReadFilter(serverName)
-	return isReadable, (state.GetStepCount() - previousStepCount) / stepsPerEvent
+	mayPrecedeExit := state.BuildExitFilter(serverName)
+	return mayPrecedeExit, (state.GetStepCount() - previousStepCount) / stepsPerEvent
 }
 func (h roomHistory) IsSuspended(serverName string) bool {
 	return h.room.control.Usage.IsSuspended(serverName)

@@ -117,7 +117,7 @@ func (e *Engine) newResyncError(peerNames ...string) error {
 
 func (e *Engine) newWithheldEventsError(peerName, roomID string) error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"the history may be incomplete: server %s has lost data, and %s withholds stays of room %s that only their dates put after its exit; let one of its users join that room again",
+		"the history may be incomplete: server %s has lost data, and %s withholds stays of room %s, because it has no record of whether they precede that server's exit; let one of its users join that room again",
 		e.options.ServerName, peerName, roomID)
 }
 

@@ -7,7 +7,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-func TestReadFilterEndsAtTheExitOfAServer(t *testing.T) {
+func TestExitFilterEndsAtTheExitOfAServer(t *testing.T) {
 	f := newFixture(t)
 	before := f.send(setName(creator, "before"))
 	exit := f.send(ban(creator, member))
@@ -37,46 +37,8 @@ func TestReadFilterEndsAtTheExitOfAServer(t *testing.T) {
 		for _, parent := range check.parents {
 			call.Body.ControlParents = append(call.Body.ControlParents, parent[:])
 		}
-		if actual := f.BuildReadFilter(check.serverName)(call); actual != check.expected {
-			t.Errorf("in check %d, isReadable is %t for server %s, expected %t", index, actual, check.serverName, check.expected)
+		if actual := f.BuildExitFilter(check.serverName)(call); actual != check.expected {
+			t.Errorf("in check %d, mayPrecedeExit is %t for server %s, expected %t", index, actual, check.serverName, check.expected)
 		}
-	}
-}
-
-func TestReadFilterHidesConcurrentEventsDatedAfterTheExit(t *testing.T) {
-	for name, exit := range map[string]*pb.Event{"ban": ban(creator, member), "leave": leave(member)} {
-		f := newFixture(t)
-		before := f.send(setName(creator, "before"))
-		f.send(exit)
-		exitAtMs := f.events[len(f.events)-1].Body.CreatedAtMs
-		// Neither a later leave on old parents nor a ban of a user who never joined moves the exit.
-		futureDated := leave(member)
-		futureDated.CreatedAtMs = exitAtMs + 1000
-		f.sendAt(futureDated, before)
-		f.send(ban(creator, "@other:c"))
-		for _, check := range []struct {
-			createdAtMs, confirmedAtMs int64
-			expected                   bool
-		}{{exitAtMs, 0, true}, {exitAtMs + 1, 0, false}, {exitAtMs, exitAtMs + 1, false}} {
-			call := &event.Event{Body: &pb.Event{ControlParents: [][]byte{before[:]}, CreatedAtMs: check.createdAtMs, ConfirmedAtMs: check.confirmedAtMs}}
-			if actual := f.BuildReadFilter("c")(call); actual != check.expected {
-				t.Errorf("after a %s at %d ms, isReadable is %t for %+v", name, exitAtMs, actual, check)
-			}
-		}
-	}
-}
-
-func TestUnbanDoesNotExtendTheReadFilter(t *testing.T) {
-	f := newFixture(t)
-	before := f.send(setName(creator, "before"))
-	f.send(ban(creator, member))
-	exitAtMs := f.events[len(f.events)-1].Body.CreatedAtMs
-	futureDated, lifting := leave(member), kick(creator, member)
-	futureDated.CreatedAtMs, lifting.CreatedAtMs = exitAtMs+1000, exitAtMs+2000
-	f.sendAt(futureDated, before)
-	lifting.Intent = intentUnban
-	f.send(lifting)
-	if f.BuildReadFilter("c")(&event.Event{Body: &pb.Event{ControlParents: [][]byte{before[:]}, CreatedAtMs: exitAtMs + 1}}) {
-		t.Error("an event dated after the ban is readable")
 	}
 }

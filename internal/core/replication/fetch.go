@@ -277,23 +277,11 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 		served := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(cursors))...), isUseless)
 		// Control events go first, since joins wait for them.
 		slices.SortStableFunc(served, func(a, b stream.Watermark) int { return cmp.Compare(a.Stream.Class, b.Stream.Class) })
-		switch {
-		case mayRead:
+		if mayRead {
 			m.openReadLimit(reader)
 			page.Events = m.readEvents(reader, served, MaxPageSize)
-		case reader.getReadLimit().State == stream.ReadLimitClosed:
-			page.Events = m.readLimitedEvents(reader, served, reader.getReadLimit().Sequences)
-			if len(page.Events) == 0 && r.hasRevokedSource() {
-				page.Events, page.Withheld = m.readFormerEvents(reader, served)
-			}
-		default:
-			if sequences := r.history.ReadReadableRange(reader.Peer.Name); len(sequences) > 0 {
-				m.chargeWork(reader.Peer, len(sequences))
-				page.Events = m.readLimitedEvents(reader, served, sequences)
-			}
-			if len(page.Events) == 0 {
-				page.Events, page.Withheld = m.readFormerEvents(reader, served)
-			}
+		} else {
+			page.Events, page.Withheld = m.readFormerEvents(reader, served)
 		}
 		page.Deletions = r.encodeDeletions(cursors)
 	}

@@ -111,67 +111,6 @@ func (o *Origin) mayAlwaysRead(checked event.Stream) bool {
 	return checked.Class == event.ClassControl || checked.Origin == o.Peer.Name
 }
 
-// readFormerEvents returns a history page for a former server whose read limit is unknown. It ends each call stream of
-// another origin after the last event whose parents and date precede the exit of the last user of reader.
-func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent, withheld []*pb.StreamMark) {
-	history, sizeLimit, lookaheadLimit, cost := reader.Room.history, MaxPageSize, MaxPageSize, 0
-	var filter func(*event.Event) bool
-	isReadable := func(checked *event.Event) bool {
-		if reader.mayAlwaysRead(checked.Stream) {
-			return true
-		}
-		if filter == nil {
-			built, filterCost := history.BuildReadFilter(reader.Peer.Name)
-			filter, cost = built, cost+filterCost
-		}
-		return filter(checked)
-	}
-	for _, cursor := range cursors {
-		if sizeLimit <= 0 {
-			break
-		}
-		read, _ := history.ReadStream(cursor.Stream, cursor.Complete, 1)
-		cost += len(read)
-		readableCount, isFinal := countReadableEvents(read, isReadable)
-		if len(read) == 0 || isFinal {
-			continue
-		}
-		size := 0
-		if readableCount > 0 || lookaheadLimit > 0 {
-			read, size = history.ReadStream(cursor.Stream, cursor.Complete, sizeLimit)
-			readableCount, _ = countReadableEvents(read, isReadable)
-		}
-		// A stream without a readable event must not use up sizeLimit, because an empty page ends the fetch.
-		if readableCount == 0 {
-			lookaheadLimit, withheld = lookaheadLimit-size, append(withheld, cursor.Encode())
-		} else {
-			sizeLimit -= size
-		}
-		cost, events = cost+len(read), append(events, read[:readableCount]...)
-	}
-	m.chargeWork(reader.Peer, cost)
-	return events, withheld
-}
-
-// countReadableEvents returns the length of the readable prefix of events, which are of one stream. If isFinal, no further event
-// can extend it. An event that isReadable refuses only for its date counts if a readable one follows, since its origin's clock was
-// then ahead. A leave is no such evidence, because an erasure can backdate it.
-func countReadableEvents(events []*pb.SignedEvent, isReadable func(*event.Event) bool) (readableCount int, isFinal bool) {
-	for index, signed := range events {
-		switch decoded, err := event.Decode(signed); {
-		case err != nil:
-			return readableCount, true
-		case isReadable(decoded):
-			if index == readableCount || decoded.Body.GetCallLeave() == nil {
-				readableCount = index + 1
-			}
-		case !isReadable(&event.Event{Stream: decoded.Stream, Body: &pb.Event{ControlParents: decoded.Body.ControlParents}}):
-			return readableCount, true
-		}
-	}
-	return readableCount, false
-}
-
 // isEmpty reports whether the resolved state has no joined user, except those of revoked peers. A graph without
 // the creator's join is incomplete.
 func (r *Room) isEmpty() bool {

@@ -45,8 +45,8 @@ type History interface {
 	FindReadLimit(serverName string) stream.ReadLimit
 	// ReadReadableRange returns a lower bound of the server's read limit, which outlasts a restore.
 	ReadReadableRange(serverName string) map[event.Stream]uint64
-	// BuildReadFilter returns which call events the server could read before its last user left, and the work that this took, in events.
-	BuildReadFilter(serverName string) (isReadable func(*event.Event) bool, cost int)
+	// BuildExitFilter returns which call events may precede the exit of the server's last user, and the work that this took, in events.
+	BuildExitFilter(serverName string) (mayPrecedeExit func(*event.Event) bool, cost int)
 	// IsSuspended reports whether the server has exceeded its quota of control events.
 	IsSuspended(serverName string) bool
 	AuthorizeJoin(userID string) error

@@ -100,6 +100,30 @@ func (r *Room) findTargetedParticipant(decided *event.Event) *Origin {
 	return nil
 }
 
+// readFormerEvents returns a history page for a former server. Only a recorded limit discloses another origin's call events. If
+// that limit may be too low, the last page has the cursors at which the reader may lack events from before its exit.
+func (m *Machine) readFormerEvents(reader *Origin, cursors []stream.Watermark) (events []*pb.SignedEvent, withheld []*pb.StreamMark) {
+	history, limit := reader.Room.history, reader.getReadLimit()
+	if limit.State != stream.ReadLimitClosed {
+		limit.Sequences = history.ReadReadableRange(reader.Peer.Name)
+		m.chargeWork(reader.Peer, len(limit.Sequences))
+	}
+	events = m.readLimitedEvents(reader, cursors, limit.Sequences)
+	if len(events) > 0 || len(cursors) == 0 || limit.State == stream.ReadLimitClosed && !reader.Room.hasRevokedSource() {
+		return events, nil
+	}
+	mayPrecedeExit, cost := history.BuildExitFilter(reader.Peer.Name)
+	m.chargeWork(reader.Peer, cost+len(cursors))
+	for _, cursor := range cursors {
+		if next, _ := history.ReadStream(cursor.Stream, cursor.Complete, 1); len(next) > 0 {
+			if decoded, err := event.Decode(next[0]); err == nil && mayPrecedeExit(decoded) {
+				withheld = append(withheld, cursor.Encode())
+			}
+		}
+	}
+	return nil, withheld
+}
+
 // readLimitedEvents returns a history page for a former server that may read each call stream up to sequences.
 func (m *Machine) readLimitedEvents(reader *Origin, cursors []stream.Watermark, sequences map[event.Stream]uint64) (events []*pb.SignedEvent) {
 	sizeLimit, cost := MaxPageSize, 0

@@ -66,7 +66,7 @@ func (s *transcript) WasAdmitted(name string) bool {
 }
 func (*transcript) FindReadLimit(string) stream.ReadLimit            { return stream.ReadLimit{} }
 func (*transcript) ReadReadableRange(string) map[event.Stream]uint64 { return nil }
-func (*transcript) BuildReadFilter(string) (func(*event.Event) bool, int) {
+func (*transcript) BuildExitFilter(string) (func(*event.Event) bool, int) {
 	return func(*event.Event) bool { return false }, 0
 }
 func (*transcript) IsSuspended(string) bool                               { return false }
