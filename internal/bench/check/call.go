@@ -21,6 +21,8 @@ type CallOptions struct {
 	Servers []int
 	// MeasureFrom is where the figures start. Promises are checked from time 0.
 	MeasureFrom time.Duration
+	// ListWindows, unless nil, names the windows whose figures include an action at a time.
+	ListWindows func(at time.Duration) []string
 	// FramesEnd, unless zero, is when frames stop. Only they show whether a sender is muted.
 	FramesEnd time.Duration
 	// HasMediaDelay is set if frames are held back. One that then takes over maxMediaDelay is not owed.

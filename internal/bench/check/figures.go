@@ -91,7 +91,7 @@ func (c *Call) measureMembership(m *membership, now time.Duration) {
 	if isSilent && m.device.hasVanished && c.isMeasured(stoppedAt) && joinedAt != never {
 		removedAt, _ := c.findLastArrival(m, stoppedAt, now, (*serverView).getRemovalTime)
 		if removedAt > always {
-			c.addSample(&c.report.VanishToRemoval, stoppedAt, removedAt, now)
+			c.addSample(selectVanishToRemoval, stoppedAt, removedAt, now)
 		}
 	}
 	for slot, view := range m.views {
@@ -108,20 +108,20 @@ func (c *Call) measureMembership(m *membership, now time.Duration) {
 	// Without a sender that still used one of its keys when it ended, nobody had to lock it out.
 	if lockedOutAt := m.lockedOutAt.load(); lockedOutAt >= min(m.dismissedAt, m.leftAt.load()) {
 		if bannedAt := m.banAcknowledgedAt.load(); bannedAt != never {
-			c.addLockoutSample(&c.report.KickToLockout, bannedAt, lockedOutAt, now)
+			c.addLockoutSample(selectKickToLockout, bannedAt, lockedOutAt, now)
 		} else {
-			c.addLockoutSample(&c.report.LeaveToLockout, m.leftAt.load(), lockedOutAt, now)
+			c.addLockoutSample(selectLeaveToLockout, m.leftAt.load(), lockedOutAt, now)
 		}
 	}
 }
 
 // addLockoutSample ends with the frames, because a sender that has not switched by then may be muted.
-func (c *Call) addLockoutSample(histogram *Histogram, start, lockedOutAt, now time.Duration) {
+func (c *Call) addLockoutSample(kind latencyKind, start, lockedOutAt, now time.Duration) {
 	if lockedOutAt > c.options.FramesEnd {
 		lockedOutAt = never
 	}
 	if start < c.options.FramesEnd {
-		c.addSample(histogram, start, lockedOutAt, min(now, c.options.FramesEnd))
+		c.addSample(kind, start, lockedOutAt, min(now, c.options.FramesEnd))
 	}
 }
 
@@ -139,7 +139,7 @@ func (c *Call) measureReplication(m *membership, acknowledgedAt, now time.Durati
 	arrivedAt, serverCount := c.findLastArrival(m, acknowledgedAt, now, getArrival)
 	c.report.Checks[P1] += int64(serverCount)
 	if serverCount > 1 { // A call on one server replicates nothing.
-		c.addSample(&c.report.Replication, acknowledgedAt, arrivedAt, now)
+		c.addSample(selectReplication, acknowledgedAt, arrivedAt, now)
 	}
 }
 
@@ -159,12 +159,12 @@ func (c *Call) findLastArrival(m *membership, start, now time.Duration, getArriv
 }
 
 // addSample adds the time from start to end, or to now if end has not come.
-func (c *Call) addSample(histogram *Histogram, start, end, now time.Duration) {
+func (c *Call) addSample(kind latencyKind, start, end, now time.Duration) {
 	if !c.isMeasured(start) {
 		return
 	}
 	if end == never {
 		c.report.UnfinishedSampleCount++
 	}
-	histogram.Add(min(end, now) - start)
+	c.addLatency(kind, start, min(end, now)-start)
 }

@@ -209,7 +209,7 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 		c.countFailedJoin(start, abandonedAt)
 		return
 	}
-	c.report.JoinToDecrypt.Add(max(outbound, inbound))
+	c.addLatency(selectJoinToDecrypt, start, max(outbound, inbound))
 	c.report.JoinToRoster.Add(roster)
 	c.report.JoinToKeysReceived.Add(inbound)
 	if joiner.isSender {

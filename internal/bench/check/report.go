@@ -77,7 +77,9 @@ type Report struct {
 	// Seconds ignores MeasureFrom.
 	Seconds Seconds `json:"seconds,omitempty"`
 
-	JoinToDecrypt Histogram `json:"join_to_decrypt"`
+	Latencies
+	// Windows has the Latencies of each window that has a sample.
+	Windows map[string]*Latencies `json:"windows,omitempty"`
 	// The stages of a join, each from its scheduled time.
 	JoinToRoster          Histogram `json:"join_to_roster"`
 	JoinToOwnKeyDelivered Histogram `json:"join_to_own_key_delivered"`
@@ -95,10 +97,6 @@ type Report struct {
 	// peer was cut off or interrupted.
 	ExcludedPairCount int64 `json:"excluded_pair_count"`
 
-	Replication       Histogram `json:"replication"`
-	LeaveToLockout    Histogram `json:"leave_to_lockout"`
-	KickToLockout     Histogram `json:"kick_to_lockout"`
-	VanishToRemoval   Histogram `json:"vanish_to_removal"`
 	HealToConvergence Histogram `json:"heal_to_convergence"`
 	// UnfinishedSampleCount counts the lockouts and removals that the end of the run cut short.
 	// Their histograms hold the time up to that end.
@@ -125,7 +123,10 @@ func (r *Report) Merge(other *Report) {
 	}
 	r.Seconds.merge(other.Seconds)
 
-	r.JoinToDecrypt.Merge(&other.JoinToDecrypt)
+	r.merge(&other.Latencies)
+	for name, window := range other.Windows {
+		r.getWindow(name).merge(window)
+	}
 	r.JoinToRoster.Merge(&other.JoinToRoster)
 	r.JoinToOwnKeyDelivered.Merge(&other.JoinToOwnKeyDelivered)
 	r.JoinToKeysReceived.Merge(&other.JoinToKeysReceived)
@@ -138,10 +139,6 @@ func (r *Report) Merge(other *Report) {
 	r.UnplannedReconnectionCount += other.UnplannedReconnectionCount
 	r.ExcludedPairCount += other.ExcludedPairCount
 
-	r.Replication.Merge(&other.Replication)
-	r.LeaveToLockout.Merge(&other.LeaveToLockout)
-	r.KickToLockout.Merge(&other.KickToLockout)
-	r.VanishToRemoval.Merge(&other.VanishToRemoval)
 	r.HealToConvergence.Merge(&other.HealToConvergence)
 	r.UnfinishedSampleCount += other.UnfinishedSampleCount
 

@@ -103,6 +103,7 @@ func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
 	options := check.CallOptions{
 		Name: fmt.Sprintf("%s call %d", c.Group.Name, c.Index), Timeline: timeline, CreatorServer: c.Servers[0], MeasureFrom: c.driver.measureFrom,
 		Servers: c.Servers, FramesEnd: c.driver.duration, HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
+		ListWindows: c.driver.Plan.Scenario.ListWindows,
 	}
 	return &callChecker{Call: check.NewCall(options), call: c, devices: make([]*check.Device, len(c.script.Steps)), users: map[int]userState{}}
 }

@@ -129,9 +129,9 @@ func (f *NodeFault) affectsNodeLink(sender, receiver Node) bool {
 	return isCut && (f.Hits(sender) || !f.IsOneWay && f.Hits(receiver))
 }
 
-// MayCutNodes reports whether any fault cuts the links between the nodes of server.
-func (s *Schedule) MayCutNodes(server int) bool {
-	return slices.ContainsFunc(s.NodeFaults, func(f *NodeFault) bool {
+// AffectsNodeLinks reports whether the links between the nodes of server have a delay, or any fault cuts them.
+func (s *Schedule) AffectsNodeLinks(server int) bool {
+	return s.network.NodeRoundTrip > 0 || slices.ContainsFunc(s.NodeFaults, func(f *NodeFault) bool {
 		return f.Server == server && (f.Kind == scenario.FaultPartition || f.Kind == scenario.FaultIsolate)
 	})
 }

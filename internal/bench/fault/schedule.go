@@ -108,9 +108,9 @@ func (s *Schedule) BuildLinkTimeline(sender, receiver int) LinkTimeline {
 }
 
 // BuildNodeLinkTimeline returns the conditions of what sender sends to receiver, with the targets that are known
-// so far. The nodes of one server have no delay between them.
+// so far.
 func (s *Schedule) BuildNodeLinkTimeline(sender, receiver Node) LinkTimeline {
-	var network scenario.Network
+	network := scenario.Network{RoundTrip: s.network.NodeRoundTrip}
 	var faults []Interval
 	if sender.Server != receiver.Server {
 		network = s.network

@@ -25,6 +25,7 @@ type Report struct {
 	ExcusedUnreadyS   map[int]float64    `json:"excused_unready_s"`
 	HealToConvergence check.Distribution `json:"heal_to_convergence_ms"`
 	Groups            map[string]Group   `json:"groups"`
+	Windows           map[string]Window  `json:"windows,omitempty"`
 	Servers           []Server           `json:"servers"`
 	Generator         Generator          `json:"generator"`
 	Timeline          []Second           `json:"timeline"`
@@ -42,23 +43,40 @@ type Second struct {
 
 // Group is the figures of one call group.
 type Group struct {
-	JoinToDecrypt              check.Distribution `json:"join_to_decrypt_ms"`
-	JoinStages                 JoinStages         `json:"join_stages_ms"`
-	JoinByMinute               []Minute           `json:"join_to_decrypt_ms_by_minute"`
-	IncompleteJoinCount        int64              `json:"incomplete_join_count"`
-	AbandonedJoinCount         int64              `json:"abandoned_join_count"`
-	ShedJoinCount              int64              `json:"shed_join_count"`
-	UnplannedReconnectionCount int64              `json:"unplanned_reconnection_count"`
-	ExcludedPairCount          int64              `json:"excluded_pair_count"`
-	Replication                check.Distribution `json:"replication_ms"`
-	LeaveToLockout             check.Distribution `json:"leave_to_lockout_ms"`
-	KickToLockout              check.Distribution `json:"kick_to_lockout_ms"`
-	VanishToRemoval            check.Distribution `json:"vanish_to_removal_ms"`
-	UnfinishedSampleCount      int64              `json:"unfinished_sample_count"`
-	KeyDeliveryCount           int64              `json:"key_delivery_count"`
-	Frames                     check.FrameCounts  `json:"frames"`
-	SettledFrames              check.FrameCounts  `json:"settled_frames"`
-	DeviceBytesPerS            float64            `json:"device_bytes_per_s"`
+	Latencies
+	JoinStages                 JoinStages        `json:"join_stages_ms"`
+	JoinByMinute               []Minute          `json:"join_to_decrypt_ms_by_minute"`
+	IncompleteJoinCount        int64             `json:"incomplete_join_count"`
+	AbandonedJoinCount         int64             `json:"abandoned_join_count"`
+	ShedJoinCount              int64             `json:"shed_join_count"`
+	UnplannedReconnectionCount int64             `json:"unplanned_reconnection_count"`
+	ExcludedPairCount          int64             `json:"excluded_pair_count"`
+	UnfinishedSampleCount      int64             `json:"unfinished_sample_count"`
+	KeyDeliveryCount           int64             `json:"key_delivery_count"`
+	Frames                     check.FrameCounts `json:"frames"`
+	SettledFrames              check.FrameCounts `json:"settled_frames"`
+	DeviceBytesPerS            float64           `json:"device_bytes_per_s"`
+}
+
+// Window has the figures of the actions in one window of the scenario, for each group that has any.
+type Window struct {
+	Groups map[string]Latencies `json:"groups"`
+}
+
+// Latencies summarizes a check.Latencies.
+type Latencies struct {
+	JoinToDecrypt   check.Distribution `json:"join_to_decrypt_ms"`
+	Replication     check.Distribution `json:"replication_ms"`
+	LeaveToLockout  check.Distribution `json:"leave_to_lockout_ms"`
+	KickToLockout   check.Distribution `json:"kick_to_lockout_ms"`
+	VanishToRemoval check.Distribution `json:"vanish_to_removal_ms"`
+}
+
+func summarizeLatencies(l *check.Latencies) Latencies {
+	return Latencies{
+		JoinToDecrypt: l.JoinToDecrypt.Summarize(), Replication: l.Replication.Summarize(), LeaveToLockout: l.LeaveToLockout.Summarize(),
+		KickToLockout: l.KickToLockout.Summarize(), VanishToRemoval: l.VanishToRemoval.Summarize(),
+	}
 }
 
 // JoinStages is the time from a join's scheduled time to each of its stages.
@@ -98,6 +116,7 @@ func (r *Result) BuildReport() *Report {
 		ViolationsByRule: map[check.Rule]int64{},
 		Checks:           map[check.Promise]int64{},
 		Groups:           map[string]Group{},
+		Windows:          map[string]Window{},
 		Servers:          sumNodes(r.Servers),
 		NodeFaults:       append([]Target{}, r.Targets...),
 		Generator: Generator{
@@ -116,6 +135,12 @@ func (r *Result) BuildReport() *Report {
 	}
 	for name, group := range r.Load.Groups {
 		report.Groups[name] = buildGroup(group)
+		for windowName, latencies := range group.Check.Windows {
+			if report.Windows[windowName].Groups == nil {
+				report.Windows[windowName] = Window{Groups: map[string]Latencies{}}
+			}
+			report.Windows[windowName].Groups[name] = summarizeLatencies(latencies)
+		}
 	}
 	total := r.Load.MergeChecks()
 	for _, promise := range check.Promises {
@@ -152,7 +177,7 @@ func buildTimeline(seconds check.Seconds) []Second {
 func buildGroup(result *driver.GroupResult) Group {
 	checked := &result.Check
 	group := Group{
-		JoinToDecrypt: checked.JoinToDecrypt.Summarize(),
+		Latencies: summarizeLatencies(&checked.Latencies),
 		JoinStages: JoinStages{
 			Connected:       result.JoinToConnection.Summarize(),
 			RosterReceived:  checked.JoinToRoster.Summarize(),
@@ -166,10 +191,6 @@ func buildGroup(result *driver.GroupResult) Group {
 		ShedJoinCount:              checked.ShedJoinCount,
 		UnplannedReconnectionCount: checked.UnplannedReconnectionCount,
 		ExcludedPairCount:          checked.ExcludedPairCount,
-		Replication:                checked.Replication.Summarize(),
-		LeaveToLockout:             checked.LeaveToLockout.Summarize(),
-		KickToLockout:              checked.KickToLockout.Summarize(),
-		VanishToRemoval:            checked.VanishToRemoval.Summarize(),
 		UnfinishedSampleCount:      checked.UnfinishedSampleCount,
 		KeyDeliveryCount:           checked.KeyDeliveryCount,
 		Frames:                     checked.Frames,

@@ -143,7 +143,7 @@ func parseResult(content []byte) (*Result, error) {
 	}
 	for name, group := range result.Load.Groups {
 		if group == nil || slices.Contains(slices.Collect(maps.Values(group.Check.JoinToDecryptByMinute)), nil) ||
-			slices.Contains(slices.Collect(maps.Values(group.Check.Seconds)), nil) {
+			slices.Contains(slices.Collect(maps.Values(group.Check.Seconds)), nil) || slices.Contains(slices.Collect(maps.Values(group.Check.Windows)), nil) {
 			return nil, fmt.Errorf("group %.80q has a null value", name)
 		}
 	}

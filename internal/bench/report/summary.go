@@ -18,6 +18,13 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
 		r.Groups[name].writeSummary(table, name)
 	}
+	for _, windowName := range slices.Sorted(maps.Keys(r.Windows)) {
+		fmt.Fprintf(table, "\njoin to decrypt in window %s (ms)\tcount\tp50\tp99\tmax\n", terminal.Escape(windowName))
+		groups := r.Windows[windowName].Groups
+		for _, name := range slices.Sorted(maps.Keys(groups)) {
+			writeDistribution(table, terminal.Escape(name), groups[name].JoinToDecrypt)
+		}
+	}
 	fmt.Fprintln(table)
 	if heal := r.HealToConvergence; heal.Count > 0 {
 		fmt.Fprintf(table, "Heal to convergence: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", heal.P50, heal.P99, heal.Max)
@@ -52,6 +59,13 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	return table.Flush()
 }
 
+// writeDistribution writes nothing for an empty distribution.
+func writeDistribution(table io.Writer, label string, d check.Distribution) {
+	if d.Count > 0 {
+		fmt.Fprintf(table, "  %s\t%d\t%.1f\t%.1f\t%.1f\n", label, d.Count, d.P50, d.P99, d.Max)
+	}
+}
+
 func (g Group) writeSummary(table io.Writer, name string) {
 	fmt.Fprintf(table, "\n%s (ms)\tcount\tp50\tp99\tmax\n", terminal.Escape(name))
 	for _, row := range []struct {
@@ -69,9 +83,7 @@ func (g Group) writeSummary(table io.Writer, name string) {
 		{"kick to lockout", g.KickToLockout},
 		{"vanish to removal", g.VanishToRemoval},
 	} {
-		if row.Count > 0 {
-			fmt.Fprintf(table, "  %s\t%d\t%.1f\t%.1f\t%.1f\n", row.label, row.Count, row.P50, row.P99, row.Max)
-		}
+		writeDistribution(table, row.label, row.Distribution)
 	}
 	fmt.Fprintf(table, "  %d incomplete joins, %d shed joins, %d unplanned reconnections\n", g.IncompleteJoinCount, g.ShedJoinCount, g.UnplannedReconnectionCount)
 	fmt.Fprintf(table, "  %d key deliveries, %.0f bytes/s per device\n", g.KeyDeliveryCount, g.DeviceBytesPerS)

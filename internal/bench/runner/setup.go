@@ -179,7 +179,7 @@ func (r *run) startProxies() error {
 	for _, server := range r.servers {
 		localNodes = append(localNodes, server.getNode())
 	}
-	for index, links := range assignProxies(localNodes, listNodes(r.plan.Scenario.Servers), r.schedule.MayCutNodes) {
+	for index, links := range assignProxies(localNodes, listNodes(r.plan.Scenario.Servers), r.schedule.AffectsNodeLinks) {
 		proxy, err := r.startChild(fmt.Sprintf("proxy%d", index), []string{formatThreadCount(min(proxyThreadCount, runtime.NumCPU()))}, assignment{Links: links})
 		if err != nil {
 			return err

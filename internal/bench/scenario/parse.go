@@ -53,6 +53,7 @@ func Parse(content []byte) (*Scenario, error) {
 		root.addProblem("call_groups", "%.0f devices exceed the limit of %d", deviceCount, MaxDeviceCount)
 	}
 	s.Faults = parseFaults(root, s.Servers)
+	s.Windows = parseWindows(root)
 	root.rejectUnknownFields("")
 	if err := errors.Join(*root.problems...); err != nil {
 		return nil, err
@@ -114,8 +115,26 @@ func parseNetwork(o *object) Network {
 		RoundTrip:       readNumber(o, "round_trip_ms", 0, 0, maxDelay),
 		Jitter:          readNumber(o, "jitter_ms", 0, 0, maxDelay),
 		DeviceRoundTrip: readNumber(o, "device_round_trip_ms", 0, 0, maxDelay),
+		NodeRoundTrip:   readNumber(o, "node_round_trip_ms", 0, 0, maxDelay),
 		MediaDelay:      readNumber(o, "media_delay_ms", 0, 0, maxDelay),
 	}
+}
+
+func parseWindows(root *object) (windows []Window) {
+	for _, o := range root.readObjects("windows") {
+		o.requireFields("name", "from_s", "to_s")
+		window := Window{Name: readField(o, "name", "a string", ""), From: readNumber(o, "from_s", 0, 0, maxSeconds)}
+		window.To = readNumber(o, "to_s", window.From, window.From, maxSeconds)
+		switch {
+		case window.Name == RestWindowName:
+			o.addProblem("name", "%q is reserved for the times outside all windows", window.Name)
+		case slices.ContainsFunc(windows, func(other Window) bool { return other.Name == window.Name }):
+			o.addProblem("name", "%.80q is the name of an earlier window", window.Name)
+		}
+		o.rejectUnknownFields("")
+		windows = append(windows, window)
+	}
+	return windows
 }
 
 func parseCallGroup(o *object, index, serverCount int) CallGroup {

@@ -71,6 +71,9 @@ func TestParseNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ content, expected string }{
 		{"{\n\n  \"seed\" 1}", "line 3"},
 		{`[]`, "expected an object"},
+		{`{` + minimalFields + `, "windows": [{"name": "rest", "from_s": 0, "to_s": 1}]}`, `windows[0].name: "rest" is reserved`},
+		{`{` + minimalFields + `, "windows": [{"name": "a", "from_s": 2, "to_s": 1}]}`, "windows[0].to_s"},
+		{`{` + minimalFields + `, "windows": [{"name": "a", "from_s": 0, "to_s": 1}, {"name": "a", "from_s": 1, "to_s": 2}]}`, "windows[1].name"},
 		{`{` + minimalFields + `} {}`, "after top-level value"},
 		{`{"duration_s": 1, "servers": {"count": 1}}`, "seed: required field is missing"},
 		{`{` + minimalFields + `, "Name": "x"}`, `unknown field "Name"`},

@@ -32,6 +32,29 @@ type Scenario struct {
 	Network     Network
 	CallGroups  []CallGroup
 	Faults      []Fault
+	Windows     []Window `json:",omitempty"`
+}
+
+// RestWindowName stands for the times that no Window contains.
+const RestWindowName = "rest"
+
+// Window is an interval, without To, for whose actions the report has separate latencies. Windows may overlap.
+type Window struct {
+	Name     string
+	From, To Seconds
+}
+
+// ListWindows returns the names of the windows that contain a time, or else RestWindowName. It returns nil if s has no window.
+func (s *Scenario) ListWindows(at time.Duration) (names []string) {
+	for _, window := range s.Windows {
+		if window.From.ToDuration() <= at && at < window.To.ToDuration() {
+			names = append(names, window.Name)
+		}
+	}
+	if len(names) == 0 && len(s.Windows) > 0 {
+		return []string{RestWindowName}
+	}
+	return names
 }
 
 // Servers describes the server processes, which are numbered from 0.
@@ -65,6 +88,8 @@ type Network struct {
 	Jitter    Milliseconds
 	// DeviceRoundTrip is that between each device and its home server.
 	DeviceRoundTrip Milliseconds
+	// NodeRoundTrip is that between the nodes of one server.
+	NodeRoundTrip Milliseconds `json:",omitempty"`
 	// MediaDelay is the upper end of each frame's uniform delay.
 	MediaDelay Milliseconds
 }

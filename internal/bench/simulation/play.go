@@ -77,7 +77,7 @@ func (f *Federation) injectLinkFaults(ctx context.Context, schedule *fault.Sched
 		state := forward.GetState(at)
 		// With any latency, a cut that follows Heal at the same instant holds all that Heal released.
 		latency := max(state.Delay+time.Duration(jitterFraction*float64(state.Jitter)), time.Microsecond)
-		if a.Server != b.Server {
+		if a.Server != b.Server || state.Delay > 0 {
 			f.Network.SetConditions(hostA, hostB, memnet.Conditions{Latency: latency, BytesPerSecond: int(state.BytesPerSecond)})
 		}
 		f.Network.Heal(hostA, hostB)
