@@ -16,6 +16,7 @@ import (
 var version string
 
 func main() {
+	restrictNewFiles()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	// The first signal starts a graceful stop, and a second one ends the process at once.
 	context.AfterFunc(ctx, stop)

@@ -8,16 +8,21 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os/signal"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/platform/logqueue"
+	"github.com/rollcall/rollcall/internal/platform/redact"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 )
 
@@ -29,13 +34,16 @@ const (
 // commandTimeout bounds every command that lacks the tag "unbounded".
 const commandTimeout = time.Minute
 
+// adminTokenPattern matches a generated admin token, which the parser quotes if its flag is missing.
+var adminTokenPattern = regexp.MustCompile(`\b[A-Z2-7]{26}\b`)
+
 type commands struct {
 	VersionFlag kong.VersionFlag `name:"version" help:"Print the version."`
 
 	Demo    demoCommand    `cmd:"" unbounded:"" group:"Try it" help:"Play a narrated call on three local servers."`
 	Cluster clusterCommand `cmd:"" unbounded:"" group:"Try it" help:"Run a local federation until Ctrl-C."`
-	Join    joinCommand    `cmd:"" unbounded:"" group:"Try it" help:"Join a call. Each typed line is an encrypted frame."`
-	Media   mediaCommand   `cmd:"" unbounded:"" group:"Try it" help:"Run an untrusted frame forwarder."`
+	Join    joinCommand    `cmd:"" unbounded:"" queued:"" group:"Try it" help:"Join a call. Each typed line is an encrypted frame."`
+	Media   mediaCommand   `cmd:"" unbounded:"" queued:"" group:"Try it" help:"Run an untrusted frame forwarder."`
 
 	Room    roomCommand    `cmd:"" group:"Rooms" help:"Create, enter and moderate rooms."`
 	Roster  rosterCommand  `cmd:"" group:"Rooms" help:"List the members of a call."`
@@ -43,7 +51,7 @@ type commands struct {
 
 	Init      initCommand      `cmd:"" group:"Set up a server" help:"Create the files of a new server."`
 	Config    configCommand    `cmd:"" group:"Set up a server" help:"Check the configuration."`
-	Serve     serveCommand     `cmd:"" unbounded:"" group:"Set up a server" help:"Run the server."`
+	Serve     serveCommand     `cmd:"" unbounded:"" queued:"" group:"Set up a server" help:"Run the server."`
 	Token     tokenCommand     `cmd:"" group:"Set up a server" help:"Print a user's token, or one for the admin API, metrics or rosters."`
 	Key       keyCommand       `cmd:"" group:"Set up a server" help:"Show or rotate the server's signing key."`
 	Directory directoryCommand `cmd:"" group:"Set up a server" help:"Edit, sign and publish the list of servers."`
@@ -70,6 +78,8 @@ type Console struct {
 
 	// outputError is the first failure of printLine.
 	outputError atomic.Pointer[error]
+	// log is Stderr during a command with the tag "queued", and otherwise nil.
+	log *logqueue.Writer
 }
 
 // Run runs the command in arguments until it ends or ctx does, and returns the exit code.
@@ -93,9 +103,17 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 		return 0
 	}
 	if err != nil {
-		console.printError(fmt.Errorf("%w; add --help for usage", err))
+		console.printError(fmt.Errorf("%s; add --help for usage", adminTokenPattern.ReplaceAllLiteralString(err.Error(), "[redacted]")))
 		return exitUsage
 	}
+	// No call may depend on the reader of standard error. A write to a closed pipe would end the process.
+	if selected.Selected().Tag.Has("queued") {
+		signal.Ignore(syscall.SIGPIPE)
+		console.log = logqueue.New(console.Stderr)
+		console.Stderr = console.log
+		defer console.log.Close()
+	}
+	applyPrecedence(selected, console)
 	if !selected.Selected().Tag.Has("unbounded") {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, commandTimeout)
@@ -110,7 +128,7 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 }
 
 func (c *Console) printError(err error) {
-	for line := range strings.SplitSeq(err.Error(), "\n") {
+	for line := range strings.SplitSeq(redact.RemoveSecrets(err.Error()), "\n") {
 		c.printNotice("rollcall: %s", line)
 	}
 }

@@ -7,14 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"strings"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
-	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/platform/textfile"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -49,38 +47,31 @@ type serverFlags struct {
 }
 
 // resolveEndpoint returns the options with which a client reaches the server and sends token.
-func (f serverFlags) resolveEndpoint(token string) (options client.Options, err error) {
-	options.Token = client.NewStaticToken(strings.TrimSpace(token))
-	if f.Server != "" {
-		var urls []string
-		for text := range strings.SplitSeq(f.Server, ",") {
-			text = strings.TrimRight(strings.TrimSpace(text), "/")
-			if err := config.CheckSecureURL(text); err != nil {
-				return options, fmt.Errorf("--server: %w", err)
-			}
-			urls = append(urls, text)
+func (f serverFlags) resolveEndpoint(token string, prefersLocalSocket bool) (options client.Options, err error) {
+	if f.Server == "" {
+		loaded, loadError := config.Load(f.Config)
+		if loadError != nil {
+			return options, suggestServerFlags(loadError)
 		}
-		options.ServerURL, options.FallbackURLs = urls[0], urls[1:]
-		options.TLSConfig, err = f.loadTLSConfig()
-		return options, err
+		options, err = resolveLocalEndpoint(loaded, prefersLocalSocket)
+	} else {
+		options, err = f.resolveRemoteEndpoint()
 	}
+	options.Token = client.NewStaticToken(strings.TrimSpace(token))
+	return options, err
+}
 
-	loaded, err := config.Load(f.Config)
-	if err != nil {
-		return options, suggestServerFlags(err)
+func (f serverFlags) resolveRemoteEndpoint() (options client.Options, err error) {
+	var urls []string
+	for text := range strings.SplitSeq(f.Server, ",") {
+		text = strings.TrimRight(strings.TrimSpace(text), "/")
+		if err := config.CheckSecureURL(text); err != nil {
+			return options, fmt.Errorf("--server: %w", err)
+		}
+		urls = append(urls, text)
 	}
-	host, port, err := net.SplitHostPort(loaded.Devices.ListenAddress)
-	if err != nil {
-		return options, err
-	}
-	if host == "" || net.ParseIP(host).IsUnspecified() {
-		host = "127.0.0.1"
-	}
-	options.ServerURL = "http://" + net.JoinHostPort(host, port)
-	if loaded.Devices.HasTLS() {
-		options.ServerURL = "https://" + net.JoinHostPort(host, port)
-		options.TLSConfig, err = pinCertificate(loaded.Devices)
-	}
+	options.ServerURL, options.FallbackURLs = urls[0], urls[1:]
+	options.TLSConfig, err = f.loadTLSConfig()
 	return options, err
 }
 
@@ -110,23 +101,6 @@ func (f serverFlags) loadTLSConfig() (*tls.Config, error) {
 	return &tls.Config{RootCAs: roots}, nil
 }
 
-// pinCertificate trusts only the listener's own certificate, under a name that it lists, because
-// the listening address is rarely one of those names.
-func pinCertificate(devices config.Devices) (*tls.Config, error) {
-	loaded, err := gateway.LoadCertificate(devices)
-	if err != nil {
-		return nil, err
-	}
-	leaf, pinned := loaded.Leaf, &tls.Config{RootCAs: x509.NewCertPool()}
-	pinned.RootCAs.AddCert(leaf)
-	if len(leaf.DNSNames) > 0 {
-		pinned.ServerName = strings.Replace(leaf.DNSNames[0], "*", "any", 1)
-	} else if len(leaf.IPAddresses) > 0 {
-		pinned.ServerName = leaf.IPAddresses[0].String()
-	}
-	return pinned, nil
-}
-
 // userFlags selects a server and a user of it.
 type userFlags struct {
 	serverFlags
@@ -134,22 +108,26 @@ type userFlags struct {
 	As    string `placeholder:"USER" help:"Act as this user, with a token from the key file of --config. Overrides --token."`
 }
 
-func (f userFlags) resolveUserEndpoint() (client.Options, error) {
+func (f userFlags) resolveUserEndpoint(prefersLocalSocket bool) (client.Options, error) {
 	if f.As == "" {
 		if f.Token == "" {
 			return client.Options{}, errors.New("name a user with --token, or with --as on the server's machine")
 		}
-		return f.resolveEndpoint(f.Token)
+		return f.resolveEndpoint(f.Token, prefersLocalSocket)
 	}
 	token, err := f.issueToken(f.As, localTokenLifetime)
 	if err != nil {
 		return client.Options{}, suggestServerFlags(err)
 	}
-	return f.resolveEndpoint(token)
+	options, err := f.resolveEndpoint(token, prefersLocalSocket)
+	if err == nil && f.Server != "" {
+		err = f.restrictToOwnServer(&options)
+	}
+	return options, err
 }
 
 func (f userFlags) newRoomClient() (roomClient, error) {
-	services, err := newServices(f.resolveUserEndpoint())
+	services, err := newServices(f.resolveUserEndpoint(true))
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +167,7 @@ func (f adminFlags) newAdminClient() (adminClient, error) {
 		}
 		token = secrets.AdminToken
 	}
-	services, err := newServices(f.resolveEndpoint(token))
+	services, err := newServices(f.resolveEndpoint(token, true))
 	if err != nil {
 		return nil, err
 	}

@@ -5,12 +5,11 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"os/signal"
 	"strings"
-	"syscall"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/media"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 type joinCommand struct {
@@ -24,7 +23,6 @@ type joinCommand struct {
 }
 
 func (c *joinCommand) Run(ctx context.Context, console *Console) error {
-	signal.Ignore(syscall.SIGPIPE) // It would end the process without a hang-up.
 	device, err := c.newDevice()
 	if err != nil {
 		return err
@@ -35,7 +33,7 @@ func (c *joinCommand) Run(ctx context.Context, console *Console) error {
 	}
 	dialContext, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
-	connection, err := media.Dial(dialContext, c.Media, c.Room, &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}})
+	connection, err := media.Dial(dialContext, c.Media, c.Room, &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DialContext: tcp.Dial}})
 	if err != nil {
 		return err
 	}
@@ -49,7 +47,7 @@ func (c *joinCommand) Run(ctx context.Context, console *Console) error {
 }
 
 func (c *joinCommand) newDevice() (*client.Client, error) {
-	options, err := c.resolveUserEndpoint()
+	options, err := c.resolveUserEndpoint(false)
 	if err != nil {
 		return nil, err
 	}

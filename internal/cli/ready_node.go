@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
 
 // readinessTimeout bounds the probe of one node.
@@ -18,10 +22,11 @@ func preferReadyNode(options client.Options) client.Options {
 		return options
 	}
 	prober := &http.Client{
-		Transport: &http.Transport{TLSClientConfig: options.TLSConfig.Clone(), Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true},
+		Transport: &http.Transport{TLSClientConfig: options.TLSConfig.Clone(), Proxy: http.ProxyFromEnvironment, DialContext: tcp.Dial, DisableKeepAlives: true},
 		Timeout:   readinessTimeout,
 	}
 	urls := append([]string{options.ServerURL}, options.FallbackURLs...)
+	resolveHosts(urls)
 	readyIndex := slices.IndexFunc(urls, func(url string) bool {
 		response, err := prober.Get(url + "/readyz")
 		if err != nil {
@@ -34,4 +39,25 @@ func preferReadyNode(options client.Options) client.Options {
 		options.ServerURL, options.FallbackURLs = urls[readyIndex], slices.Concat(urls[readyIndex+1:], urls[:readyIndex])
 	}
 	return options
+}
+
+// resolveHosts waits until one host of urls has addresses, and leaves the other lookups running. A lookup behind a dead
+// name server takes longer than the timeout of a node.
+func resolveHosts(urls []string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	var lookups sync.WaitGroup
+	for _, text := range urls {
+		request, err := http.NewRequest(http.MethodGet, text, nil)
+		if err != nil {
+			continue
+		}
+		proxy, _ := http.ProxyFromEnvironment(request) // The probe reports the same error.
+		lookups.Go(func() {
+			if _, err := tcp.LookupHost(ctx, cmp.Or(proxy, request.URL).Hostname()); err == nil {
+				cancel()
+			}
+		})
+	}
+	lookups.Wait()
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
+	"github.com/rollcall/rollcall/internal/platform/redact"
 )
 
 // Config is the content of the configuration file. The comment tags are that file's comments.
@@ -39,6 +40,9 @@ type Config struct {
 func (c Config) GetDirectoryLocation() directory.Location {
 	return directory.Location{File: c.Federation.DirectoryFile, DataDirectory: c.DataDirectory}
 }
+
+// GetLocalSocketName returns the name under which commands on the same machine reach the server.
+func (c Config) GetLocalSocketName() string { return c.ServerName + " " + c.Devices.ListenAddress }
 
 // ReadDirectory returns the newest directory that the server has stored.
 func (c Config) ReadDirectory() (*directory.Directory, error) {
@@ -82,6 +86,9 @@ type OIDC struct {
 	Issuer    string `toml:"issuer" comment:"The issuer URL, exactly as in the 'iss' claim of its tokens."`
 	Audience  string `toml:"audience" comment:"The value that the 'aud' claim must contain, usually the client ID."`
 	UserClaim string `toml:"user_claim" comment:"The claim that becomes the user ID. It must be unique, and users must not be able to edit it."`
+	// Both are omitted when empty, so that the previous release reads a new file.
+	Namespace   string `toml:"namespace,omitempty" comment:"Gives this provider's users accounts of their own: @namespace/claim:server_name."`
+	SameUsersAs string `toml:"same_users_as,omitempty" comment:"The previous issuer, if its users are the same people and keep their accounts."`
 }
 
 // Retention says when the server deletes attendance. Its zero value deletes nothing.
@@ -113,11 +120,20 @@ type Log struct {
 
 // NewLogger returns a logger that writes to output with this level and format.
 func (l Log) NewLogger(output io.Writer) *slog.Logger {
-	options := &slog.HandlerOptions{Level: l.Level}
+	options := &slog.HandlerOptions{Level: l.Level, ReplaceAttr: redactAttribute}
 	if l.Format == "json" {
 		return slog.New(slog.NewJSONHandler(output, options))
 	}
 	return slog.New(slog.NewTextHandler(output, options))
+}
+
+// redactAttribute covers the message too, which may be that of a library.
+func redactAttribute(_ []string, attribute slog.Attr) slog.Attr {
+	switch value := attribute.Value.Any().(type) {
+	case string, error:
+		attribute.Value = slog.StringValue(redact.RemoveSecrets(fmt.Sprint(value)))
+	}
+	return attribute
 }
 
 // Debug holds the settings for profiling and fault injection.
@@ -172,7 +188,7 @@ func Write(path string, c Config) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Replace(path, content, 0o644)
+	return atomicfile.Replace(path, content, 0o600)
 }
 
 // Duration is a time.Duration that is written as text, such as "1m30s".

@@ -98,11 +98,7 @@ func AddSigningKey(path string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := atomicfile.Replace(path, content, info.Mode().Perm()); err != nil {
+	if err := atomicfile.Replace(path, content, 0o600); err != nil {
 		return nil, err
 	}
 	return secrets.GetPublicKey(), nil

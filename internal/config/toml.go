@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -72,13 +73,17 @@ func splitAtRepeatedTables(text []byte) (parts [][]byte) {
 // maxPartCount keeps the work linear in the size of the file.
 const maxPartCount = 32
 
+// settingKeyPattern matches a misspelt setting, but not a secret that a line break has made a key.
+var settingKeyPattern = regexp.MustCompile(`^[a-z_]{1,19}$`)
+
 // decodePart refuses unknown keys. Its errors name the line without quoting it, since that may hold a secret.
 func decodePart(path string, text []byte, target any, settings []setting) error {
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	_, isKeyFile := target.(*keyFile)
 	describe := func(at *toml.DecodeError, cause string) error {
 		lineNumber, _ := at.Position()
-		if key := at.Key(); len(key) > 0 {
-			cause = fmt.Sprintf("%q: %s", strings.Join(key, "."), cause)
+		if key := strings.Join(at.Key(), "."); settingKeyPattern.MatchString(key) || key != "" && !isKeyFile {
+			cause = fmt.Sprintf("%q: %s", key, cause)
 		}
 		return fmt.Errorf("%s:%d: %s", path, lineNumber, cause)
 	}
@@ -107,6 +112,9 @@ func decodePart(path string, text []byte, target any, settings []setting) error 
 	}
 	if lineNumber, _ := malformed.Position(); bytes.ContainsRune(bytes.Split(text, []byte("\n"))[lineNumber-1], '\u00a0') {
 		return describe(malformed, "the line has a no-break space (U+00A0); replace it with a plain space")
+	}
+	if isKeyFile { // The decoder's message can quote a value.
+		return describe(malformed, "expected key = 'value', with each key once")
 	}
 	return describe(malformed, strings.TrimPrefix(malformed.Error(), "toml: "))
 }

@@ -9,13 +9,17 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/redact"
 )
+
+var namespacePattern = regexp.MustCompile(`^[a-z0-9-]{0,32}$`)
 
 // problem is an invalid setting.
 type problem struct {
@@ -64,6 +68,9 @@ func (c Config) findProblems() []problem {
 		add("oidc.issuer", CheckSecureURL(c.OIDC.Issuer))
 		add("oidc.audience", checkPresent(c.OIDC.Audience))
 		add("oidc.user_claim", checkPresent(c.OIDC.UserClaim))
+		if !namespacePattern.MatchString(c.OIDC.Namespace) {
+			add("oidc.namespace", fmt.Errorf("expected at most 32 lower-case letters, digits and hyphens, not %q", c.OIDC.Namespace))
+		}
 	}
 	problems = slices.Concat(problems, c.Nodes.findProblems(), c.findSharedPorts())
 	if c.Log.Format != "text" && c.Log.Format != "json" {
@@ -110,7 +117,7 @@ func CheckSecureURL(text string) error {
 	if err == nil && (parsed.Scheme == "https" && parsed.Host != "" || parsed.Scheme == "http" && isLoopbackHost(parsed.Hostname())) {
 		return nil
 	}
-	return fmt.Errorf("expected an https URL, or an http URL on loopback, not %.200q", text)
+	return fmt.Errorf("expected an https URL, or an http URL on loopback, not %.200q", redact.RemoveSecrets(text))
 }
 
 func checkPresent(value string) error {

@@ -77,8 +77,8 @@ func (l Location) Write(content []byte) error {
 	if err := l.saveOmitted(content); err != nil {
 		return err
 	}
-	fallbackError := atomicfile.Replace(l.getFallbackFile(), content, 0o644)
-	fileError := atomicfile.Replace(l.File, content, 0o644)
+	fallbackError := atomicfile.Replace(l.getFallbackFile(), content, 0o600)
+	fileError := atomicfile.Replace(l.File, content, 0o600)
 	if fileError != nil && fallbackError != nil {
 		return errors.Join(fileError, fallbackError)
 	}
@@ -94,7 +94,7 @@ func (l Location) WriteCopy(installed *Directory) error {
 	if err := l.saveOmitted(content); err != nil {
 		return err
 	}
-	return atomicfile.Replace(l.getFallbackFile(), content, 0o644)
+	return atomicfile.Replace(l.getFallbackFile(), content, 0o600)
 }
 
 // saveOmitted copies each file that content will replace, if it has a key or a revocation that content lacks.
@@ -124,7 +124,7 @@ func (l Location) writeRetained(retained ...*Directory) error {
 		if _, err := os.Stat(path); err == nil {
 			continue
 		}
-		if err := atomicfile.Replace(path, d.EncodeFile(), 0o644); err != nil {
+		if err := atomicfile.Replace(path, d.EncodeFile(), 0o600); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"os"
+	"regexp"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +16,7 @@ func makeDirectory(fileSystem vfs.FS, path string) error {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
+	restrictAccess(fileSystem, path)
 	for parent := fileSystem.PathDir(path); parent != path; path, parent = parent, fileSystem.PathDir(parent) {
 		err := syncDirectory(fileSystem, parent)
 		isSystemDirectory := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL)
@@ -22,6 +25,27 @@ func makeDirectory(fileSystem vfs.FS, path string) error {
 		}
 	}
 	return nil
+}
+
+// serverFileName matches the files that a server writes to its data directory, which may have others too.
+var serverFileName = regexp.MustCompile(`^(\d+\.(sst|log|blob)|(MANIFEST|OPTIONS)-\d+|marker\..*|LOCK|` + IdentityFileName + `|` + checkpointDirectory + `|directory.*\.toml)$`)
+
+// restrictAccess removes the access of other users from the directory at path, and from the server's files in it. Each
+// suffices alone: the root of a volume may belong to another user, and a sticky directory such as /tmp is shared on purpose.
+func restrictAccess(fileSystem vfs.FS, path string) {
+	restrict := func(path string) {
+		// Sys is nil for a file system in memory.
+		if info, err := fileSystem.Stat(path); err == nil && info.Sys() != nil && info.Mode()&0o077 != 0 && info.Mode()&fs.ModeSticky == 0 {
+			_ = os.Chmod(path, info.Mode()&^0o077) // On a file system without modes, the mount's options decide.
+		}
+	}
+	restrict(path)
+	names, _ := fileSystem.List(path) // Both callers list it next, and report the error.
+	for _, name := range names {
+		if serverFileName.MatchString(name) {
+			restrict(fileSystem.PathJoin(path, name))
+		}
+	}
 }
 
 func syncDirectory(fileSystem vfs.FS, path string) error {

@@ -1,9 +1,10 @@
 // Package atomicfile writes files durably, and so that neither a reader nor a power loss ever sees
-// a partial one.
+// a partial one. It follows symbolic links, and needs neither hard links nor modes from the file system.
 package atomicfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,7 +12,14 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
+
+// maxLinkCount is the limit of Linux on the symbolic links in one path.
+const maxLinkCount = 40
+
+// createHardLink is os.Link, except in tests.
+var createHardLink = os.Link
 
 // Create makes a new file at path. It fails with fs.ErrExist if there is one.
 func Create(path string, content []byte, mode fs.FileMode) error {
@@ -20,41 +28,85 @@ func Create(path string, content []byte, mode fs.FileMode) error {
 
 // CreateFrom is Create for the content of a reader. If the reader fails, no file is left.
 func CreateFrom(path string, content io.Reader, mode fs.FileMode) error {
-	return installFile(path, content, mode, os.Link)
+	return writeFile(path, content, mode, installIfAbsent)
 }
 
-// Replace creates or replaces the file at path. A replaced file keeps its owner.
+// Replace creates the file at path with mode, or replaces it. A replaced file keeps its mode, owner and group.
 func Replace(path string, content []byte, mode fs.FileMode) error {
-	return installFile(path, bytes.NewReader(content), mode, os.Rename)
+	return writeFile(path, bytes.NewReader(content), mode, os.Rename)
 }
 
-// installFile writes a temporary file and gives it the name path with install.
-func installFile(path string, content io.Reader, mode fs.FileMode, install func(from, to string) error) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
+// installIfAbsent is atomic against another writer of the same name only on a file system with hard links.
+func installIfAbsent(from, to string) error {
+	if createHardLink(from, to) == nil {
+		return nil
 	}
-	defer directory.Close()
-	temporary, err := os.CreateTemp(directory.Name(), "."+filepath.Base(path)+".*")
+	if _, err := os.Lstat(to); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return os.Rename(from, to)
+}
+
+// resolveLinks is filepath.EvalSymlinks for a path whose last element, or its target, may be absent.
+func resolveLinks(path string) (string, error) {
+	for range maxLinkCount {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(directory + ".")
+		if err != nil {
+			return "", err
+		}
+		resolved := filepath.Join(directory, name)
+		if path, err = os.Readlink(resolved); err != nil {
+			return resolved, nil //nolint:nilerr // resolved is not a link.
+		}
+		if !filepath.IsAbs(path) {
+			path = directory + string(filepath.Separator) + path // Join would remove a ".." that follows a link.
+		}
+	}
+	return "", syscall.ELOOP
+}
+
+// writeFile writes a temporary file beside the target of path, and gives it the target's name with install.
+func writeFile(path string, content io.Reader, mode fs.FileMode, install func(from, to string) error) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("write %s: %w", path, err)
+		}
+	}()
+	target, err := resolveLinks(path)
 	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
+		return err
+	}
+	temporary, err := os.CreateTemp(filepath.Dir(target), "."+filepath.Base(target)+".*")
+	if err != nil {
+		return err
 	}
 	defer os.Remove(temporary.Name())
 
-	_, err = io.Copy(temporary, content)
-	err = errors.Join(err, temporary.Chmod(mode), copyOwner(path, temporary), temporary.Sync(), temporary.Close())
-	if err == nil {
-		err = install(temporary.Name(), path)
+	if previous, statError := os.Stat(target); statError == nil {
+		mode, err = previous.Mode().Perm(), copyOwner(previous, temporary)
 	}
-	if errors.Is(err, fs.ErrExist) {
-		err = fs.ErrExist // The original names the temporary file.
+	if err == nil {
+		_, err = io.Copy(temporary, content)
+	}
+	if err := errors.Join(err, ignoreUnsupported(temporary.Chmod(mode)), temporary.Sync(), temporary.Close()); err != nil {
+		return err
 	}
 	// Windows cannot sync a directory that is open for reading.
-	if err == nil && runtime.GOOS != "windows" {
-		err = directory.Sync()
+	if err := install(temporary.Name(), target); err != nil || runtime.GOOS == "windows" {
+		return err
 	}
+	directory, err := os.Open(filepath.Dir(target))
 	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
+		return ignoreUnsupported(err)
 	}
-	return nil
+	return errors.Join(ignoreUnsupported(directory.Sync()), directory.Close())
+}
+
+// ignoreUnsupported returns nil for the errors with which SMB, exFAT and FUSE mounts refuse modes and syncs of directories.
+func ignoreUnsupported(err error) error {
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }

@@ -12,6 +12,13 @@ import (
 )
 
 func TestOnlyReplaceChangesExistingFile(t *testing.T) {
+	t.Run("with hard links", checkCreateAndReplace)
+	defer func() { createHardLink = os.Link }()
+	createHardLink = func(string, string) error { return fs.ErrPermission }
+	t.Run("without hard links", checkCreateAndReplace)
+}
+
+func checkCreateAndReplace(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	expectFile := func(expected string, mode fs.FileMode) {
 		t.Helper()
@@ -34,7 +41,7 @@ func TestOnlyReplaceChangesExistingFile(t *testing.T) {
 	if err := Replace(path, []byte("third"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	expectFile("third", 0o644)
+	expectFile("third", 0o600)
 }
 
 func TestFailedReaderLeavesNoFile(t *testing.T) {
@@ -45,5 +52,24 @@ func TestFailedReaderLeavesNoFile(t *testing.T) {
 	}
 	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 0 {
 		t.Errorf("the directory holds %v, error = %v", entries, err)
+	}
+}
+
+func TestWritesFollowSymbolicLinks(t *testing.T) {
+	t.Chdir(t.TempDir())
+	// The last link is relative to the target of a linked directory, and dangles at first.
+	if err := errors.Join(os.MkdirAll("volume/current", 0o700), os.Symlink("volume/current", "secrets"),
+		os.Symlink("../target", "secrets/link"), os.Symlink("secrets/link", "key"), os.Symlink("loop", "loop")); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(Create("key", []byte("first"), 0o440), Replace("key", []byte("second"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	content, _ := os.ReadFile("volume/target")
+	if info, err := os.Stat("key"); err != nil || info.Mode() != 0o440 || string(content) != "second" {
+		t.Errorf("the target has %q and %v, error = %v; expected the second content and mode 0440", content, info, err)
+	}
+	if Replace("loop", nil, 0o600) == nil {
+		t.Error("a loop of links was replaced")
 	}
 }

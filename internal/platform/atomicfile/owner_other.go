@@ -5,4 +5,4 @@ package atomicfile
 import "os"
 
 // copyOwner does nothing: a new file inherits its directory's access rules here.
-func copyOwner(string, *os.File) error { return nil }
+func copyOwner(os.FileInfo, *os.File) error { return nil }

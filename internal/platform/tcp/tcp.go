@@ -23,12 +23,7 @@ func Listen(address string) (net.Listener, error) {
 	return NewListener(listener), nil
 }
 
-// Dial has the signature of net.Dialer.DialContext. network must be a TCP network.
-func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return DialWith(ctx, &net.Dialer{KeepAlive: -1}, network, address)
-}
-
-// DialWith is Dial with the settings of dialer. The result is a *Conn.
+// DialWith leaves the lookup and the order of addresses to dialer. The result is a *Conn.
 func DialWith(ctx context.Context, dialer *net.Dialer, network, address string) (net.Conn, error) {
 	socket, err := dialer.DialContext(ctx, network, address)
 	if err != nil {
