@@ -89,9 +89,13 @@ func (e *Engine) setControlParents(r *room, body *pb.Event) error {
 
 // commitEvent authorises, signs and applies an event of a local user, and queues it for the peers.
 func (e *Engine) commitEvent(r *room, body *pb.Event) (*event.Event, error) {
-	if err := e.upgradeBeforeEvent(r, body); err != nil {
+	if err := e.migrateBeforeEvent(r, body); err != nil {
 		return nil, err
 	}
+	return e.signAndApplyEvent(r, body)
+}
+
+func (e *Engine) signAndApplyEvent(r *room, body *pb.Event) (*event.Event, error) {
 	signed, err := e.signEvent(r, body)
 	if err == nil && signed.Stream.Class == event.ClassControl {
 		err = r.control.CheckLocalEvent(signed)

@@ -36,6 +36,9 @@ func (e *Engine) enqueueIfBusy(err error, retry func()) bool {
 
 // resumeWaiting runs a room's queue. Parked joins follow it, so that a ban waits for none of them.
 func (e *Engine) resumeWaiting(roomID string) {
+	if r := e.rooms[roomID]; r != nil {
+		e.migrateRoom(r)
+	}
 	queue := e.waiting[roomID]
 	delete(e.waiting, roomID)
 	for _, retry := range queue {

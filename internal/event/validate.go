@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// RoomVersion is the room version that every release supports. The events of an earlier version decode, so that a
-	// store with such a room opens, but the room rejects them.
+	// RoomVersion is the oldest supported room version, which release 0.3 can still create. The events of an earlier version
+	// decode, so that a store with such a room opens, but the room rejects them.
 	RoomVersion = 2
 	// LatestRoomVersion has the same auth rules, and a state resolution in which no event loses to its ancestor.
 	LatestRoomVersion = 3
@@ -98,11 +98,6 @@ func ValidateContent(body *pb.Event) error {
 	default:
 		return errors.New("content is missing or of an unknown type")
 	}
-}
-
-// RequiresLatestVersion reports whether a release without LatestRoomVersion fails to decode body.
-func RequiresLatestVersion(body *pb.Event) bool {
-	return body.GetRoomUpgrade() != nil || body.GetCreate().GetRoomVersion() == LatestRoomVersion
 }
 
 // ValidateCallEntry checks the fields of entry. It does not verify the identity signature, which

@@ -237,8 +237,12 @@ func (g *Graph) Add(added *event.Event, source Source) {
 // IsBusy reports whether a job has a resolution in progress. The resolved state may then lack a local event.
 func (g *Graph) IsBusy() bool { return g.isRunning[JobResolution] }
 
-// CheckIdle returns ErrBusy if IsBusy holds, and then has the job end after its present event.
+// CheckIdle returns ErrBusy if IsBusy holds, and then has the job end after its present event. It first starts a due
+// room.Graph.ReviewMigration, so only a decision pays for that, and not each event.
 func (g *Graph) CheckIdle() error {
+	if !g.IsBusy() && g.GetState().NeedsMigrationReview() {
+		g.resolve(g.pool.hasInlineTime, g.current.ReviewMigration)
+	}
 	if !g.IsBusy() {
 		return nil
 	}
@@ -254,8 +258,9 @@ func (g *Graph) HasWork() bool {
 }
 
 // Prepare authorises a local event and completes it for signing; see room.Graph.Prepare. It may return ErrBusy.
+// An upgrade keeps any parents that it has.
 func (g *Graph) Prepare(body *pb.Event) error {
-	if err := g.CheckIdle(); err != nil {
+	if err := g.CheckIdle(); err != nil || body.GetRoomUpgrade() != nil && len(body.ControlParents) > 0 {
 		return err
 	}
 	state := g.GetState()

@@ -87,6 +87,7 @@ func (p *Pool) buildGraph(roomID string, load func(*Graph)) (built *Graph, err e
 		}
 	}()
 	load(g)
+	g.current.ReviewMigration()
 	g.pages.TrimFully()
 	return g, nil
 }

@@ -27,10 +27,10 @@ func (g *Graph) GetExclusion(userID string, id event.MembershipID) pb.LeaveReaso
 	return cmp.Or(g.exclusions.getReason(userID, id), g.current.GetRemovalReason(userID, id))
 }
 
-// HasWaitingExclusion reports whether an unattached ban or kick of userID applies.
+// HasWaitingExclusion reports whether a ban or kick of userID applies that the resolved state lacks: an unattached or a retained one.
 func (g *Graph) HasWaitingExclusion(userID string) bool {
 	g.acquire()
-	return g.exclusions.getReason(userID, event.MembershipID{}) == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	return g.exclusions.getReason(userID, event.MembershipID{}) == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM || g.current.HasRetainedExclusion(userID)
 }
 
 // MayHaveOtherExclusion reports whether an unattached exclusion that is not in ignoredIDs applies, and may concern userID.

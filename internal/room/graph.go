@@ -53,7 +53,7 @@ type Change struct {
 
 // Graph is the control graph of one room and its resolved state.
 type Graph struct {
-	// LocalServer affects only Result.Changes.
+	// LocalServer affects only Result.Changes and the events that migration.go builds.
 	LocalServer string
 	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph, so that the
 	// owner can serve other requests. During the callback the owner may trim the cache and read the graph, in
@@ -81,6 +81,7 @@ type Graph struct {
 	levelKeys []keyIndex
 	// upgradeKey is noKey until an upgrade is accepted.
 	upgradeKey keyIndex
+	migration  migration
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
@@ -353,9 +354,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	}
 	g.replaceHeads(parents, index)
 	g.selectHeads(event.GetServerName(added.sender), index)
-	if writer := g.findOrigin(event.GetServerName(added.sender)); added.isBaseline && g.compareDepths(index, writer.baseline) > 0 {
-		writer.baseline = index
-	}
+	g.observeAccepted(index, added, len(parents), isVersion3)
 }
 
 // linkNode makes an accepted event the latest of its key, and maintains node.isIsolatedJoin.

@@ -20,8 +20,8 @@ const MaxOriginHeadCount = 64
 // originHeads is what the selection of heads knows of one server's accepted events.
 type originHeads struct {
 	name string
-	// deepest is the origin's last event in the order of compareDepths, and baseline the last with is_baseline.
-	deepest, baseline nodeIndex
+	// deepest is the origin's last event in the order of compareDepths, baseline its last with is_baseline, and upgrade its last upgrade.
+	deepest, baseline, upgrade nodeIndex
 	// surplus is nil unless the origin has surplus heads.
 	surplus *surplusHeap
 }

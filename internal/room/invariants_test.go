@@ -31,6 +31,7 @@ type historyEvent struct {
 	operation      operation
 	sender, target int
 	level          int64
+	isBaseline     bool
 	// ancestors has a bit for each ancestor's index, and values is the state at the parents.
 	ancestors uint64
 	values    roomValues
@@ -146,6 +147,7 @@ func (h *history) addStep(step historyEvent, createdAtMs int64, parents []int) i
 	case opUnban:
 		body.Intent = intentUnban
 	}
+	body.IsBaseline = step.isBaseline
 	h.sendAt(setTimestamp(body, createdAtMs), ids...)
 	h.steps = append(h.steps, &step)
 	return len(h.steps) - 1

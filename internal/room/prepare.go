@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -89,7 +90,8 @@ func (g *Graph) authorizeCurrent(checked *action) (authEvents, error) {
 	case checked.kind == kindCreate:
 		return authEvents{}, newForbiddenError("room %s already has a create event", g.roomID)
 	default:
-		return g.authorizeAt(checked, g.listResolvedHeads(), g.current)
+		auth, err := g.authorizeAt(checked, g.listResolvedHeads(), g.current)
+		return auth, cmp.Or(err, g.checkRetained(checked))
 	}
 }
 

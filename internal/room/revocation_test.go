@@ -216,7 +216,7 @@ func TestBackdatedUpgradeShieldsNoEvent(t *testing.T) {
 func TestUpgradeNeedsAMemberAndVersion2(t *testing.T) {
 	f := newFixture(t)
 	expectError(t, f.Authorize(NewUpgradeBody(outsider)), "not joined")
-	f.send(NewUpgradeBody(f.FindJoinedUser("c")))
+	f.send(NewUpgradeBody(member))
 	expectError(t, f.Authorize(NewUpgradeBody(member)), "version 3 already")
 }
 

@@ -27,17 +27,6 @@ func (g *Graph) GetVersion() uint32 {
 	return g.roomVersion
 }
 
-// FindJoinedUser returns a joined user of serverName, the creator if possible, or "" if there is none.
-func (g *Graph) FindJoinedUser(serverName string) string {
-	for key := range g.keys.Len() {
-		g.countStep()
-		if g.nodes.At(g.keys.At(key).current).getMembership() == membershipJoin && event.GetServerName(g.getKeyName(key)) == serverName {
-			return g.copyKeyName(key)
-		}
-	}
-	return ""
-}
-
 // isVersion3 reports whether the rules of version 3 apply to state.
 func (g *Graph) isVersion3(state stateSet) bool {
 	return g.roomVersion == event.LatestRoomVersion || g.lookup(state, g.upgradeKey) != noNode
@@ -82,15 +71,15 @@ func (g *Graph) convertState(state stateSet, parents []nodeIndex) (converted, lo
 type upgradeSet struct {
 	graph  *Graph
 	events []nodeIndex
-	// assumed is nil, or the lineage of a further upgrade that the graph lacks.
+	// assumed is nil, or the lineage of a cutover, which replaces events.
 	assumed *lineage
 }
 
 func (s upgradeSet) holdsForAll(isMatch func(upgrade *lineage) bool) bool {
-	if s.assumed != nil && !isMatch(s.assumed) {
-		return false
+	if s.assumed != nil {
+		return isMatch(s.assumed)
 	}
-	return (s.assumed != nil || len(s.events) > 0) && !slices.ContainsFunc(s.events, func(upgrade nodeIndex) bool {
+	return len(s.events) > 0 && !slices.ContainsFunc(s.events, func(upgrade nodeIndex) bool {
 		s.graph.countStep()
 		return !isMatch(s.graph.lineages.At(upgrade))
 	})

@@ -158,7 +158,7 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 		relations = []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
 	}
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
-		relation := r.getState().GetMembership(targetID)
+		relation := r.getRelation(targetID)
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has no open invite", typedID)

@@ -78,10 +78,18 @@ func (r *Room) resolveMember(userID, typedID string, relations []pb.RoomMembersh
 	}
 	isModerator := r.isModerator(userID)
 	return resolveTarget(typedID, func(targetID string) bool {
-		member := &pb.RoomMember{Membership: r.getState().GetMembership(targetID)}
+		member := &pb.RoomMember{Membership: r.getRelation(targetID)}
 		return slices.Contains(relations, member.Membership) && (isModerator || targetID == userID || !hasEnteredRoom(member) ||
 			r.countAdmittedEntries(func(entry *roster.Entry) bool { return entry.UserID == targetID }) > 0)
 	}, r.listCallUsers)
+}
+
+// getRelation returns the membership of userID on which a moderator acts.
+func (r *Room) getRelation(userID string) pb.RoomMembership {
+	if r.getState().HasRetainedBan(userID) {
+		return pb.RoomMembership_ROOM_MEMBERSHIP_BAN
+	}
+	return r.getState().GetMembership(userID)
 }
 
 // authorizeTargets returns those of targetIDs for which build returns an event, in the order in which to commit them. It fails
