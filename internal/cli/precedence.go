@@ -37,5 +37,10 @@ func applyPrecedence(parsed *kong.Context, console *Console) {
 		console.printNotice("Using ROLLCALL_SERVER=%s.", redact.RemoveSecrets(serverURL))
 	case !isGiven["config"] && os.Getenv("ROLLCALL_CONFIG") != "":
 		console.printNotice("Using ROLLCALL_CONFIG=%s.", flags["config"].Target)
+	case isGiven["config"] && flags["admin-token"] != nil && !isGiven["admin-token"]:
+		// ROLLCALL_ADMIN_TOKEN remains for a user who cannot read the key file.
+		if _, _, err := (configFlag{flags["config"].Target.String()}).loadServerFiles(); err == nil {
+			flags["admin-token"].Target.SetString("")
+		}
 	}
 }

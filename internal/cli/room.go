@@ -34,7 +34,8 @@ type roomCommand struct {
 
 // AfterApply gives the subcommands their client, which is created only for a command that runs.
 func (c *roomCommand) AfterApply(parsed *kong.Context) error {
-	return parsed.BindToProvider(c.newRoomClient)
+	// A method value would copy the flags before applyPrecedence.
+	return parsed.BindToProvider(func() (roomClient, error) { return c.newRoomClient() })
 }
 
 type roomArgument struct {
