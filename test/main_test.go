@@ -35,17 +35,20 @@ const stepTimeout = time.Minute
 
 var executable = os.Getenv("ROLLCALL_TEST_EXECUTABLE")
 
+// buildDirectory has the executables that the tests build.
+var buildDirectory string
+
 func TestMain(m *testing.M) {
 	if flag.Parse(); testing.Short() {
 		return
 	}
+	var err error
+	if buildDirectory, err = os.MkdirTemp("", "rollcall-test-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDirectory)
 	if executable == "" {
-		directory, err := os.MkdirTemp("", "rollcall-test-")
-		if err != nil {
-			panic(err)
-		}
-		defer os.RemoveAll(directory)
-		executable = filepath.Join(directory, "rollcall")
+		executable = filepath.Join(buildDirectory, "rollcall")
 		if output, err := exec.Command("go", "build", "-buildvcs=false", "-o", executable, "../cmd/rollcall").CombinedOutput(); err != nil {
 			panic(fmt.Sprintf("build rollcall: %v\n%s", err, output))
 		}

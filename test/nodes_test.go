@@ -54,7 +54,7 @@ func TestStoreOfPreviousReleaseBecomesFirstOfThreeNodes(t *testing.T) {
 
 func TestThreeNodesAreUpgradedInTurnDuringACall(t *testing.T) {
 	t.Parallel()
-	first, south := startTwoOperators(t, buildRelease(t, compactingRelease))
+	first, south := startTwoOperators(t, buildPreviousRelease(t))
 	nodes, _ := growToThreeNodes(t, first)
 	first.waitForOutput("3 nodes vote", "status")
 	roomID := first.runCommand("room", "create", "--public", "--as", "alice")

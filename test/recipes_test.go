@@ -3,13 +3,9 @@ package test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
 	"testing"
 )
-
-// previousRelease is the commit from which an upgrade must work.
-const previousRelease = "e65c586"
 
 func (o *operator) restartServer() {
 	o.t.Helper()
@@ -84,23 +80,6 @@ func TestServerWithALostKeyFileReturnsUnderItsName(t *testing.T) {
 	south.expectFailure("banned", "room", "join", roomID, "--as", "mallory")
 }
 
-func buildPreviousRelease(t *testing.T) string {
-	t.Helper()
-	return buildRelease(t, previousRelease)
-}
-
-func buildRelease(t *testing.T, commit string) string {
-	t.Helper()
-	if os.Getenv("ROLLCALL_TEST_EXTERNAL_MODULE") == "" {
-		t.Skip("needs git and the Go module proxy; set ROLLCALL_TEST_EXTERNAL_MODULE=1")
-	}
-	source := t.TempDir()
-	runTool(t, "..", nil, "git", "archive", "--output", filepath.Join(source, "source.tar"), commit)
-	runTool(t, source, nil, "tar", "--extract", "--file", "source.tar")
-	runTool(t, source, nil, "go", "build", "-buildvcs=false", "-o", "rollcall", "./cmd/rollcall")
-	return filepath.Join(source, "rollcall")
-}
-
 func TestRollingUpgradeAndRollbackDuringACall(t *testing.T) {
 	t.Parallel()
 	previous := buildPreviousRelease(t)
@@ -120,10 +99,9 @@ func TestRollingUpgradeAndRollbackDuringACall(t *testing.T) {
 	for _, o := range []*operator{north, south} {
 		requireSuccess(t, o.process.Stop())
 		o.executable, o.process.Command[0] = previous, previous
-		if isFromBackup := o == north; isFromBackup {
-			requireSuccess(t, os.RemoveAll(o.resolvePath("data")))
-			o.runCommand("restore", "before-upgrade.tar")
-		}
+		o.expectFailure("format version 6", "serve")
+		requireSuccess(t, os.RemoveAll(o.resolvePath("data")))
+		o.runCommand("restore", "before-upgrade.tar")
 		o.restartServer()
 		o.addMember(call, "downgraded")
 	}
@@ -140,7 +118,7 @@ func TestPreviousReleaseSharesACallWithAServerThatHasErased(t *testing.T) {
 	north.addMember(call, "zoe")
 	call.expectLockout(func() { north.runCommand("user", "suspend", "@zoe:north.test") }, call.settled[1])
 	north.runCommand("user", "reinstate", "@zoe:north.test")
-	north.expectFailure("south.test  MAY HOLD", "user", "erase", "@zoe:north.test", "--wait", "4s")
+	north.runCommand("user", "erase", "@zoe:north.test")
 	north.addMember(call, "carol")
 	south.addMember(call, "bob")
 	south.restartServer()

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/config"
 )
@@ -92,49 +91,4 @@ func TestServerWithoutPeersKeepsAStayFromARunWithAResetClock(t *testing.T) {
 	restartWithConfig(t, home, func(c *config.Config) { c.Retention.CallEventDays, c.Debug.WallClockOffset = 90, 0 })
 	time.Sleep(sweepDuration)
 	requireSuccess(t, verifyExport(t, home, home.FormatUserID("zoe"), "recent stay", true)())
-}
-
-func TestPeerKeepsAFetchedStayThatRelease02DatedUnderAResetClock(t *testing.T) {
-	t.Parallel()
-	previous := buildRelease(t, compactingRelease)
-	servers := launchFederation(t, 2).Servers
-	home, peer, userID := servers[0], servers[1], servers[0].FormatUserID("zoe")
-	home.Command[0] = previous
-	requireSuccess(t, home.Restart(newStepContext(t)))
-	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
-	newServerShell(t, peer).runCommand("room", "join", roomID, "--as", "resident")
-	time.Sleep(35 * time.Second) // The peer stores its exchange times every 15 s.
-	requireSuccess(t, peer.Stop())
-	setClockOffset(t, home, -100*24*time.Hour)
-	visitCall(t, home, "zoe", roomID, "recent stay")
-	requireSuccess(t, peer.Restart(newStepContext(t)))
-	waitUntil(t, convergenceLimit, verifyExport(t, peer, userID, "recent stay", true))
-
-	restartWithConfig(t, peer, func(c *config.Config) { c.Retention.CallEventDays = 90 })
-	time.Sleep(sweepDuration)
-	requireSuccess(t, verifyExport(t, peer, userID, "recent stay", true)())
-}
-
-func TestPeerKeepsAStayThatRelease02DatedUnderAResetClock(t *testing.T) {
-	t.Parallel()
-	previous := buildRelease(t, compactingRelease)
-	servers := launchFederation(t, 2).Servers
-	home, peer, userID := servers[0], servers[1], servers[0].FormatUserID("zoe")
-	home.Command[0] = previous
-	requireSuccess(t, home.Restart(newStepContext(t)))
-	roomID := newServerShell(t, home).runCommand("room", "create", "--public", "--as", "owner")
-	newServerShell(t, peer).runCommand("room", "join", roomID, "--as", "resident")
-	setClockOffset(t, home, -100*24*time.Hour)
-	call, err := newDevice(t, home, "zoe", "phone").Join(newStepContext(t), roomID, client.JoinOptions{ApplicationData: []byte("recent stay")})
-	requireSuccess(t, err)
-	defer call.Close()
-	waitUntil(t, convergenceLimit, verifyExport(t, peer, userID, "recent stay", true))
-	time.Sleep(sweepDuration) // The leave must follow the exchange of summaries.
-	_, err = call.Leave(newStepContext(t))
-	requireSuccess(t, err)
-	time.Sleep(sweepDuration)
-
-	restartWithConfig(t, peer, func(c *config.Config) { c.Retention.CallEventDays = 90 })
-	time.Sleep(sweepDuration)
-	requireSuccess(t, verifyExport(t, peer, userID, "recent stay", true)())
 }
