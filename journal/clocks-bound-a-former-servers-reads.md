@@ -1,5 +1,7 @@
 # Wall clocks decided which stays a former server could read
 
+The comparison of dates is superseded by [unconfirmed dates](unconfirmed-dates.md).
+
 **Found by** model testers and a model developer, as gaps in [three](restore-omits-stays-of-left-rooms.md) [earlier](banned-server-fetches-later-stays.md) [fixes](future-dated-stay-truncates-a-restore.md).
 
 **How it showed.** A restored server silently lacked stays of a room that it had left, if the exit's clock was behind, the exit was concurrent with them, or many future-dated stays preceded them (D3).

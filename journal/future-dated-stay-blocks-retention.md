@@ -1,5 +1,7 @@
 # One stay that was dated ahead kept later ones beyond the period
 
+Superseded by [unconfirmed dates](unconfirmed-dates.md).
+
 **Found by** a model tester.
 
 **How it showed.** A clock was 25 days ahead during one stay. With a period of 30 days, both servers still exported the next, correctly dated stay on day 50.

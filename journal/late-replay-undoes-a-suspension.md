@@ -1,5 +1,7 @@
 # A late replay undid a suspension if the lost rule's clock was ahead
 
+The third fix is superseded: a rule of release 0.2 now lifts a suspension that has an ID only from after a restore. The cost is that a true reinstatement, written during a rollback to that release, must be repeated after a replay.
+
 **Found by** a model tester, as a lead from the code. It was reproduced on three real servers, of which one lost its disk twice.
 
 **Cause.** The highest revision of an access rule won, and a revision is at least its writer's wall time. A lost reinstatement from a node whose clock was ahead thus outranked a later suspension, and the other way round.
@@ -32,7 +34,7 @@ suspension of this release only from a shallower segment. Any other now stays li
 | Case | Its twin |
 | --- | --- |
 | [A suspension outlasts a later reinstatement](../test/known-issues/lost-suspension-undoes-a-reinstatement) on another branch | The same two runs start from the snapshot in the other order, with the clock set back. Neither run heard of the other, and P4 prefers the suspension |
-| [Release 0.2's reinstatement in a deeper segment](../test/known-issues/clock-ahead-undoes-a-suspension) undoes a later suspension | The reinstatement truly follows the suspension, after a failover to a node of that release |
+| Release 0.2's reinstatement in a deeper segment undoes a later suspension | The reinstatement truly follows the suspension, after a failover to a node of that release |
 
 So no fix is possible for the first. In the second, the rules are the same, but the segments' headers name different predecessors. Using those was not built: a compaction by release 0.2 discards them, and the stored rule would need the ancestry of every segment.
 The same holds for two rules of release 0.2 on different branches.

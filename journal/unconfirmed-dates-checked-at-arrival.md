@@ -1,5 +1,7 @@
 # A stay that no mirror had dated was deleted early or late
 
+Superseded by [unconfirmed dates](unconfirmed-dates.md).
+
 **Found by** a model developer, as the rest of [two](retention-origin-clock.md) [fixes](future-dated-stay-blocks-retention.md).
 
 **How it showed.** On real processes, a server of release 0.2 restarted with its clock 100 days behind. Its peer, with a period of 90 days, deleted the next stay at once. So did a server
@@ -19,9 +21,9 @@ keeps later stays for a period of running time. The copy that an erasure makes o
 
 **What no rule can decide.**
 
-- [Early](../test/known-issues/backdated-stay-expires-early). A server misses a time of length T. In one run the origin records a stay at its start, under a right clock. In another it does so at its end, under a clock that is T behind
+- Early. A server misses a time of length T. In one run the origin records a stay at its start, under a right clock. In another it does so at its end, under a clock that is T behind
   and then corrected. Both can sign the same bytes. With T over the period, D2 requires the deletion in the first run, and forbids it in the second. For a new or wiped store, T is unbounded.
-- [Late](../test/known-issues/future-dated-stay-blocks-retention). A server without peers sees its clock step forward, and later back. Either it was ahead in between, or it was right only then. The later stays are due in the first case alone. A deletion is final, so they stay.
+- Late. A server without peers sees its clock step forward, and later back. Either it was ahead in between, or it was right only then. The later stays are due in the first case alone. A deletion is final, so they stay.
 
 If the error exceeds the missed time, [the last exchange with the origin](fetched-stay-predates-the-last-exchange.md) proves the date wrong.
 Taking the dates of the control parents as a lower bound was rejected by reasoning: any server's fast clock would then delay deletions, and an old room gains nothing.
