@@ -201,7 +201,7 @@ func (d *minimalDevice) joinCall(roomID string) error {
 		return drawn
 	}
 	d.publicKey = drawBytes(event.PublicKeySize)
-	join := &pb.Join{RoomId: roomID, PublicKey: d.publicKey, IdentityKey: drawBytes(ed25519.PublicKeySize), IdentitySignature: drawBytes(ed25519.SignatureSize)}
+	join := &pb.Join{RoomId: roomID, PublicKey: d.publicKey, IdentityKey: drawBytes(ed25519.PublicKeySize), IdentitySignature: drawBytes(ed25519.SignatureSize), AgeMs: 1}
 	return d.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}})
 }
 

@@ -65,9 +65,7 @@ func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 		body = wire.AppendBytes(body, snapshotMembersField, listed.member.encoded)
 	}
 	body = r.appendConfirmations(body, snapshotConfirmationsField, 0)
-	if own.hasVersions {
-		body = wire.AppendBytes(body, snapshotVersionField, marshalMessage(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
-	}
+	body = wire.AppendBytes(body, snapshotVersionField, marshalMessage(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
 	body = wire.AppendVarint(body, snapshotKeepAliveField, own.takeKeepAliveTime(true))
 	frame.appendBody(snapshotField, body)
 	frame.scratch, frame.kind = body, writeSnapshot
@@ -88,8 +86,7 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 			}
 		}
 	}
-	if hasMovedMember && !own.hasVersions {
-		// A device of version 0.1 learns of a member's new origin only from a snapshot.
+	if hasMovedMember && !own.appliesMoves {
 		frame.appendBody(deltaField, body)
 		r.appendSnapshot(frame, own)
 		return
@@ -104,12 +101,10 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 		confirmedVersion = 0
 	}
 	body = r.appendConfirmations(body, deltaConfirmationsField, confirmedVersion)
-	if len(body) == 0 && confirmedVersion != 0 && len(changes) == 0 && (!own.hasVersions || !own.lease.isLagging()) {
+	if len(body) == 0 && confirmedVersion != 0 && len(changes) == 0 && !own.lease.isLagging() {
 		return
 	}
-	if own.hasVersions {
-		body = wire.AppendVarint(body, deltaCounterField, r.version)
-	}
+	body = wire.AppendVarint(body, deltaCounterField, r.version)
 	frame.kind = writeDelta
 	if own.isResuming {
 		body, frame.kind = wire.AppendVarint(body, deltaIsResumeField, 1), writeResume

@@ -111,8 +111,8 @@ type testDevice struct {
 	entry   *pb.RoomEntry
 	id      event.MembershipID
 	session *session
-	// isReleasedSDK omits Join.roster_version.
-	isReleasedSDK bool
+	// omitsVersion omits Join.roster_version.
+	omitsVersion bool
 
 	mutex sync.Mutex // guards the fields below
 	// connectionNumber tells the present connection from earlier ones.
@@ -194,8 +194,8 @@ func (d *testDevice) openSession() {
 }
 
 func (d *testDevice) newJoin(isResume bool) *pb.Join {
-	join := &pb.Join{RoomId: testRoomID, PublicKey: d.entry.Content.PublicKey, IsSender: d.entry.Content.IsSender, IsResume: isResume}
-	if !d.isReleasedSDK {
+	join := &pb.Join{RoomId: testRoomID, PublicKey: d.entry.Content.PublicKey, IsSender: d.entry.Content.IsSender, IsResume: isResume, DecidedAtUs: 1}
+	if !d.omitsVersion {
 		join.RosterVersion = &pb.RosterVersion{}
 		proto.Merge(join.RosterVersion, d.getView().version)
 	}

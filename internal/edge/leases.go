@@ -70,7 +70,7 @@ func (s *session) recordKeepAlive(writtenAt clock.Time) {
 func (o *outbox) takeKeepAliveTime(isResynchronizing bool) uint64 {
 	keepAliveAt, sentAt := o.lease.keepAliveAt.Load(), o.lease.sentKeepAliveAt.Load()
 	o.lease.sentKeepAliveAt.Store(max(keepAliveAt, sentAt))
-	if !o.hasVersions || (keepAliveAt <= sentAt && !isResynchronizing) {
+	if keepAliveAt <= sentAt && !isResynchronizing {
 		return 0
 	}
 	return uint64(keepAliveAt)
@@ -135,9 +135,7 @@ func (e *Edge) applyLeases(update *pb.LeaseUpdate, isComplete bool, convertTime 
 	now := e.options.Clock.Now()
 	for _, own := range e.leases.applyUpdate(update, isComplete, convertTime) {
 		own.room.mutex.Lock()
-		if own.hasVersions {
-			own.writeBy(now.Add(leaseWriteDelay), budget.Update, now)
-		}
+		own.writeBy(now.Add(leaseWriteDelay), budget.Update, now)
 		own.room.mutex.Unlock()
 	}
 }

@@ -16,9 +16,8 @@ func (d *testDevice) applyLease(keepAliveAt clock.Time) {
 }
 
 // addLeasedDevice returns an attached device whose lease counts from now.
-func (c *testCall) addLeasedDevice(isReleasedSDK bool) *testDevice {
+func (c *testCall) addLeasedDevice() *testDevice {
 	d := c.newDevice("a", false)
-	d.isReleasedSDK = isReleasedSDK
 	d.applyLease(c.clock.Now())
 	c.publish(&pb.RoomUpdate{Entries: []*pb.RoomEntry{d.entry}})
 	d.connect(false)
@@ -36,7 +35,7 @@ func (v deviceView) getKeepAliveTime() (keepAliveAt clock.Time) {
 
 func TestReplyDatesTheLastAppliedKeepAliveInOneWrite(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		d, appliedAt := c.addLeasedDevice(false), c.clock.Now()
+		d, appliedAt := c.addLeasedDevice(), c.clock.Now()
 		frameCount := len(d.waitForView(limits.KeepAliveInterval).frames)
 		for index, isApplied := range []bool{true, true, false, false, false} {
 			sentAt := c.clock.Now()
@@ -57,17 +56,15 @@ func TestReplyDatesTheLastAppliedKeepAliveInOneWrite(t *testing.T) {
 
 func TestLateKeepAliveIsDatedOnceItIsApplied(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		current, released := c.addLeasedDevice(false), c.addLeasedDevice(true)
-		frameCount, sentAt := len(released.waitForView(2*limits.KeepAliveInterval).frames), c.clock.Now()
+		current := c.addLeasedDevice()
+		current.waitForView(2 * limits.KeepAliveInterval)
+		sentAt := c.clock.Now()
 		for _, d := range c.devices {
 			d.sendKeepAlive()
 			d.applyLease(sentAt)
 		}
 		if actual := current.waitForView(time.Second / 2).getKeepAliveTime(); actual != sentAt {
 			c.Errorf("the device has the date %d, expected %d", actual, sentAt)
-		}
-		if view := released.getView(); len(view.frames) != frameCount+1 || view.getKeepAliveTime() != 0 {
-			c.Errorf("a device of version 0.1 got %d writes and the date %d, expected 1 and none", len(view.frames)-frameCount, view.getKeepAliveTime())
 		}
 	})
 }
@@ -78,7 +75,7 @@ func TestLeaseReplicaIsCompleteOrAbsent(t *testing.T) {
 		if described := a.edge.DescribeLeases(limits.MaxHandoverAge); described != nil {
 			c.Errorf("an edge without an update describes %v, expected nil", described)
 		}
-		ended, omitted, unresumed := c.addLeasedDevice(false), c.addLeasedDevice(false), c.addLeasedDevice(false)
+		ended, omitted, unresumed := c.addLeasedDevice(), c.addLeasedDevice(), c.addLeasedDevice()
 		requireLeaseCount := func(expected int) {
 			c.Helper()
 			if described := a.edge.DescribeLeases(limits.MaxHandoverAge); len(described.GetLeases()) != expected {

@@ -37,9 +37,9 @@ type outbox struct {
 
 	// version is the roster that the device has been sent, or zero if it needs a snapshot.
 	version uint64
-	// hasVersions is set if the device supports roster versions, which version 0.1 does not. isResuming makes the
-	// next delta the answer to a resume.
-	hasVersions, isResuming bool
+	// appliesMoves is set by Join.roster_version, without which a device takes a member's new origin only from a snapshot.
+	// isResuming makes the next delta the answer to a resume.
+	appliesMoves, isResuming bool
 
 	// dueAt is when the next write is needed, or never. class is that write's priority in the budget.
 	dueAt clock.Time
@@ -97,7 +97,7 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 	if own.isResuming {
 		own.version = known.GetCounter()
 	}
-	own.session, own.hasVersions, own.activeAt, own.askedSequence = s, known != nil, now, 0
+	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
 	// The device repeats its unconfirmed keys on each connection.
 	own.senderState = senderState{requesters: own.requesters}
 	if len(own.written) > 0 {
@@ -230,8 +230,8 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	case own.version < r.oldestVersion:
 		r.appendSnapshot(frame, own)
 	case s.needsConfirmations && r.edge.link.Load() == nil:
-		// There is no core to apply this keep-alive. A device of version 0.1 would take new confirmations as proof
-		// that its lease was extended, so it gets an empty answer.
+		// There is no core to apply this keep-alive. A device that states no lease_age_ms dates its lease by its last
+		// confirmation, so the answer has none.
 		r.appendDifference(frame, own, false)
 		frame.appendBody(deltaField, nil)
 	default:

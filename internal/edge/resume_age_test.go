@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,7 @@ func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
 			open := &session{edge: e, number: 1}
 			e.sessions[open.number] = open
 			e.Connect(Core{SendBatch: func(*pb.EdgeBatch) {}})
-			join := &pb.Join{AgeMs: joinAgeMs}
+			join := &pb.Join{AgeMs: joinAgeMs, RosterVersion: &pb.RosterVersion{}}
 			if err := open.HandleMessage(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}}, source.Now()); err != nil {
 				t.Fatal(err)
 			}
@@ -33,5 +34,12 @@ func TestResumeAtANewCoreKeepsTheTimeOfTheUsersDecision(t *testing.T) {
 				t.Errorf("the resume has age_ms %d and original_age_ms %d, expected %d and %d", resume.AgeMs, input.OriginalAgeMs, expectedAgeMs, joinAgeMs)
 			}
 		})
+	}
+}
+
+func TestOldSDKIsRefusedByName(t *testing.T) {
+	err := new(session).forwardRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{RoomId: testRoomID}}}, clock.Epoch)
+	if err == nil || !strings.Contains(err.Error(), "SDK of release 0.1") {
+		t.Errorf("a Join without age_ms got the error %v, expected one that names release 0.1", err)
 	}
 }

@@ -108,7 +108,7 @@ func TestResumeGetsTheDifferenceOnlyFromAKnownVersion(t *testing.T) {
 		isDifference bool
 	}{
 		"known":           {func(*testCall, *testDevice) {}, true},
-		"released SDK":    {func(_ *testCall, d *testDevice) { d.isReleasedSDK = true }, false},
+		"no version":      {func(_ *testCall, d *testDevice) { d.omitsVersion = true }, false},
 		"another replica": {func(_ *testCall, d *testDevice) { d.version.ReplicaId++ }, false},
 		"future":          {func(_ *testCall, d *testDevice) { d.version.Counter += 100 }, false},
 		"trimmed": {func(c *testCall, _ *testDevice) {
@@ -144,23 +144,23 @@ func TestResumeGetsTheDifferenceOnlyFromAKnownVersion(t *testing.T) {
 	}
 }
 
-// A released SDK ignores a new origin in a delta, and would apply that delta's confirmation to the member.
-func TestChangeOfOriginReachesAReleasedSDKAsASnapshot(t *testing.T) {
+// A client without roster_version may ignore a new origin in a delta, and would apply that delta's confirmation to the member.
+func TestChangeOfOriginNeedsASnapshotWithoutVersions(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		current, released, missing := c.addDevice("a"), c.addDevice("a"), c.addDevice("b")
-		released.isReleasedSDK = true
-		released.resume()
-		snapshotCount := released.waitForView(time.Second).snapshotCount
+		current, unversioned, missing := c.addDevice("a"), c.addDevice("a"), c.addDevice("b")
+		unversioned.omitsVersion = true
+		unversioned.resume()
+		snapshotCount := unversioned.waitForView(time.Second).snapshotCount
 		entry := proto.CloneOf(missing.entry)
 		entry.IsUnconfirmed = true
 		c.publish(&pb.RoomUpdate{Entries: []*pb.RoomEntry{entry}})
-		for d, expected := range map[*testDevice]int{current: 1, released: snapshotCount + 1} {
+		for d, expected := range map[*testDevice]int{current: 1, unversioned: snapshotCount + 1} {
 			view := d.waitForView(time.Second)
 			if origin := view.members[d.listHandles(missing)[0]].Origin; origin != unconfirmedOrigin || view.snapshotCount != expected {
 				c.Errorf("%s has origin %d after %d snapshots, expected %d after %d", d.entry.UserId, origin, view.snapshotCount, uint32(unconfirmedOrigin), expected)
 			}
 		}
-		frames := released.getView().frames
+		frames := unversioned.getView().frames
 		if delta := frames[len(frames)-1].Messages[0].GetDelta(); len(delta.GetConfirmations()) > 0 {
 			c.Errorf("the delta before the snapshot has confirmations: %v", delta)
 		}

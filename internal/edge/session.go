@@ -215,7 +215,13 @@ func (s *session) FinishFrame() {
 	}
 }
 
+var errOldSDK = apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+	"the Join has neither age_ms nor roster_version, like that of an SDK of release 0.1, which this server does not support: upgrade the SDK")
+
 func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time) error {
+	if join := request.GetJoin(); join != nil && join.AgeMs == 0 && join.DecidedAtUs == 0 && join.RosterVersion == nil {
+		return errOldSDK
+	}
 	if link := s.edge.link.Load(); link != nil {
 		link.waitForCapacity()
 	}
@@ -226,7 +232,6 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
-		s.understandsPace = request.GetJoin().GetRosterVersion() != nil
 		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
 		s.setJoining(true)
 		s.recordKeepAlive(writtenAt)

@@ -35,8 +35,6 @@ type sessionOutput struct {
 	// needsConfirmations is set by a keep-alive, and confirmedAt is when the last one was answered.
 	needsConfirmations bool
 	confirmedAt        clock.Time
-	// understandsPace is set by a Join with a roster version, which shows that the SDK is newer than version 0.1.
-	understandsPace bool
 	// keyCount is the key records written to the connection.
 	keyCount uint64
 	// writeTasks is indexed by budget.Class.
@@ -173,10 +171,7 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 		return 0
 	}
 	packetCount = s.countPackets(size)
-	// An SDK of version 0.1 decodes a frame with unknown fields more slowly, so it is not sent these.
-	if state := &s.edge.overload; s.understandsPace {
-		frame.Pace, frame.RedialInterval = time.Duration(state.pace.Load()), time.Duration(state.redialInterval.Load())
-	}
+	frame.Pace, frame.RedialInterval = time.Duration(s.edge.overload.pace.Load()), time.Duration(s.edge.overload.redialInterval.Load())
 	s.edge.metrics.countWrite(frame.kind, packetCount)
 	s.edge.options.Budget.ObserveWrite(s.userID, s.connection, now)
 	s.lastCreatedAt = cmp.Or(frame.CreatedAt, now)

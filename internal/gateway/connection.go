@@ -18,6 +18,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -71,6 +72,12 @@ func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWrite
 	}
 	// A device writes no frame before it has read the response, so this precedes every frame.
 	openedAt := g.options.Clock.Now()
+	// The upgrader reads only the first line of each header, and expects a single token in Upgrade.
+	for name, token := range map[string]string{"Connection": "Upgrade", "Upgrade": "websocket"} {
+		if wire.HasHeaderToken(request.Header, name, token) {
+			request.Header.Set(name, token)
+		}
+	}
 	// The origin is not checked: the credential is the token in Hello, which no browser adds by itself.
 	upgrader := ws.HTTPUpgrader{Timeout: helloTimeout, Protocol: func(name string) bool { return name == subprotocol }}
 	socket, buffers, _, err := upgrader.Upgrade(request, writer)
@@ -87,7 +94,7 @@ func (g *Gateway) acceptWebSocket(ctx context.Context, writer http.ResponseWrite
 		return
 	}
 	if buffers.Reader.Buffered() > 0 {
-		c.beginClose(reasonRefused, newInvalidError("WebSocket protocol error: data was sent before the handshake ended"))
+		c.beginClose(reasonRefused, newProtocolError("data was sent before the handshake ended"))
 	}
 	go c.run(ctx)
 }
@@ -125,7 +132,7 @@ func (r *reader) finishReading(err error) {
 	case isRefusal:
 		c.beginClose(reasonRefused, err)
 	case errors.Is(err, errDeviceClosed):
-		c.beginClose(reasonDevice, nil)
+		c.beginClose(reasonDevice, err)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		c.beginClose(reasonTimeout, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "no complete frame arrived within %v", r.getTimeout()))
 	default:
@@ -166,7 +173,7 @@ func (c *connection) checkIdleTime(now clock.Time) {
 // Close implements Connection.
 func (c *connection) Close(cause error) { c.beginClose(reasonBackend, cause) }
 
-// beginClose starts to close the connection, unless that has begun. A nil cause sends no Error.
+// beginClose starts to close the connection, unless that has begun. A nil cause, or the device's close frame, sends no Error.
 func (c *connection) beginClose(reason closeReason, cause error) {
 	timer := time.AfterFunc(closeTimeout, func() { closeSocket(c.socket) })
 	if !c.closing.CompareAndSwap(nil, &closing{reason, timer}) {
@@ -179,8 +186,8 @@ func (c *connection) beginClose(reason closeReason, cause error) {
 	var encoded []byte
 	if reason == reasonRefused {
 		encoded = encodeMessage(NewRefusal(0, c.gateway.recordRefusal(cause)))
-	} else if cause != nil {
+	} else if cause != nil && reason != reasonDevice {
 		encoded = encodeMessage(NewRefusal(0, apierror.Encode(cause)))
 	}
-	c.sendLast(encoded, reason)
+	c.sendLast(encoded, getCloseStatus(reason, cause))
 }

@@ -36,8 +36,7 @@ const (
 // accountDigest is a keyed hash of a user ID. Two accounts whose digests collide share a budget.
 type accountDigest [3]byte
 
-// markDigest is an accountDigest and one byte of a keyed hash of the device. In a mark of release 0.2, that byte
-// continues the hash of the user ID.
+// markDigest is an accountDigest and one byte of a keyed hash of the device.
 type markDigest [markTimeOffset - markAccountOffset]byte
 
 // toUint32 returns the form in EdgeBatch.resume_probes.
@@ -91,10 +90,9 @@ func (a *markAuthority) computeDeviceDigest(userID, deviceID string) markDigest 
 	return digest
 }
 
-// ListMarkDigests returns the arguments of Options.ReportResumeProbe that can stand for a device: that of its own marks,
-// and that of the marks which release 0.2 issued to its account.
+// ListMarkDigests returns the arguments of Options.ReportResumeProbe that can stand for a device.
 func (g *Gateway) ListMarkDigests(userID, deviceID string) []uint32 {
-	return []uint32{g.marks.computeDeviceDigest(userID, deviceID).toUint32(), g.marks.computeDigest(userID).toUint32()}
+	return []uint32{g.marks.computeDeviceDigest(userID, deviceID).toUint32()}
 }
 
 func (g *Gateway) reportResumeProbe(digest markDigest) {

@@ -126,26 +126,18 @@ func BenchmarkMark(b *testing.B) {
 	}
 }
 
-func TestProbeStandsForItsDeviceUnlessItsMarkIsOfRelease02(t *testing.T) {
+func TestProbeStandsForItsDevice(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const userID = "@alice:a.example"
 		reported := make(chan uint32, 1)
 		h := startHarness(t, func(options *Options) { options.ReportResumeProbe = func(digest uint32) { reported <- digest } })
-		d, marks := h.connect(binarySubprotocol, "laptop"), h.gateway.marks
+		d := h.connect(binarySubprotocol, "laptop")
 		d.send(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: &pb.Join{}}})
-		for mark, expectedDeviceIDs := range map[string][]string{
-			d.receiveMessage().GetResumeMark().GetText():             {"laptop"},
-			marks.issueMark(marks.computeDigest(userID), time.Now()): {"laptop", "phone"},
-		} {
-			h.checkResponse("/healthz?"+mark, "", "", 200, "ok")
-			digest := <-reported
-			for _, deviceID := range []string{"laptop", "phone"} {
-				if isMatch := slices.Contains(h.gateway.ListMarkDigests(userID, deviceID), digest); isMatch != slices.Contains(expectedDeviceIDs, deviceID) {
-					t.Errorf("isMatch is %t for %s, expected matches for %v", isMatch, deviceID, expectedDeviceIDs)
-				}
-			}
-			if slices.Contains(h.gateway.ListMarkDigests("@bob:a.example", "laptop"), digest) {
-				t.Errorf("the digest %x matches another account", digest)
+		h.checkResponse("/healthz?"+d.receiveMessage().GetResumeMark().GetText(), "", "", 200, "ok")
+		digest := <-reported
+		for device, expected := range map[[2]string]bool{{userID, "laptop"}: true, {userID, "phone"}: false, {"@bob:a.example", "laptop"}: false} {
+			if isMatch := slices.Contains(h.gateway.ListMarkDigests(device[0], device[1]), digest); isMatch != expected {
+				t.Errorf("isMatch is %t for %v, expected %t", isMatch, device, expected)
 			}
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/gobwas/ws"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -120,7 +122,8 @@ func (r *reader) handleControl(header ws.Header) error {
 		return err
 	}
 	if header.OpCode == ws.OpClose {
-		return errDeviceClosed
+		status, _ := wire.ParseCloseFrame(payload.Bytes())
+		return closeError{errDeviceClosed, status}
 	}
 	if header.OpCode == ws.OpPing {
 		r.sendPong(append([]byte{}, payload.Bytes()...))
@@ -157,6 +160,9 @@ func (r *reader) handleFragment(ctx context.Context, header ws.Header) (messageC
 	r.gateway.metrics.framesReceived.Inc()
 	r.gateway.metrics.bytesReceived.Add(float64(r.frame.Len()))
 	defer r.releaseFrame()
+	if r.codec.getOpCode() == ws.OpText && !utf8.Valid(r.frame.Bytes()) {
+		return 0, closeError{newInvalidError("the frame is not a ClientFrame in JSON: it is not UTF-8"), ws.StatusInvalidFramePayloadData}
+	}
 	frame, err := r.codec.decodeFrame(r.frame)
 	if err != nil {
 		return 0, err
@@ -357,7 +363,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 }
 
 // checkToken closes a connection whose token no longer permits join. The connection may still resume its own call, and after
-// a mere expiry rejoin it. The refusal is retryable, so that the SDKs of every release dial again with a new token.
+// a mere expiry rejoin it. The refusal is retryable, so that the SDKs dial again with a new token.
 func (r *reader) checkToken(join *pb.Join) error {
 	options, roomID := &r.gateway.options, join.GetRoomId()
 	isResume, isExpired := roomID == r.joinedRoomID && join.GetIsResume(), options.Clock.WallTime().After(r.identity.ValidUntil)

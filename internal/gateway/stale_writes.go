@@ -27,7 +27,7 @@ import (
 
 const (
 	fenceTimeout = 2 * time.Second
-	// fenceHeader marks such a request. A follower of release 0.2 passes a body on as slowly as its client sends it.
+	// fenceHeader marks such a request.
 	fenceHeader = "Rollcall-Fenced"
 )
 

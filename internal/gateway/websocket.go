@@ -13,6 +13,18 @@ import (
 // errDeviceClosed reports the device's close frame.
 var errDeviceClosed = errors.New("the device closed the WebSocket")
 
+// closeError ends a connection with a status that RFC 6455 prescribes.
+type closeError struct {
+	error
+	status ws.StatusCode
+}
+
+func (e closeError) Unwrap() error { return e.error }
+
+func newProtocolError(cause any) error {
+	return closeError{newInvalidError("WebSocket protocol error: %v", cause), ws.StatusProtocolError}
+}
+
 // readBufferSize holds a keep-alive or an acknowledgement. Longer reads bypass the buffer.
 const readBufferSize = 128
 
@@ -35,7 +47,7 @@ func (r *webSocketReader) peekInput() error {
 func (r *webSocketReader) readHeader(isFragmented bool) (ws.Header, error) {
 	header, err := ws.ReadHeaderBuffer(r.input, r.headerBuffer[:])
 	if errors.Is(err, ws.ErrHeaderLengthMSB) {
-		return header, newInvalidError("WebSocket protocol error: %v", err)
+		return header, newProtocolError(err)
 	}
 	if err != nil {
 		return header, err
@@ -45,7 +57,7 @@ func (r *webSocketReader) readHeader(isFragmented bool) (ws.Header, error) {
 		state = state.Set(ws.StateFragmented)
 	}
 	if err := ws.CheckHeader(header, state); err != nil {
-		return header, newInvalidError("WebSocket protocol error: %v", err)
+		return header, newProtocolError(err)
 	}
 	return header, nil
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,12 +74,12 @@ func (c *connection) sendPong(payload []byte) {
 }
 
 // sendLast sends an optional last message and the close frame.
-func (c *connection) sendLast(encoded []byte, reason closeReason) {
+func (c *connection) sendLast(encoded []byte, status ws.StatusCode) {
 	c.writeOutput(func(output *bytes.Buffer) (err error) {
 		if encoded != nil {
 			err = c.encodeFrame(output, Frame{Messages: encoded, CreatedAt: c.lastCreatedAt})
 		}
-		writeMessage(output, ws.OpClose, ws.NewCloseFrameBody(getCloseStatus(reason), ""))
+		writeMessage(output, ws.OpClose, ws.NewCloseFrameBody(status, ""))
 		c.isSealed, c.pong = true, nil
 		return err
 	})
@@ -208,10 +209,11 @@ func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 	return err
 }
 
-func getCloseStatus(reason closeReason) ws.StatusCode {
+func getCloseStatus(reason closeReason, cause error) ws.StatusCode {
+	if prescribed, isPrescribed := errors.AsType[closeError](cause); isPrescribed {
+		return prescribed.status
+	}
 	switch reason {
-	case reasonDevice:
-		return ws.StatusNormalClosure
 	case reasonRefused, reasonBackend:
 		return ws.StatusPolicyViolation
 	default:

@@ -332,7 +332,7 @@ func newPublicKey(number int) []byte { return fmt.Appendf(nil, "%032d", number) 
 func (f *fixture) newJoin(keyNumber int) *pb.ClientMessage {
 	key := newPublicKey(keyNumber)
 	return &pb.ClientMessage{RequestId: joinRequestID, Body: &pb.ClientMessage_Join{Join: &pb.Join{
-		RoomId: f.roomID, PublicKey: key, IdentityKey: key, IdentitySignature: bytes.Repeat(key, 2),
+		RoomId: f.roomID, PublicKey: key, IdentityKey: key, IdentitySignature: bytes.Repeat(key, 2), RosterVersion: &pb.RosterVersion{},
 	}}}
 }
 
