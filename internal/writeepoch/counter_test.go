@@ -3,6 +3,7 @@ package writeepoch
 import (
 	"errors"
 	"math"
+	"os"
 	"path/filepath"
 	"testing"
 )
@@ -20,12 +21,28 @@ func newSharedCounter(path string) *Counter {
 	return counter
 }
 
-func TestRunSupersedesTheWriteOfAKilledRun(t *testing.T) {
+// simulateKill leaves the marker of attempt as the kernel does for a killed process.
+func simulateKill(attempt Attempt) {
+	marker, closeSocket := attempt.createMarker()
+	marker.Close()
+	closeSocket()
+}
+
+func TestRunsSupersedeOnlyOrphanedWrites(t *testing.T) {
+	defer func() { lockMarker = tryLockFile }()
+	for name, lock := range map[string]func(*os.File) bool{"flock": tryLockFile, "no flock": func(*os.File) bool { return false }} {
+		lockMarker = lock
+		t.Run(name+"/killed", checkOrphanedWrite)
+		t.Run(name+"/pending", checkPendingWrite)
+	}
+}
+
+func checkOrphanedWrite(t *testing.T) {
 	table, path := &Table{}, filepath.Join(t.TempDir(), "cache", "epoch")
 	first := newSharedCounter(path)
 	overtaken := first.BeginWrite("a")
 	orphaned := newSharedCounter(path).BeginWrite("a")
-	orphaned.createMarker().Close() // The kernel does this for a killed process.
+	simulateKill(orphaned)
 	expectAdmission(t, table, newSharedCounter(path).BeginWrite("another URL"), nil)
 	expectAdmission(t, table, orphaned, ErrSuperseded)
 	expectAdmission(t, table, overtaken, ErrSuperseded)
@@ -39,7 +56,7 @@ func TestRunSupersedesTheWriteOfAKilledRun(t *testing.T) {
 	expectAdmission(t, table, repeated, ErrSuperseded)
 }
 
-func TestRunsSupersedeNoPendingWrite(t *testing.T) {
+func checkPendingWrite(t *testing.T) {
 	table, path := &Table{}, filepath.Join(t.TempDir(), "cache", "epoch")
 	slow := newSharedCounter(path)
 	pending := slow.BeginWrite("a")
@@ -109,7 +126,7 @@ func TestRepeatedWriteOutlastsFailuresUntilItIsAbandoned(t *testing.T) {
 			expectAdmission(t, table, attempt, nil)
 			expectAdmission(t, table, concurrent, nil)
 			if name == "killed" {
-				attempt.createMarker().Close()
+				simulateKill(attempt)
 			} else {
 				attempt.Abandon()
 			}

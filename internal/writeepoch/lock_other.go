@@ -4,7 +4,6 @@ package writeepoch
 
 import "os"
 
-// lockFile does nothing without flock, so every pending write counts as abandoned.
-func lockFile(*os.File) {}
+func tryLockFile(*os.File) bool { return false }
 
 func isFileLocked(*os.File) bool { return false }

@@ -8,8 +8,10 @@ import (
 	"syscall"
 )
 
-// lockFile locks file until it is closed. On a file system without locks, every pending write counts as abandoned.
-func lockFile(file *os.File) { _ = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) }
+// tryLockFile locks file until it is closed. It returns false on a file system without locks.
+func tryLockFile(file *os.File) bool {
+	return syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) == nil
+}
 
 // isFileLocked takes a shared lock, so concurrent calls do not affect each other.
 func isFileLocked(file *os.File) bool {

@@ -2,7 +2,7 @@
 //
 // Such a write can wait in a socket's buffer, a proxy or a paused node for minutes. So each write states its client's
 // epoch, which rises after every write with an unknown result, and a server refuses one from before the latest epoch
-// that it has seen. The query carries it, because the CORS policy of release 0.2 forbids a new header.
+// that it has seen. The query carries it.
 package writeepoch
 
 import (
