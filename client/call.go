@@ -168,14 +168,14 @@ func newEntry(isSender bool, applicationData []byte) (*pb.Update, error) {
 	return &pb.Update{IsSender: isSender, ApplicationData: bytes.Clone(applicationData)}, nil
 }
 
-// WaitJoined returns the receipt of the present membership, once the server has acknowledged it.
+// WaitJoined returns the receipt of the present membership, once the server has acknowledged it and the roster is complete.
 func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err := c.waitUntil(ctx, func() bool { return c.membership != nil && c.membership.receipt != nil }); err != nil {
+	if err := c.waitUntil(ctx, func() bool { return c.membership != nil && c.membership.receipt != nil && len(c.membership.held) == 0 }); err != nil {
 		return Receipt{}, fmt.Errorf("join %s: %w", c.roomID, err)
 	}
-	return *c.membership.receipt, nil
+	return c.membership.receipt.clone(), nil
 }
 
 // Update makes the device a sender or a listener and replaces its application data. If ctx ends
@@ -230,7 +230,7 @@ func (c *Call) Leave(ctx context.Context) (Receipt, error) {
 	if err = cmp.Or(err, c.leave.err); err != nil {
 		return Receipt{}, fmt.Errorf("leave: %w", err)
 	}
-	return c.leave.receipt, nil
+	return c.leave.receipt.clone(), nil
 }
 
 func (c *Call) startLeave() {
@@ -308,6 +308,8 @@ func (c *Call) computeState(now clock.Time) State {
 	state := State{Phase: Joined, IsMuted: c.membership.ring.IsSender() && now >= validUntil}
 	if !isHealthy || !c.isSynchronized {
 		state.Phase, state.Err = Reconnecting, cmp.Or(err, c.lastRefusal)
+	} else if len(c.membership.held) > 0 {
+		state.Phase, state.Err = Reconnecting, errLateFrames
 	}
 	return state
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 
 	"github.com/rollcall/rollcall/client/internal/transport"
@@ -85,6 +86,7 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.IdentityKey, options.TLSConfig = slices.Clone(options.IdentityKey), options.TLSConfig.Clone()
 	if options.Clock == nil {
 		options.Clock = clock.System{}
 	}

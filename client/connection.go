@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ const (
 	// Queued messages are combined into one frame up to these limits, which are below the server's.
 	maxBatchSize         = 256 << 10
 	maxBatchMessageCount = 1024
+	// closeTimeout bounds the write of the Close frame to a full socket.
+	closeTimeout = 100 * time.Millisecond
 )
 
 var errQueueFull = fmt.Errorf("more than %d bytes wait to be written to the server", maxQueueSize)
@@ -72,9 +75,6 @@ type connection struct {
 	// silenceBackoff adds to the silence timeout for backoffDuration. It is set before the connection becomes active.
 	silenceBackoff time.Duration
 
-	// Call.mutex guards lateFrames.
-	lateFrames lateFrameBuffer
-
 	// mutex guards the fields below.
 	mutex      sync.Mutex
 	echo       clock.Echo
@@ -102,7 +102,10 @@ func (c *connection) dial() error {
 	if err != nil {
 		return fmt.Errorf("get token: %w", err)
 	}
-	dialer := transport.Dialer{Dial: c.dialTCP, TLSConfig: options.TLSConfig, UsesProxy: options.Dial == nil}
+	dialer := transport.Dialer{Dial: c.dialTCP, TLSConfig: options.TLSConfig}
+	if options.Dial == nil {
+		dialer.Proxy = http.ProxyFromEnvironment
+	}
 	stream, err := dialer.DialWebSocket(c.ctx, c.serverURL, c.owner.resumeMark.Load().GetText())
 	if transport.IsOverloadNotice(err) {
 		return decodeError(overloadRefusal)
@@ -111,8 +114,18 @@ func (c *connection) dial() error {
 		return err
 	}
 	c.socket.Initialize(stream, stream)
+	if c.detachSocket() {
+		context.AfterFunc(c.ctx, c.closeWebSocket)
+	}
 	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID}}})
 	return nil
+}
+
+// closeWebSocket closes the TCP connection after the Close frame, or after closeTimeout.
+func (c *connection) closeWebSocket() {
+	defer time.AfterFunc(closeTimeout, func() { _ = c.raw.Close() }).Stop()
+	c.socket.WriteClose()
+	_ = c.raw.Close()
 }
 
 // dialTCP returns a connection that is closed when c.ctx ends, which interrupts all I/O on it.

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
-	"maps"
+	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,120 +15,69 @@ import (
 )
 
 const (
-	// maxFrameAge is the age beyond which a frame is late. P3: a member that it lists may have left since, and the rest of
-	// limits.RosterFreshness is for the leave's transit to the server. A frame beyond limits.RosterFreshness is stale too.
+	// maxFrameAge is the age beyond which a frame is late. P3: the rest of limits.RosterFreshness is for a leave's transit to the server.
 	maxFrameAge = limits.RosterFreshness - time.Second
-	// maxFrameGap is the longest time between two frames on a link without a stall, since the server answers each keep-alive.
-	maxFrameGap = limits.KeepAliveInterval + maxPace
+	// maxHeldKeysSize bounds the key records of one held member. The ring requests a key that was dropped.
+	maxHeldKeysSize = 4 * limits.KeyRecordSize
 )
 
-// stallDetector tells a stall, after which a recent frame follows, from a standing delay, which buffering would only double.
-type stallDetector struct {
-	// lateSince is the time since which all frames have been late, or zero. staleSince is that for stale frames without a gap.
-	lateSince, staleSince clock.Time
-	lastArrivedAt         clock.Time
-	// isStalled is whether the last frame was written before lateSince or staleSince.
-	isStalled bool
+var errLateFrames = errors.New("the server's frames arrive too late to show that a new member is still in the call")
+
+type heldMember struct {
+	member *pb.Member
+	// keys has the latest key records from member.
+	keys []byte
 }
 
-func (d *stallDetector) observeFrame(writtenAt, now clock.Time) {
-	extendSeries := func(since clock.Time, maxAge time.Duration) clock.Time {
-		if now.Sub(writtenAt) <= maxAge {
-			return 0
-		}
-		return cmp.Or(since, now)
+// heldMembers has, by handle, the members that the server has added and that may have left over limits.RosterFreshness ago (P3).
+// They are not in the roster until a confirmation rules that out. See "Dating" in docs/protocol.md.
+type heldMembers map[uint32]heldMember
+
+// selectMembers returns the members to apply now, and the key records of those that were held. It holds the others of listed.
+// listed and confirmations are from one snapshot or delta, whose removals must have been deleted from h.
+func (h *heldMembers) selectMembers(listed []*pb.Member, confirmations []*pb.Confirmation, isInRoster func(*pb.Member) bool,
+	dating clock.Dating, now clock.Time) (selected []*pb.Member, keys []byte) {
+	isRecent := now.Sub(dating.WrittenAt) <= maxFrameAge
+	if isRecent && len(*h) == 0 {
+		return listed, nil
 	}
-	if now.Sub(d.lastArrivedAt) > maxFrameGap {
-		d.staleSince = 0
+	// A recent frame without a recent confirmation can come from a node whose rosters are old.
+	isRosterRecent, isConfirmed := false, map[uint32]bool{}
+	for _, confirmation := range confirmations {
+		age := now.Sub(dating.ConvertTime(clock.Time(confirmation.ConfirmedAtUs)))
+		isRosterRecent, isConfirmed[confirmation.Origin] = isRosterRecent || age <= maxFrameAge, age <= limits.RosterFreshness
 	}
-	d.lateSince, d.staleSince = extendSeries(d.lateSince, maxFrameAge), extendSeries(d.staleSince, limits.RosterFreshness)
-	d.lastArrivedAt, d.isStalled = now, writtenAt < max(d.lateSince, d.staleSince)
-}
-
-type datedFrame struct {
-	frame  *pb.ServerFrame
-	dating clock.Dating
-}
-
-// lateFrameBuffer holds a late frame that lists another member, and the frames after it, until they show which members have left.
-type lateFrameBuffer struct {
-	frames []datedFrame
-	size   int
-	stalls stallDetector
-}
-
-// mustBuffer reports whether frame must pass through addFrame. It must be called for every frame, since it updates b.stalls.
-func (b *lateFrameBuffer) mustBuffer(frame *pb.ServerFrame, dating clock.Dating, now clock.Time) bool {
-	b.stalls.observeFrame(dating.WrittenAt, now)
-	return len(b.frames) > 0 || b.stalls.isStalled && slices.ContainsFunc(frame.Messages, mayAddMember)
-}
-
-// mayAddMember is false for a snapshot of one member, which is the device's own.
-func mayAddMember(message *pb.ServerMessage) bool {
-	return len(message.GetSnapshot().GetMembers()) > 1 || len(message.GetDelta().GetMembers()) > 0
-}
-
-func isErrorMessage(message *pb.ServerMessage) bool { return message.GetError() != nil }
-
-// addFrame buffers a copy of frame. If frame ends the wait, it returns all buffered frames, without the members that have left.
-// Otherwise it returns only the errors of frame, since the connection may close after one.
-func (b *lateFrameBuffer) addFrame(frame *pb.ServerFrame, dating clock.Dating, now clock.Time) (released []datedFrame) {
-	frame = proto.CloneOf(frame)
-	b.frames, b.size = append(b.frames, datedFrame{frame, dating}), b.size+proto.Size(frame)
-	endsMembership := slices.ContainsFunc(frame.Messages, func(message *pb.ServerMessage) bool { return message.GetMembershipEnded() != nil })
-	if b.stalls.isStalled && !endsMembership && b.size <= limits.MaxServerFrameSize {
-		for _, message := range frame.Messages {
-			if isErrorMessage(message) {
-				released = append(released, datedFrame{&pb.ServerFrame{Messages: []*pb.ServerMessage{message}}, dating})
-			}
-		}
-		frame.Messages = slices.DeleteFunc(frame.Messages, isErrorMessage)
-		return released
+	if *h == nil {
+		*h = heldMembers{}
 	}
-	released, b.frames, b.size = b.frames, nil, 0
-	omitRemovedMembers(released)
-	return released
-}
-
-// omitRemovedMembers deletes from frames each member that the roster lacks after the last of them.
-func omitRemovedMembers(frames []datedFrame) {
-	getKey := func(member *pb.Member) [3]string {
-		return [3]string{member.GetUserId(), member.GetDeviceId(), string(member.GetPublicKey())}
-	}
-	var lists []*[]*pb.Member
-	byHandle := map[uint32]*pb.Member{}
-	for _, dated := range frames {
-		for _, message := range dated.frame.Messages {
-			var list *[]*pb.Member
-			switch body := message.Body.(type) {
-			case *pb.ServerMessage_Snapshot:
-				list = &body.Snapshot.Members
-				clear(byHandle)
-			case *pb.ServerMessage_Delta:
-				list = &body.Delta.Members
-				for _, removal := range body.Delta.Removals {
-					delete(byHandle, removal.Handle)
-				}
-			case *pb.ServerMessage_MembershipEnded:
-				// No removal follows, so only the device's own entry is kept, which a snapshot needs.
-				maps.DeleteFunc(byHandle, func(_ uint32, member *pb.Member) bool {
-					return !bytes.Equal(member.PublicKey, body.MembershipEnded.PublicKey)
-				})
-				continue
-			default:
-				continue
-			}
-			lists = append(lists, list)
-			for _, member := range *list {
-				byHandle[member.Handle] = member
-			}
+	for _, member := range listed {
+		if held := (*h)[member.Handle]; isRecent || isConfirmed[member.Origin] || isInRoster(member) {
+			selected, keys = append(selected, member), append(keys, held.keys...)
+			delete(*h, member.Handle)
+		} else {
+			(*h)[member.Handle] = heldMember{proto.CloneOf(member), held.keys}
 		}
 	}
-	isPresent := make(map[[3]string]bool, len(byHandle))
-	for _, member := range byHandle {
-		isPresent[getKey(member)] = true
+	for handle, held := range *h {
+		if isRosterRecent || isConfirmed[held.member.Origin] {
+			selected, keys = append(selected, held.member), append(keys, held.keys...)
+			delete(*h, handle)
+		}
 	}
-	for _, list := range lists {
-		*list = slices.DeleteFunc(*list, func(member *pb.Member) bool { return !isPresent[getKey(member)] })
+	slices.SortFunc(selected, func(a, b *pb.Member) int { return cmp.Compare(a.Handle, b.Handle) })
+	return selected, keys
+}
+
+// holdKeys copies the records of held members. The server does not repeat them, since the device acknowledges every record.
+func (h heldMembers) holdKeys(records []byte) {
+	if len(h) == 0 {
+		return
+	}
+	for record := range slices.Chunk(records, limits.KeyRecordSize) {
+		handle := binary.BigEndian.Uint32(record)
+		if held, isHeld := h[handle]; isHeld {
+			keys := append(held.keys, record...)
+			h[handle] = heldMember{held.member, keys[max(len(keys)-maxHeldKeysSize, 0):]}
+		}
 	}
 }

@@ -1,88 +1,90 @@
 package client
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
+
+	"pgregory.net/rapid"
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// frameTimes has the times of one frame. releasedAt is zero if the buffer still holds it.
-type frameTimes struct {
-	writtenAt, arrivedAt, releasedAt clock.Time
-	hasAddition                      bool
+// Members of another server join and leave, and the downlink has a standing delay and stalls. The home server learns of
+// each leave within 1 s, or later while it has no leader.
+func TestRandomDelaysAddNoMemberThatHasLeft(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawDuration := func(label string, limit time.Duration) time.Duration {
+			return time.Duration(rapid.Int64Range(0, limit.Milliseconds()).Draw(t, label)) * time.Millisecond
+		}
+		var held heldMembers
+		linkDelay, writtenAt, now := drawDuration("linkDelay", 8*time.Second), clock.Epoch, clock.Epoch
+		// leftAt has the members that the server lists, and roster those of the device.
+		leftAt, roster := map[uint32]clock.Time{}, map[uint32]bool{}
+		for handle := uint32(1); handle <= 40; handle++ {
+			writtenAt = writtenAt.Add(drawDuration("gap", limits.KeepAliveInterval))
+			now = max(now, writtenAt.Add(linkDelay+drawDuration("stall", time.Duration(rapid.SampledFrom([]int{0, 0, 0, 7}).Draw(t, "limit"))*time.Second)))
+			confirmedAt, listed, confirmations := writtenAt.Add(-drawDuration("transit", time.Second)), []*pb.Member(nil), []*pb.Confirmation(nil)
+			if hasLeader := rapid.IntRange(0, 4).Draw(t, "leader") > 0; hasLeader {
+				for removed, at := range leftAt {
+					if at <= confirmedAt {
+						delete(leftAt, removed)
+						delete(roster, removed)
+						delete(held, removed)
+					}
+				}
+				leftAt[handle] = confirmedAt.Add(time.Millisecond + drawDuration("stay", 20*time.Second))
+				listed, confirmations = []*pb.Member{{Handle: handle, Origin: 2}}, []*pb.Confirmation{{Origin: 2, ConfirmedAtUs: int64(confirmedAt)}}
+			}
+			dating := clock.Dating{WrittenAt: writtenAt, PeerSentAt: writtenAt}
+			selected, keys := held.selectMembers(listed, confirmations, func(member *pb.Member) bool { return roster[member.Handle] }, dating, now)
+			for _, member := range selected {
+				if delay, age := now.Sub(leftAt[member.Handle]), now.Sub(writtenAt); delay > limits.RosterFreshness || age > limits.RosterFreshness {
+					t.Fatalf("member %d was added %v after its leave, at a frame of the age %v", member.Handle, delay, age)
+				}
+				if member.Handle != handle && !slices.ContainsFunc(slices.Collect(slices.Chunk(keys, limits.KeyRecordSize)), func(record []byte) bool {
+					return binary.BigEndian.Uint32(record) == member.Handle
+				}) {
+					t.Fatalf("member %d was added without its key record", member.Handle)
+				}
+				roster[member.Handle] = true
+			}
+			held.holdKeys(binary.BigEndian.AppendUint32(make([]byte, 0, limits.KeyRecordSize), handle)[:limits.KeyRecordSize])
+			if age := now.Sub(dating.ConvertTime(confirmedAt)); confirmations != nil && age <= limits.RosterFreshness && len(roster) != len(leftAt) {
+				t.Fatalf("the roster has %d of %d members after a confirmation of the age %v", len(roster), len(leftAt), age)
+			}
+		}
+	})
 }
 
-// simulateDownlink passes 60 frames through a lateFrameBuffer, in order. Each adds a member and removes that of the frame before it.
-func simulateDownlink(random *rand.Rand, getArrivalTime func(writtenAt clock.Time, previous frameTimes) clock.Time) []frameTimes {
-	var buffer lateFrameBuffer
-	frames, previous := make([]frameTimes, 60), frameTimes{writtenAt: clock.Epoch, arrivedAt: clock.Epoch}
-	for index := range frames {
-		writtenAt := previous.writtenAt.Add(drawDuration(random, limits.KeepAliveInterval))
-		now := max(getArrivalTime(writtenAt, previous), previous.arrivedAt)
-		previous = frameTimes{writtenAt: writtenAt, arrivedAt: now}
-		frames[index] = previous
-		delta := &pb.RosterDelta{
-			Counter: uint64(index), Removals: []*pb.Removal{{Handle: uint32(index)}},
-			Members: []*pb.Member{{Handle: uint32(index + 1), PublicKey: []byte{byte(index)}}},
+func TestStandingDelayHoldsOnlyAdditions(t *testing.T) {
+	call := newOfflineCall(t)
+	deliverDelta := func(age time.Duration, delta *pb.RosterDelta) {
+		call.handleFrame(call.connection, &pb.ServerFrame{Messages: []*pb.ServerMessage{{Body: &pb.ServerMessage_Delta{Delta: delta}}}},
+			clock.Dating{WrittenAt: call.readClock().Add(-age), PeerSentAt: 1})
+	}
+	checkRoster := func(expected ...string) {
+		t.Helper()
+		var actual []string
+		for _, member := range call.GetRoster()[1:] {
+			actual = append(actual, member.UserID)
 		}
-		frame, dating := &pb.ServerFrame{Messages: []*pb.ServerMessage{{Body: &pb.ServerMessage_Delta{Delta: delta}}}}, clock.Dating{WrittenAt: writtenAt}
-		released := []datedFrame{{frame, dating}}
-		if buffer.mustBuffer(frame, dating, now) {
-			released = buffer.addFrame(frame, dating, now)
-		}
-		for _, dated := range released {
-			applied := dated.frame.Messages[0].GetDelta()
-			frames[applied.Counter].releasedAt, frames[applied.Counter].hasAddition = now, len(applied.Members) > 0
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("the other members are %v, expected %v", actual, expected)
 		}
 	}
-	return frames
-}
-
-func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
-	return time.Duration(random.Int64N(limit.Milliseconds())+1) * time.Millisecond
-}
-
-// P3. A stall that follows a frame of over 5 s lasts over 5 s too: shorter ones in a row are a standing delay.
-func TestRandomStallsAddNoMemberThatHasLeft(t *testing.T) {
-	for seed := range uint64(500) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		linkDelay := drawDuration(random, limits.RosterFreshness)
-		frames := simulateDownlink(random, func(writtenAt clock.Time, previous frameTimes) clock.Time {
-			arrivedAt := writtenAt.Add(linkDelay)
-			if random.IntN(6) > 0 {
-				return arrivedAt
-			}
-			if previous.arrivedAt.Sub(previous.writtenAt) > limits.RosterFreshness {
-				arrivedAt = max(arrivedAt, previous.arrivedAt.Add(limits.RosterFreshness))
-			}
-			return arrivedAt.Add(drawDuration(random, 7*time.Second))
-		})
-		for index, frame := range frames[:len(frames)-1] {
-			if delay := frame.releasedAt.Sub(frames[index+1].writtenAt); frame.hasAddition && delay > limits.RosterFreshness {
-				t.Fatalf("seed %d: frame %d adds a member %v after its leave", seed, index, delay)
-			}
-			age := frame.arrivedAt.Sub(frame.writtenAt)
-			if isTimely := age <= 4*time.Second || age == linkDelay && frame.writtenAt >= frames[0].arrivedAt; isTimely && (frame.releasedAt != frame.arrivedAt || !frame.hasAddition) {
-				t.Fatalf("seed %d: frame %d has the age %v, but does not add its member at once", seed, index, age)
-			}
-		}
+	confirmations := []*pb.Confirmation{{Origin: 1, ConfirmedAtUs: 1}}
+	deliverDelta(0, newDelta(2, 1).GetDelta())
+	for range 3 {
+		deliverDelta(6*time.Second, &pb.RosterDelta{Members: newDelta(3, 2).GetDelta().Members, Confirmations: confirmations})
 	}
-}
-
-// P5: a wait would add to the delay of every key.
-func TestRandomStandingDelayBuffersNoFrame(t *testing.T) {
-	for seed := range uint64(500) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		linkDelay := drawDuration(random, 10*time.Second)
-		frames := simulateDownlink(random, func(writtenAt clock.Time, _ frameTimes) clock.Time { return writtenAt.Add(linkDelay) })
-		for index, frame := range frames {
-			if frame.writtenAt >= frames[0].arrivedAt && (frame.releasedAt != frame.arrivedAt || !frame.hasAddition) {
-				t.Fatalf("seed %d: with linkDelay=%v, frame %d does not add its member at once", seed, linkDelay, index)
-			}
-		}
-	}
+	checkRoster("@user2:b.test")
+	deliverDelta(6*time.Second, &pb.RosterDelta{Removals: []*pb.Removal{{Handle: 2}, {Handle: 3}}})
+	deliverDelta(0, &pb.RosterDelta{})
+	checkRoster()
+	deliverDelta(0, &pb.RosterDelta{Confirmations: confirmations})
+	checkRoster("@user4:b.test")
 }

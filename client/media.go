@@ -52,8 +52,7 @@ func ParseKeyIndex(data []byte) (KeyIndex, error) {
 }
 
 // Track is a uint8 that names one of a sender's independent sequences of frames, such as its audio or
-// one video layer. Each has its own counters and replay window. Receivers of version 0.1 have one
-// window for all, so send to them on track 0 only.
+// one video layer. Each has its own counters and replay window.
 type Track = keyring.Track
 
 // Encrypt returns plaintext as a frame that only current members can decrypt. It does no I/O.

@@ -106,6 +106,7 @@ func (c *Call) takeChanges(ctx context.Context, watcher *rosterWatcher) ([]Roste
 		for _, member := range c.listMembers() {
 			changes = append(changes, RosterChange{Kind: MemberAdded, Member: member})
 			if c.isRejected(member) {
+				member.ApplicationData = bytes.Clone(member.ApplicationData)
 				changes = append(changes, RosterChange{Kind: MemberRejected, Member: member})
 			}
 		}
@@ -127,12 +128,15 @@ func (c *Call) resetWatchers() {
 
 func (c *Call) publishChange(change RosterChange) {
 	if c.observer.RosterChanged != nil {
-		c.observer.RosterChanged(change)
+		observed := change
+		observed.Member.ApplicationData = bytes.Clone(change.Member.ApplicationData)
+		c.observer.RosterChanged(observed)
 	}
 	for _, watcher := range c.watchers {
 		if len(watcher.queue) == maxQueuedChangeCount {
 			watcher.reset()
 		} else if !watcher.needsRoster {
+			change.Member.ApplicationData = bytes.Clone(change.Member.ApplicationData)
 			watcher.queue = append(watcher.queue, change)
 		}
 	}
@@ -141,6 +145,8 @@ func (c *Call) publishChange(change RosterChange) {
 
 func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating clock.Dating) error {
 	own := c.membership
+	own.held = nil
+	snapshot.Members, _ = own.held.selectMembers(snapshot.Members, snapshot.Confirmations, c.isInRoster, dating, now)
 	update, err := c.decodeUpdate(snapshot.Members, snapshot.Confirmations, dating)
 	if err != nil {
 		return fmt.Errorf("snapshot: %w", err)
@@ -195,13 +201,10 @@ func (c *Call) finishSynchronization() {
 
 func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Dating) error {
 	own := c.membership
-	update, err := c.decodeUpdate(delta.Members, delta.Confirmations, dating)
-	if err != nil {
-		return fmt.Errorf("delta: %w", err)
-	}
 	// Each removal is applied by itself, so that a member that leaves and returns in one delta is
 	// published as added.
 	for _, removal := range delta.Removals {
+		delete(own.held, removal.Handle)
 		if entry, isPresent := own.ring.GetMemberByHandle(removal.Handle); isPresent {
 			c.publishRemoval(entry, removal.Reason, removal.DepartureProof)
 			own.profiles.deleteProfile(removal.Handle)
@@ -214,7 +217,12 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 			}}})
 		}
 	}
-	update.Members, delta.Members = c.omitLeavers(update.Members, delta.Members)
+	members, heldKeys := own.held.selectMembers(delta.Members, delta.Confirmations, c.isInRoster, dating, now)
+	update, err := c.decodeUpdate(members, delta.Confirmations, dating)
+	if err != nil {
+		return fmt.Errorf("delta: %w", err)
+	}
+	update.Members, members = c.omitLeavers(update.Members, members)
 	addedCount := 0
 	for _, entry := range update.Members {
 		byHandle, _ := own.ring.GetMemberByHandle(entry.Handle)
@@ -226,17 +234,27 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 			addedCount++
 		}
 	}
-	if count := own.ring.GetMemberCount() + addedCount; count > limits.MaxCallSize {
+	if count := own.ring.GetMemberCount() + len(own.held) + addedCount; count > limits.MaxCallSize {
 		return fmt.Errorf("delta: the roster has %d members, limit is %d", count, limits.MaxCallSize)
 	}
 	for index, entry := range update.Members {
-		c.publishEntry(entry, delta.Members[index])
-		own.profiles.setProfile(delta.Members[index])
+		c.publishEntry(entry, members[index])
+		own.profiles.setProfile(members[index])
 	}
 	own.ring.ApplyDelta(now, update)
+	if len(heldKeys) > 0 {
+		own.ring.ReceiveKeys(now, heldKeys, c.observer.KeyReceived)
+	}
 	own.recordConfirmations(update, dating.ConvertTime(clock.Time(delta.KeepAliveAtUs)))
 	own.rosterCounter = cmp.Or(delta.Counter, own.rosterCounter)
 	return nil
+}
+
+// isInRoster is true for the device's own membership even before its first snapshot.
+func (c *Call) isInRoster(member *pb.Member) bool {
+	id := event.ComputeMembershipID(c.roomID, member.UserId, member.DeviceId, member.PublicKey)
+	_, isPresent := c.findEntry(id)
+	return isPresent || id == c.membership.id
 }
 
 func areDistinct(entries []keyring.Member) bool {

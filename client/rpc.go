@@ -45,6 +45,7 @@ func NewServices(options Options) (*Services, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.TLSConfig = options.TLSConfig.Clone()
 	authorized := &authorizedClient{addresses: addresses, options: options}
 	authorized.pool.Store(authorized.newPool())
 	// The host is a placeholder, which authorizedClient replaces.
@@ -129,6 +130,11 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.Response, wasConnected bool, err error) {
 	for _, serverURL := range a.addresses.ListURLs() {
 		pool := a.pool.Load()
+		if getUploadDuration(request) > 0 {
+			// A ping would time out behind the body. So an upload has its own connection without pings, and relies on the probes.
+			pool = a.newPool()
+			pool.HTTP2 = nil
+		}
 		response, wasConnected, err = a.sendRequest(pool, request, serverURL)
 		if err == nil {
 			a.rankURL(pool, serverURL, response)

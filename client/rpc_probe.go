@@ -15,8 +15,6 @@ const (
 	// minUploadRate is in bytes per second, and maxUploadDuration is the server's timeout for reading a request.
 	minUploadRate     = 4 << 10
 	maxUploadDuration = time.Minute
-	// maxUploadFrameSize bounds an HTTP/2 frame. A server acknowledges only whole frames, and its silence fails the connection.
-	maxUploadFrameSize = 4 << 10
 )
 
 var errSilentNode = errors.New("the server has answered neither the request nor /healthz")
@@ -68,22 +66,18 @@ func (a *authorizedClient) startProbes(cancel context.CancelCauseFunc, pool *htt
 }
 
 // sendWithProbes returns the prepared response to request, or errSilentNode. While it waits for over failoverTimeout, later
-// requests go to another URL. It probes only for a request without a deadline.
+// requests go to another URL. It probes only for an upload, or a request without a deadline.
 func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer time.AfterFunc(failoverTimeout, func() { a.addresses.Avoid(serverURL) }).Stop()
 	handleProgress := func() {}
 	_, hasDeadline := ctx.Deadline()
-	if !hasDeadline {
+	if !hasDeadline || getUploadDuration(request) > 0 {
 		var stopProbes func()
 		handleProgress, stopProbes = a.startProbes(cancel, pool, serverURL, getUploadDuration(request))
 		defer stopProbes()
 	}
-	request = request.WithContext(ctx)
-	if request.ContentLength > maxUploadFrameSize {
-		request.Body = uploadBody{request.Body}
-	}
-	response, err := pool.RoundTrip(request)
+	response, err := pool.RoundTrip(request.WithContext(ctx))
 	if err == nil {
 		if !isStream(response) {
 			// The answer to a probe can wait behind this body, on the same connection or link.
@@ -134,11 +128,4 @@ type progressBody struct {
 func (b progressBody) Read(buffer []byte) (int, error) {
 	b.handleProgress()
 	return b.ReadCloser.Read(buffer)
-}
-
-// uploadBody returns at most maxUploadFrameSize bytes from each Read, which the transport sends as one frame.
-type uploadBody struct{ io.ReadCloser }
-
-func (b uploadBody) Read(buffer []byte) (int, error) {
-	return b.ReadCloser.Read(buffer[:min(len(buffer), maxUploadFrameSize)])
 }

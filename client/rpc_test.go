@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,7 +29,7 @@ func (releasedAdmin) WatchRosters(ctx context.Context, _ *pb.WatchRostersRequest
 	return err
 }
 
-func TestWatchWithoutKeepAlivesEndsOnlyWhenItsServerIsSilent(t *testing.T) {
+func TestWatchWithoutKeepAlivesEndsByName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := memnet.New(memnet.Conditions{Latency: time.Millisecond})
 		host := network.GetHost("example.com")
@@ -59,12 +60,11 @@ func TestWatchWithoutKeepAlivesEndsOnlyWhenItsServerIsSilent(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer stream.Close()
-		pausedAt := time.Now().Add(time.Minute)
-		time.AfterFunc(time.Minute, host.Pause)
+		startedAt := time.Now()
 		for stream.Receive() {
 		}
-		if delay := time.Since(pausedAt); delay < 0 || delay > 10*time.Second {
-			t.Errorf("the stream ended %v after the pause, with %v", delay, stream.Err())
+		if delay := time.Since(startedAt); delay > 4*time.Second || !strings.Contains(stream.Err().Error(), "release 0.3") {
+			t.Errorf("the stream ended after %v with %v, expected an error that names the release", delay, stream.Err())
 		}
 	})
 }

@@ -22,7 +22,7 @@ const (
 	watchFailoverTimeout = 5 * time.Second
 )
 
-var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters stream, not even a keep-alive")
+var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters stream, not even the keep-alive of release 0.3 and later")
 
 // openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent.
 func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request) (*http.Response, error) {
@@ -37,7 +37,7 @@ func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request
 		defer cancel(nil)
 		return nil, body.convertError(err)
 	}
-	body.source, body.hasKeepAlives = response.Body, response.Header.Get(limits.WatchKeepAliveHeader) != ""
+	body.source = response.Body
 	response.Body = body
 	return response, nil
 }
@@ -45,8 +45,6 @@ func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request
 // watchBody counts only the time in Read as silence, so a slow reader or a large response does not end the stream.
 type watchBody struct {
 	source io.ReadCloser
-	// hasKeepAlives is false for a server of an earlier release, whose idle stream is silent.
-	hasKeepAlives bool
 	// timer cancels ctx, the context of the request.
 	timer  *silenceTimer
 	ctx    context.Context
@@ -54,10 +52,8 @@ type watchBody struct {
 }
 
 func (b *watchBody) Read(buffer []byte) (int, error) {
-	if b.hasKeepAlives {
-		b.timer.Reset(limits.WatchTimeout)
-		defer b.timer.Stop()
-	}
+	b.timer.Reset(limits.WatchTimeout)
+	defer b.timer.Stop()
 	count, err := b.source.Read(buffer)
 	return count, b.convertError(err)
 }

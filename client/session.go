@@ -34,6 +34,9 @@ type membership struct {
 	// previousPublicKey is set if the membership is an automatic rejoin.
 	previousPublicKey []byte
 	profiles          profileTable
+	held              heldMembers
+	// confirmationRequestedAt is when held last caused a keep-alive.
+	confirmationRequestedAt clock.Time
 	// identities has the checked identity key of each member that was asked for; nil for a bad
 	// signature. unresolved are the members without an answer. One request is in flight at a time, while
 	// isAwaitingIdentities is set, and all are asked for again at identityRequestAt.
@@ -157,21 +160,6 @@ func (c *Call) handleTimer() {
 func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	late, now := &source.lateFrames, c.connector.clock.Now()
-	if !late.mustBuffer(frame, dating, now) {
-		c.processFrame(source, frame, dating)
-		return
-	}
-	for _, released := range late.addFrame(frame, dating, now) {
-		c.processFrame(source, released.frame, released.dating)
-	}
-	if len(late.frames) == 1 {
-		c.connector.requestKeepAlive(now) // Its answer ends the wait.
-	}
-}
-
-// processFrame needs c.mutex.
-func (c *Call) processFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating) {
 	if source != c.connection || c.endErr != nil {
 		return
 	}
@@ -182,6 +170,9 @@ func (c *Call) processFrame(source *connection, frame *pb.ServerFrame, dating cl
 		}
 		source.close(err)
 		c.connection, c.isSynchronized = nil, false
+	} else if own := c.membership; own != nil && len(own.held) > 0 && now.Sub(dating.WrittenAt) > maxFrameAge && dating.WrittenAt >= own.confirmationRequestedAt {
+		own.confirmationRequestedAt = now
+		c.connector.requestKeepAlive(now) // Its answer has the confirmations for the held members.
 	}
 	c.advance(now)
 }
@@ -201,6 +192,7 @@ func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Da
 		c.membership.ring.SetPace(decodePace(frame))
 	}
 	if len(frame.Keys) > 0 && c.isSynchronized {
+		c.membership.held.holdKeys(frame.Keys)
 		c.membership.ring.ReceiveKeys(now, frame.Keys, c.observer.KeyReceived)
 	} else if len(frame.Keys) > 0 {
 		c.membership.forgetVersion() // The server repeats no key that is acknowledged, but a snapshot makes the ring ask.
@@ -253,8 +245,12 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 }
 
 func (c *Call) applyWelcome(welcome *pb.Welcome) {
-	if err := c.client.confirmUserID(welcome.UserId); err != nil {
-		// The Join was in the frame of the Hello, so the server has admitted the device under the token's user.
+	err := c.client.confirmUserID(welcome.UserId)
+	if !welcome.HasCrossOriginHealthCheck { // Every server since release 0.3 sets it.
+		err = fmt.Errorf("server %.300q runs a release before 0.3, which this SDK does not support", welcome.ServerName)
+	}
+	if err != nil {
+		// The Join was in the frame of the Hello, so the server has admitted the device.
 		if c.leave == nil {
 			c.failure = err
 			c.abandon()
@@ -336,7 +332,7 @@ func (c *Call) applyReply(reply *pb.Reply, now clock.Time) {
 	case requestLeave:
 		c.leave.isDone, c.leave.receipt, c.leave.err = true, receipt, err
 		if err == nil && c.observer.LeaveAcknowledged != nil {
-			c.observer.LeaveAcknowledged(receipt)
+			c.observer.LeaveAcknowledged(receipt.clone())
 		}
 		c.lastReason = pb.LeaveReason_LEAVE_REASON_HANG_UP
 		c.endCall(ErrLeft)
@@ -352,7 +348,7 @@ func (c *Call) finishJoin(receipt Receipt, err error) {
 	if c.membership.receipt == nil {
 		c.membership.receipt = &receipt
 		if c.observer.JoinAcknowledged != nil {
-			c.observer.JoinAcknowledged(receipt)
+			c.observer.JoinAcknowledged(receipt.clone())
 		}
 	}
 }

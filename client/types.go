@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
@@ -66,6 +67,11 @@ type Receipt struct {
 	IsMirrored bool
 }
 
+func (r Receipt) clone() Receipt {
+	r.EventID = bytes.Clone(r.EventID)
+	return r
+}
+
 // Phase is the stage of a Call.
 type Phase int
 
@@ -74,7 +80,7 @@ const (
 	Joining Phase = iota
 	// Joined means that the device has a roster and a responsive connection.
 	Joined
-	// Reconnecting means that the connection is lost or silent. Media continues while keys are valid.
+	// Reconnecting means that the connection is lost, silent, or too slow to add a member. Media continues while keys are valid.
 	Reconnecting
 	// Ended is final.
 	Ended

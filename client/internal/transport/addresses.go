@@ -9,10 +9,10 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 )
@@ -22,8 +22,6 @@ const (
 	maxNodeCount = 32
 	// maxRankCount bounds AddressBook.ranks, while a host name keeps resolving to new addresses.
 	maxRankCount = 256
-	// attemptDelay is the time between the TCP connection attempts to one host's addresses (RFC 8305).
-	attemptDelay = 250 * time.Millisecond
 )
 
 // AddressBook decides where to dial one server: which of its URLs, and which IP address of that URL's host.
@@ -49,18 +47,23 @@ type AddressBook struct {
 func parseServerURL(serverURL string) (string, error) {
 	parsed, err := url.Parse(serverURL)
 	if err != nil || parsed.Hostname() == "" || strings.ContainsAny(serverURL, "?#") || (parsed.Scheme != "https" && parsed.Scheme != "http") {
-		return "", fmt.Errorf("server URL %.200q must have the form https://host[:port][/path]", serverURL)
+		return "", fmt.Errorf("server URL %.200q must have the form https://host[:port][/path]", redactURL(serverURL))
 	}
 	address, _ := netip.ParseAddr(parsed.Hostname())
 	if parsed.Scheme == "http" && parsed.Hostname() != "localhost" && !address.IsLoopback() {
-		return "", fmt.Errorf("server URL %.200q would send the token unencrypted: http is accepted for a loopback host only", serverURL)
+		return "", fmt.Errorf("server URL %.200q would send the token unencrypted: http is accepted for a loopback host only", redactURL(serverURL))
 	}
 	return strings.TrimRight(parsed.String(), "/"), nil
 }
 
+var secretURLPartPattern = regexp.MustCompile(`(?s)^([^:/]*://)?(?:[^?#]*@)?([^?#]*).*`)
+
+// redactURL returns text, which may be no valid URL, without its credentials, query and fragment.
+func redactURL(text string) string { return secretURLPartPattern.ReplaceAllString(text, "$1$2") }
+
 // NewAddressBook fails for a URL that is invalid, or would send the token in plain text.
 func NewAddressBook(firstURL string, fallbackURLs []string) (*AddressBook, error) {
-	book := &AddressBook{lookUp: net.DefaultResolver.LookupHost, dial: tcp.Dial, nodeURLs: map[string]string{}}
+	book := &AddressBook{lookUp: tcp.LookupHost, dial: tcp.Dial, nodeURLs: map[string]string{}}
 	for _, text := range append([]string{firstURL}, shuffle(fallbackURLs)...) {
 		serverURL, err := parseServerURL(text)
 		if err != nil {
@@ -171,42 +174,16 @@ func (b *AddressBook) DialHost(ctx context.Context, hostPort string) Attempt {
 	return b.DialAddresses(ctx, addresses)
 }
 
-// DialAddresses connects to addresses in their order, attemptDelay apart or as soon as one fails, and
-// returns the first connection. The standard dialer would always begin with the same address, and wait for it.
+// DialAddresses returns the first connection to one of addresses, which it dials in their order.
 func (b *AddressBook) DialAddresses(ctx context.Context, addresses []string) (result Attempt) {
 	if len(addresses) == 1 {
 		result.Socket, result.Err = b.dial(ctx, "tcp", addresses[0])
 		return result
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	results := make(chan Attempt, len(addresses))
-	for startedCount, endedCount := 0, 0; endedCount < startedCount || (startedCount < len(addresses) && ctx.Err() == nil); {
-		var nextStart <-chan time.Time
-		if startedCount < len(addresses) && ctx.Err() == nil {
-			go func(address string) {
-				socket, err := b.dial(ctx, "tcp", address)
-				results <- Attempt{socket, address, hasAlternative(addresses, address), err}
-			}(addresses[startedCount])
-			startedCount, nextStart = startedCount+1, time.After(attemptDelay)
-		}
-		select {
-		case <-nextStart:
-		case ended := <-results:
-			endedCount++
-			if result.Socket == nil {
-				result = ended
-			} else if ended.Err == nil {
-				_ = ended.Socket.Close()
-			}
-			if ended.Err == nil {
-				cancel()
-			}
-		}
-	}
-	if result.Socket == nil {
-		result.Err = cmp.Or(result.Err, context.Cause(ctx))
-	}
+	result.Socket, result.Address, result.Err = tcp.DialFirst(ctx, addresses, func(ctx context.Context, address string) (net.Conn, error) {
+		return b.dial(ctx, "tcp", address)
+	})
+	result.HasAlternative = result.Err == nil && hasAlternative(addresses, result.Address)
 	return result
 }
 

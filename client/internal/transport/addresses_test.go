@@ -34,6 +34,7 @@ func TestDialHostSkipsDeadAddressesAndStartsElsewhereAfterALoss(t *testing.T) {
 				t.Errorf("the dial gave %+v after %v, expected %s after %v", result, time.Since(start), expected, expectedDuration)
 			}
 		}
+		const attemptDelay = 250 * time.Millisecond
 		requireDial("first:443", attemptDelay)
 		book.Prefer("first:443")
 		requireDial("first:443", 0)

@@ -3,8 +3,11 @@ package transport
 import (
 	"bytes"
 	"context"
+	"crypto/sha1" //nolint:gosec // RFC 6455
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -57,6 +60,76 @@ func TestPingIsAnswered(t *testing.T) {
 	}
 }
 
+func TestCloseFrameStatus(t *testing.T) {
+	newClose := func(status ws.StatusCode, reason string) []byte {
+		return encodeFrames(ws.NewCloseFrame(ws.NewCloseFrameBody(status, reason)))
+	}
+	for name, test := range map[string]struct {
+		input    []byte
+		expected ws.StatusCode
+	}{
+		"own close":       {nil, ws.StatusNormalClosure},
+		"echo":            {newClose(ws.StatusGoingAway, "stopping"), ws.StatusGoingAway},
+		"service restart": {newClose(1012, ""), 1012},
+		"no status":       {encodeFrames(ws.NewCloseFrame(nil)), ws.StatusNormalClosure},
+		"one byte":        {encodeFrames(ws.NewCloseFrame([]byte{3})), ws.StatusProtocolError},
+		"reserved status": {newClose(ws.StatusNoStatusRcvd, ""), ws.StatusProtocolError},
+		"invalid reason":  {newClose(ws.StatusGoingAway, "\xff"), ws.StatusProtocolError},
+		"masked frame":    {encodeFrames(ws.MaskFrame(ws.NewBinaryFrame([]byte("a")))), ws.StatusProtocolError},
+		"large message":   {encodeFrames(ws.NewBinaryFrame([]byte("abc"))), ws.StatusMessageTooBig},
+	} {
+		var output bytes.Buffer
+		socket := new(WebSocket).Initialize(bytes.NewReader(test.input), &output)
+		_ = socket.ReadMessage(new(bytes.Buffer), 2)
+		socket.WriteClose()
+		writeErr := socket.WriteBinary([]byte("late"))
+		frame, err := ws.ReadFrame(&output)
+		status, _ := ws.ParseCloseFrameData(ws.UnmaskFrame(frame).Payload)
+		if err != nil || frame.Header.OpCode != ws.OpClose || status != test.expected || writeErr == nil {
+			t.Errorf("%s: got status %d, error %v and a later write with error %v, expected status %d and no write", name, status, err, writeErr, test.expected)
+		}
+	}
+}
+
+func TestHandshakeResponse(t *testing.T) {
+	const mark = "rollcall-resume-secret"
+	for name, test := range map[string]struct{ prefix, headers, expectedError string }{
+		"two tokens":        {headers: "Connection: keep-alive, upgrade\r\n"},
+		"two lines":         {headers: "Connection: upgrade\r\nConnection: keep-alive\r\n"},
+		"interim response":  {prefix: "HTTP/1.1 103 Early Hints\r\n\r\n", headers: "Connection: Upgrade\r\n"},
+		"no token":          {headers: "Connection: keep-alive\r\n", expectedError: "Connection"},
+		"extension":         {headers: "Connection: Upgrade\r\nSec-WebSocket-Extensions: permessage-deflate\r\n", expectedError: "Extensions"},
+		"other subprotocol": {headers: "Connection: Upgrade\r\nSec-WebSocket-Protocol: chat\r\n", expectedError: "Protocol"},
+		"error status":      {prefix: "HTTP/1.1 502 Bad Gateway\r\n\r\n", expectedError: "502"},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			socket, _, _ := http.NewResponseController(writer).Hijack()
+			defer socket.Close()
+			digest := sha1.Sum([]byte(request.Header.Get("Sec-WebSocket-Key") + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11")) //nolint:gosec // RFC 6455
+			_, _ = fmt.Fprintf(socket, "%sHTTP/1.1 101 Switching Protocols\r\nUpgrade: WebSocket\r\nSec-WebSocket-Accept: %s\r\n%s\r\ndata",
+				test.prefix, base64.StdEncoding.EncodeToString(digest[:]), test.headers)
+		}))
+		serverURL := strings.Replace(server.URL, "//", "//secret:secret@", 1)
+		stream, err := Dialer{Dial: new(net.Dialer).DialContext}.DialWebSocket(t.Context(), serverURL, mark)
+		if err == nil {
+			if data, _ := io.ReadAll(stream); string(data) != "data" || test.expectedError != "" {
+				t.Errorf("%s: read %q without an error, expected data or the error %q", name, data, test.expectedError)
+			}
+		} else if test.expectedError == "" || !strings.Contains(err.Error(), test.expectedError) || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%s: got error %q, expected %q without a secret", name, err, test.expectedError)
+		}
+		server.Close()
+	}
+}
+
+func TestURLErrorHasNoSecret(t *testing.T) {
+	for _, serverURL := range []string{"http://user:secret@a.test", "https://a.test?token=secret", "https://a.test/#secret", "user:secret@a.test"} {
+		if _, err := parseServerURL(serverURL); err == nil || strings.Contains(err.Error(), "secret") || !strings.Contains(err.Error(), "a.test") {
+			t.Errorf("%s gave the error %v, expected one with the host and no secret", serverURL, err)
+		}
+	}
+}
+
 func FuzzReadMessage(f *testing.F) {
 	f.Add(encodeFrames(ws.NewPingFrame(nil), ws.NewBinaryFrame([]byte("data"))))
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -93,8 +166,8 @@ func TestDialThroughProxy(t *testing.T) {
 
 	config := &tls.Config{RootCAs: x509.NewCertPool()}
 	config.RootCAs.AddCert(server.Certificate())
-	target, proxyURL := &url.URL{Scheme: "https", Host: server.Listener.Addr().String()}, &url.URL{Scheme: "http", Host: proxy.Listener.Addr().String()}
-	stream, err := dialThroughProxy(context.Background(), target, proxyURL, config, new(net.Dialer).DialContext)
+	dialer := Dialer{Dial: new(net.Dialer).DialContext, TLSConfig: config, Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: proxy.Listener.Addr().String()})}
+	stream, err := dialer.DialWebSocket(context.Background(), server.URL, "")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package client_test
 
 import (
