@@ -53,7 +53,7 @@ dist:
 		GOOS=linux GOARCH=$$architecture $(GO) build -ldflags '-s -w $(LDFLAGS)' \
 			-o dist/rollcall-linux-$$architecture ./cmd/rollcall || exit 1; \
 	done
-	cp -R LICENSE deploy/rollcall.service deploy/nginx.conf deploy/prometheus/alerts.yml deploy/grafana/dashboard.json dist/
+	cp -R LICENSE deploy/rollcall.service deploy/nginx.conf deploy/haproxy.cfg deploy/prometheus/alerts.yml deploy/grafana/dashboard.json dist/
 	cd dist && { sha256sum rollcall-* 2>/dev/null || shasum -a 256 rollcall-*; } > SHA256SUMS
 
 clean:
