@@ -1,5 +1,7 @@
 # A page from the back-forward cache forgets a later page's write epoch
 
+Superseded by [listing pending writes](pending-writes.md).
+
 **Found by** a model acting as tester, with Chromium, Firefox and a real server. It is a gap in [keeping the write epoch across a reload](page-reload-forgets-write-epoch.md), and is still open.
 
 **How it showed.** A tab showed the federation view and then the call page, whose "Make public" got no answer in an outage. The moderator went back, opened the call again, and locked the room.
@@ -18,4 +20,4 @@ The attempt was undone.
 
 **Not tried.** Taking the item at the `storage` event, which could help only in Chromium, and must not take that of another frame. Firefox seems to need another channel than `sessionStorage`.
 
-**Test.** [An expected failure](../test/known-issues/cached-page-forgets-write-epoch).
+**Test.** An expected failure.

@@ -1,5 +1,7 @@
 # A device added a departed member from a delayed frame
 
+The SDKs' part is superseded by [holding only additions](held-additions.md).
+
 **Found by** the developers, when `TestBusyHourAboveThePacketLimitKeepsEveryPromise` failed once. Its crash case then failed for 2 of 30 seeds.
 
 **How it showed.** A device added a member 5.3 to 6 s after its leave (P3), each time 6.3 s after the server's restart.

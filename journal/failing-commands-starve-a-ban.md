@@ -1,5 +1,7 @@
 # Failing commands kept a concurrent ban from executing
 
+The limit without `flock` is superseded by [listing pending writes](pending-writes.md).
+
 **Found by** a model developer, as the remainder of [an earlier fix](parallel-commands-starve-a-ban.md).
 
 **How it showed.** In each round trip of a `rollcall room ban`, another command got a proxy's 504, and a third then reached the server. The ban was stale each time, and failed after 60 s. Writes of one program could starve in the same way in both SDKs.
@@ -19,6 +21,6 @@ its epoch beyond the margin. For a killed command, the size of its marker file h
 the replacement of the client ID leaves that one request valid.
 
 **Limits.** A write at the largest margin is superseded again if the epoch rises by over 65,536 in one round trip. That takes as many failures, or that of a write which was itself refused seven times.
-On a file system that refuses `flock`, a command cannot tell a pending write from that of a killed process, and [supersedes both](../test/known-issues/commands-without-flock-starve-a-write). Sparing both would let a killed command's write undo a later one, which is worse than a reported failure.
+On a file system that refuses `flock`, a command cannot tell a pending write from that of a killed process, and supersedes both. Sparing both would let a killed command's write undo a later one, which is worse than a reported failure.
 
 **Tests.** `TestFailingCommandsStarveNoBan` on real processes, `TestRepeatedWriteOutlastsFailuresUntilItIsAbandoned`, and "repeats a write with a margin" in `web/test/unit/services.test.ts`.

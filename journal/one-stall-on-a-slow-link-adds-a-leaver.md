@@ -1,5 +1,7 @@
 # One stall on a slow link adds a member that has left
 
+The SDKs' part is superseded by [holding only additions](held-additions.md).
+
 **Found by** a model tester, on real processes, with both SDKs. It is a regression of 1885cc0: d57b2b7 passes.
 
 **How it showed.** One stall raised a downlink's delay from 4.2 s to 6.2 s. The device added a member 5.8 s after its acknowledged leave (P3). From 3.8 s, it did not.
@@ -19,7 +21,7 @@ throughout the frame's transit it delivered only stale frames, and was never sil
 | No exception, and only the additions wait | That device would never show a joiner, or exchange keys with it (P3, P5). |
 | One limit of 5 s | It leaves nothing for a leave's transit from another server. |
 
-**Open.** [Under a standing delay of over 5 s](../test/known-issues/standing-delay-adds-a-leaver), a member that stays and one that left 5 s ago have caused the same frames so far. A device must add both or neither.
+**Open.** Under a standing delay of over 5 s, a member that stays and one that left 5 s ago have caused the same frames so far. A device must add both or neither.
 
 **Tests.** `TestRandomStallsAddNoMemberThatHasLeft`, `TestRandomStandingDelayBuffersNoFrame` and `web/test/unit/late-frames-property.test.ts`. The case "standing delay" of
 `TestOnlyAStandingDelayLetsALateFrameAddAMember` had the input of a second stall, and now has the answer to a keep-alive between its two frames.

@@ -1,5 +1,7 @@
 # After a reload, a page's abandoned request undid a later lock
 
+Superseded by [listing pending writes](pending-writes.md).
+
 **Found by** a model tester, with Chromium and a real server, in 3 of 3 runs.
 
 **How it showed.** A moderator's "Make public" got no answer in an outage of 14.5 s. The moderator reloaded the page and locked the room. The kernel's retransmission then delivered the first request, and an uninvited user joined.

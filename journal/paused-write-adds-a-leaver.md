@@ -1,5 +1,7 @@
 # After a server's pause, devices and streams added members that had left
 
+The SDKs' part is superseded by [holding only additions](held-additions.md).
+
 **Found by** a model developer, on real servers at 8b06ebb, in one of two runs with five pauses of 14 s each.
 
 **How it showed.** 0.3 s after its server resumed, each of two devices added a member of another server that had left 13 s earlier (P3).
@@ -20,10 +22,10 @@ The first is the likely cause of the report, which had suspected the third. No v
 **Cost.** If a peer with a round trip of over 250 ms is lost during a pause, the server is unready for up to 6 s instead of 2 s.
 
 **Not covered.** No server can recall bytes that a pause holds inside a write. A stream's reader must time out after 3 s, as both SDKs do, and an SDK of release 0.2 applies a late frame.
-That is [a known issue](../test/known-issues/paused-write-reaches-an-old-client).
+That is a known issue.
 
 **Tests.** `internal/edge/stale_test.go`, `TestFrameIsStampedWithItsCreationTime` and `TestPausedServerAwaitsTheLeavesOfADistantPeer`.
-`TestUnconfirmedFrameReleasesNoLateAddition` stays as [a known issue](../test/known-issues/old-server-releases-a-late-addition), since a server of release 0.2 still sends its sequence of frames.
+`TestUnconfirmedFrameReleasesNoLateAddition` stays as a known issue, since a server of release 0.2 still sends its sequence of frames.
 
 ## Two further gaps
 

@@ -1,5 +1,7 @@
 # The Go SDK aborts a slow upload behind nginx
 
+Fixed since: see [the faults of both SDKs](sdk-faults.md).
+
 **Found by** a model acting as tester, with a real server, `deploy/nginx.conf` and a rate limit. It is a gap in [an earlier fix](probe-aborts-a-slow-upload.md), and is still open.
 
 **How it showed.** `PublishDirectory` failed after 8 s in 10 of 10 runs, with 500 KiB at 256 kbit/s or 100 KiB at 64 kbit/s. Over HTTP/1.1 all 9 runs passed.
@@ -10,4 +12,4 @@ That nginx sends them too rarely is inferred, without a packet capture. The test
 
 **No fix was tried,** for lack of time. Disabling the pings would keep a dead connection in use. A separate transport for large requests, without pings, would leave those to the probes, whose timeout grows with the size.
 
-**Test.** [An expected failure](../test/known-issues/ping-aborts-an-upload-behind-nginx).
+**Test.** An expected failure.

@@ -45,6 +45,11 @@ export function decodeInteger(bytes: Uint8Array): bigint {
   return bytes.reduce((value, byte) => (value << 8n) | BigInt(byte), 0n);
 }
 
+/** Unlike `slice`, it also copies a Buffer of Node. */
+export function copyBytes(bytes: Uint8Array): Bytes {
+  return new Uint8Array(bytes);
+}
+
 /** Returns a copy of the parts in one new array. */
 export function concatBytes(...parts: Uint8Array[]): Bytes {
   const result = new Uint8Array(parts.reduce((size, part) => size + part.length, 0));

@@ -1,9 +1,11 @@
-import type { Bytes } from "./bytes.js";
+import { clone } from "@bufbuild/protobuf";
+import { bindMethods } from "./bind.js";
+import { type Bytes, copyBytes } from "./bytes.js";
 import { millisecond } from "./clock.js";
 import { FrameError } from "./errors.js";
 import { Emitter } from "./events.js";
 import { type ExportedKey, type ExportedSenderKey, exportKey, reservedCounterCount } from "./exported-key.js";
-import type { Receipt } from "./generated/rollcall/v1/common_pb.js";
+import { type Receipt, ReceiptSchema } from "./generated/rollcall/v1/common_pb.js";
 import type { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import { computeSafetyCode, type MembershipId } from "./identity.js";
 import { getTrack } from "./keyring/media-key.js";
@@ -17,6 +19,7 @@ import { decodeHeader } from "./sframe.js";
 const maxApplicationDataSize = 256;
 /** Frames that lack their keys within this time share one key request. */
 const keyRequestDelay = 20 * millisecond;
+const lateFramesMessage = "the server's frames arrive too late to show that a new member is still in the call";
 
 export interface EntryOptions {
   /** Lets the device encrypt. A listener distributes no keys, so it costs the call far less. */
@@ -63,18 +66,18 @@ export interface CallEvents {
 /** A device's participation in one call, across reconnections and rejoins. Get one from a Client. */
 export class Call {
   readonly #events = new Emitter<CallEvents>();
+  readonly #device: Device;
   readonly #session: Session;
   readonly #history = new MemberHistory();
+  /** The last result of `getState`. */
+  #state: CallState | undefined;
   #publishedState: CallState | undefined;
   #publishedKey = "";
 
   /** @internal */
-  constructor(
-    private readonly device: Device,
-    roomId: string,
-    options: RejoinOptions,
-    lobby: Lobby | undefined,
-  ) {
+  constructor(device: Device, roomId: string, options: RejoinOptions, lobby: Lobby | undefined) {
+    bindMethods(this, Call.prototype);
+    this.#device = device;
     const entry = { isSender: false, applicationData: new Uint8Array(), ...copyEntryFields(options) };
     const listener: SessionListener = {
       handleChange: () => this.#publishChanges(),
@@ -84,7 +87,9 @@ export class Call {
         this.#publishChanges(membership);
       },
     };
-    const { previousPublicKey, rejoinContext } = options;
+    const [previousPublicKey, rejoinContext] = [options.previousPublicKey, options.rejoinContext].map(
+      (bytes) => bytes && copyBytes(bytes),
+    );
     const transport = lobby?.takeTransport();
     this.#session = new Session(device, roomId, entry, transport, listener, previousPublicKey, rejoinContext);
     lobby?.followJoin(this.waitJoined());
@@ -98,15 +103,24 @@ export class Call {
     return removeListener;
   }
 
+  /** Returns the same object until the state changes, as React's `useSyncExternalStore` requires. */
   getState(): CallState {
+    const [previous, state] = [this.#state, this.#computeState()];
+    const isSame =
+      previous?.phase === state.phase && previous.isMuted === state.isMuted && previous.reason === state.reason;
+    return isSame && previous.error?.message === state.error?.message ? previous : (this.#state = state);
+  }
+
+  #computeState(): CallState {
     const { stage, membership, transport, endReason: reason, error } = this.#session;
     if (stage !== "active")
       return { phase: stage, isMuted: false, reason, error: stage === "ended" ? error : undefined };
-    const failure = error ?? transport.failure;
+    const failure =
+      error ?? transport.failure ?? (membership?.hasHeldMembers ? new Error(lateFramesMessage) : undefined);
     if (!membership?.hasHadSnapshot)
       return { phase: "joining", isMuted: this.#session.isSender, reason, error: failure };
-    const isMuted = membership.ring.isSender && !membership.ring.sender.hasValidKey(this.device.clock.getTime());
-    const isResponsive = !transport.failure && membership.isAttached(transport.active);
+    const isMuted = membership.ring.isSender && !membership.ring.sender.hasValidKey(this.#device.clock.getTime());
+    const isResponsive = !transport.failure && membership.isAttached(transport.active) && !membership.hasHeldMembers;
     return {
       phase: isResponsive ? "joined" : "reconnecting",
       isMuted,
@@ -145,12 +159,12 @@ export class Call {
     if (!membership) throw new Error("the device is not in the call");
     const fetch = membership.roster.fetchIdentityKey(id);
     membership.requestIdentities();
-    return fetch.wait(signal);
+    return copyBytes(await fetch.wait(signal));
   }
 
-  /** Resolves once the server has acknowledged the present membership. */
-  waitJoined(signal?: AbortSignal): Promise<Receipt> {
-    return this.#session.joined.wait(signal);
+  /** Resolves once the server has acknowledged the present membership, and the roster is complete. */
+  async waitJoined(signal?: AbortSignal): Promise<Receipt> {
+    return clone(ReceiptSchema, await this.#session.joined.wait(signal));
   }
 
   /**
@@ -158,15 +172,16 @@ export class Call {
    * A listener becomes a sender once the members have its key, or after 5 s.
    */
   async update(options: EntryOptions, signal?: AbortSignal): Promise<Receipt> {
-    return this.#session.update(copyEntryFields(options)).wait(signal);
+    return clone(ReceiptSchema, await this.#session.update(copyEntryFields(options)).wait(signal));
   }
 
   /**
    * Stops encrypting at once, hangs up, and ends the call. It retries for up to 20 s. There is no
    * receipt if the device had no membership. The received keys go on decrypting until `close`.
    */
-  leave(signal?: AbortSignal): Promise<Receipt | undefined> {
-    return this.#session.leave().wait(signal);
+  async leave(signal?: AbortSignal): Promise<Receipt | undefined> {
+    const receipt = await this.#session.leave().wait(signal);
+    return receipt && clone(ReceiptSchema, receipt);
   }
 
   /** Drops the connection and the keys. Unless `leave` came first, the membership ends with its lease. */
@@ -180,7 +195,7 @@ export class Call {
    */
   async encrypt(plaintext: Bytes, track = 0): Promise<Frame> {
     const membership = this.#getSendingMembership();
-    const data = await membership.ring.encrypt(plaintext, track);
+    const data = await membership.ring.encrypt(copyBytes(plaintext), track);
     if (membership !== this.#getSendingMembership()) throw new FrameError("muted");
     return { sender: membership.id, data };
   }
@@ -189,6 +204,7 @@ export class Call {
   async decrypt({ sender, data }: Frame): Promise<Bytes> {
     const { membership } = this.#session;
     if (!membership) throw new FrameError("unknown-sender");
+    data = copyBytes(data);
     try {
       const plaintext = await membership.ring.receiver.decrypt(sender, data);
       if (!this.#history.claimTrack(sender, getTrack(decodeHeader(data).counter), "call"))
@@ -205,14 +221,14 @@ export class Call {
    */
   async exportSenderKey(track = 0): Promise<ExportedSenderKey> {
     const membership = this.#getSendingMembership();
-    const now = this.device.clock.getTime();
+    const now = this.#device.clock.getTime();
     const { generation, firstCounter } = membership.ring.sender.reserveCounters(now, track, reservedCounterCount);
     return { ...(await exportKey(membership.id, generation.key, generation.validUntil - now)), firstCounter };
   }
 
   /** Returns the keys that the device holds of one sender, or of all. */
   exportReceiverKeys(sender?: MembershipId): Promise<ExportedKey[]> {
-    const now = this.device.clock.getTime();
+    const now = this.#device.clock.getTime();
     const peers = this.#session.membership?.ring.receiver.listSenders(sender) ?? [];
     return Promise.all(
       peers.flatMap(({ id, keys, keptUntil }) =>
@@ -228,7 +244,7 @@ export class Call {
   leaveForRejoin(): Bytes | undefined {
     const rejoinKey = this.#session.getRejoinKey();
     this.#session.leave(rejoinKey !== undefined);
-    return rejoinKey;
+    return rejoinKey && copyBytes(rejoinKey);
   }
 
   /**
@@ -236,7 +252,15 @@ export class Call {
    * @internal
    */
   getRejoinContext(): Uint8Array {
-    return this.#session.rejoinContext;
+    return copyBytes(this.#session.rejoinContext);
+  }
+
+  /**
+   * Returns the call itself, also if it is called on a Proxy.
+   * @internal
+   */
+  getTarget(): this {
+    return this;
   }
 
   /** @internal */
@@ -277,11 +301,8 @@ export class Call {
     if (changes.length > 0) this.#events.emit("roster", changes);
 
     const state = this.getState();
-    const previous = this.#publishedState;
+    if (state !== this.#publishedState) this.#events.emit("state", state);
     this.#publishedState = state;
-    const isSame =
-      previous?.phase === state.phase && previous.isMuted === state.isMuted && previous.reason === state.reason;
-    if (!isSame || previous.error?.message !== state.error?.message) this.#events.emit("state", state);
 
     const membership = this.#getActiveMembership();
     const current = membership?.canSend ? membership.ring.sender.current : undefined;
@@ -298,6 +319,6 @@ function copyEntryFields({ isSender, applicationData }: EntryOptions): Partial<E
   }
   return {
     ...(isSender !== undefined && { isSender }),
-    ...(applicationData && { applicationData: Uint8Array.from(applicationData) }),
+    ...(applicationData && { applicationData: copyBytes(applicationData) }),
   };
 }

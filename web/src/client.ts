@@ -1,3 +1,4 @@
+import { bindMethods } from "./bind.js";
 import { type Bytes, encodeText } from "./bytes.js";
 import { Call, type EntryOptions } from "./call.js";
 import { type Clock, SystemClock } from "./clock.js";
@@ -34,6 +35,7 @@ export class Client {
 
   /** Validates `options`. It does no I/O. */
   constructor(options: ClientOptions) {
+    bindMethods(this, Client.prototype);
     const serverUrls = new ServerUrls(options.serverUrl, options.fallbackUrls);
     const deviceIdSize = encodeText(options.deviceId).length;
     if (deviceIdSize === 0 || deviceIdSize > maxDeviceIdSize) {
@@ -42,7 +44,9 @@ export class Client {
     if (!options.WebSocket && typeof WebSocket === "undefined") {
       throw new TypeError('this runtime has no WebSocket: set the option WebSocket to the class of the "ws" package');
     }
-    let identityKey = options.identityKey && Promise.resolve(options.identityKey);
+    let identityKey =
+      options.identityKey &&
+      Promise.resolve({ publicKey: options.identityKey.publicKey, privateKey: options.identityKey.privateKey });
     this.#device = {
       serverUrls,
       token: options.token,

@@ -1,3 +1,5 @@
+import { bindMethods } from "./bind.js";
+
 /** The device's view of time. Instants and durations are integer microseconds. */
 export interface Clock {
   /** Returns a positive, monotonic time that never runs slow: it counts frozen and suspended time. */
@@ -27,6 +29,10 @@ const maxRoundingSwingMs = 250;
 export class SystemClock implements Clock {
   #wallOffsetMs = Date.now() - performance.now();
   #suspendedMs = 0;
+
+  constructor() {
+    bindMethods(this, SystemClock.prototype);
+  }
 
   getTime(): number {
     const activeMs = performance.now();

@@ -10,7 +10,6 @@ import {
   type ServerFrame,
   ServerFrameSchema,
 } from "./generated/rollcall/v1/device_pb.js";
-import { LateFrameBuffer } from "./late-frames.js";
 
 const subprotocol = "rollcall.v1.proto";
 const maxServerFrameSize = 32 << 20;
@@ -49,11 +48,9 @@ export interface ConnectionListener {
 export class Connection {
   isClosed = false;
   /** Set by the owner, as it processes this connection's frames. */
-  hasWelcome = false;
   hasSnapshot = false;
   hasFragments = false;
   keyRecordCount = 0;
-  readonly lateFrames = new LateFrameBuffer(maxServerFrameSize);
   readonly #socket: Socket;
   readonly #dating: Dating;
   readonly #replyHandlers = new Map<number, (reply: Reply) => void>();
@@ -66,20 +63,27 @@ export class Connection {
   /** The count of installed key records, if the server has yet to be told. */
   #unreportedKeyCount: number | undefined;
 
+  /** `url` can have the resume mark, so errors name `nodeUrl` instead. */
   constructor(
     socketConstructor: SocketConstructor,
     url: string,
+    nodeUrl: string,
     clock: Clock,
     private readonly listener: ConnectionListener,
   ) {
     this.#dating = new Dating(clock);
-    this.#socket = new socketConstructor(url, subprotocol);
+    try {
+      this.#socket = new socketConstructor(url, subprotocol);
+    } catch (error) {
+      // The message of `error` can contain `url`.
+      throw new Error(`the WebSocket constructor refused ${nodeUrl} with a ${convertToError(error).name}`);
+    }
     this.#socket.binaryType = "arraybuffer";
     this.#socket.addEventListener("open", () => listener.handleOpen(this));
     this.#socket.addEventListener("message", ({ data }) => this.#readFrame(data));
     // Browsers do not tell scripts why a WebSocket failed.
-    this.#socket.addEventListener("error", () => this.fail(new Error(`the connection to ${url} failed`)));
-    this.#socket.addEventListener("close", () => this.fail(new Error(`the connection to ${url} closed`)));
+    this.#socket.addEventListener("error", () => this.fail(new Error(`the connection to ${nodeUrl} failed`)));
+    this.#socket.addEventListener("close", () => this.fail(new Error(`the connection to ${nodeUrl} closed`)));
   }
 
   /** Writes a message at once, together with those that are queued. */

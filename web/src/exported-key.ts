@@ -1,6 +1,7 @@
 // Keys for code that encrypts frames outside the SDK, such as a WebRTC encoded transform in a worker.
 
-import { type Bytes, concatBytes, emptyBytes } from "./bytes.js";
+import { bindMethods } from "./bind.js";
+import { type Bytes, concatBytes, copyBytes, emptyBytes } from "./bytes.js";
 import { millisecond } from "./clock.js";
 import { FrameError } from "./errors.js";
 import { encodeMembershipId, type MembershipId } from "./identity.js";
@@ -53,13 +54,12 @@ function createValidityCheck({ validUntilMs, validForMs }: ExportedKey): () => b
 
 /** Encrypts one track until its key's validity ends. Pass each export to at most one FrameEncryptor, once. */
 export class FrameEncryptor {
-  #exported: ExportedSenderKey;
   #current: ReturnType<typeof importSenderKey>;
   #counter: bigint;
   #counterLimit: bigint;
 
   constructor(key: ExportedSenderKey) {
-    this.#exported = key;
+    bindMethods(this, FrameEncryptor.prototype);
     this.#current = importSenderKey(key);
     this.#counter = key.firstCounter;
     this.#counterLimit = key.firstCounter + reservedCounterCount;
@@ -70,13 +70,12 @@ export class FrameEncryptor {
    * generation.
    */
   updateKey(key: ExportedSenderKey): void {
-    const { sender, index, firstCounter } = this.#exported;
+    const { sender, index, firstCounter } = this.#current.exported;
     if (getTrack(key.firstCounter) !== getTrack(firstCounter)) {
       throw new RangeError(`the key is for track ${getTrack(key.firstCounter)}, expected ${getTrack(firstCounter)}`);
     }
     const generationDifference = key.sender === sender ? getGeneration(key.index) - getGeneration(index) : 1;
     if (generationDifference < 0 || (generationDifference === 0 && key.firstCounter <= firstCounter)) return;
-    this.#exported = key;
     this.#current = importSenderKey(key);
     if (generationDifference > 0 || this.#counterLimit - this.#counter < reservedCounterCount / 2n) {
       this.#counter = key.firstCounter;
@@ -89,6 +88,7 @@ export class FrameEncryptor {
    * it does not contain.
    */
   async encrypt(plaintext: Bytes, additionalData: Uint8Array = emptyBytes): Promise<Bytes> {
+    [plaintext, additionalData] = [copyBytes(plaintext), copyBytes(additionalData)];
     const used = this.#current;
     const counter = this.#counter++;
     if (counter >= this.#counterLimit) throw new FrameError("muted");
@@ -104,7 +104,8 @@ export class FrameEncryptor {
 
 function importSenderKey(key: ExportedSenderKey) {
   return {
-    key: new MediaKey(key.index, Promise.resolve(key.secret)),
+    exported: { sender: key.sender, index: key.index, firstCounter: key.firstCounter },
+    key: new MediaKey(key.index, Promise.resolve(copyBytes(key.secret))),
     sender: encodeMembershipId(key.sender),
     isValid: createValidityCheck(key),
   };
@@ -118,7 +119,8 @@ export class FrameDecryptor {
 
   /** Decryptors of one generation that get the same `windows`, an initially empty Map, accept each frame once in total. */
   constructor(key: ExportedKey, windows?: WindowsByTrack) {
-    this.#generation = new ReceivedGeneration(new MediaKey(key.index, Promise.resolve(key.secret)), windows);
+    bindMethods(this, FrameDecryptor.prototype);
+    this.#generation = new ReceivedGeneration(new MediaKey(key.index, Promise.resolve(copyBytes(key.secret))), windows);
     this.#metadata = encodeMembershipId(key.sender);
     this.#isValid = createValidityCheck(key);
   }
@@ -131,6 +133,6 @@ export class FrameDecryptor {
   async decrypt(data: Bytes, additionalData: Uint8Array = emptyBytes): Promise<Bytes> {
     if (!this.#isValid()) throw new FrameError("missing-key");
     const metadata = concatBytes(this.#metadata, additionalData);
-    return this.#generation.decrypt(performance.now() * millisecond, decodeHeader(data), metadata, data);
+    return this.#generation.decrypt(performance.now() * millisecond, decodeHeader(data), metadata, copyBytes(data));
   }
 }

@@ -1,9 +1,10 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import { type Bytes, concatBytes } from "./bytes.js";
+import { type Bytes, concatBytes, emptyBytes } from "./bytes.js";
 import { EnvelopeScanner } from "./envelope-scanner.js";
 import { Deferred } from "./events.js";
+import { type AbandonedWrite, listAbandonedWrites, markPending } from "./pending-writes.js";
 import type { ServerUrls } from "./server-urls.js";
-import { beginWrite, type Write } from "./write-epoch.js";
+import { beginWrite, isWrite } from "./write-epoch.js";
 
 /** The base of each request's URL, which `createFailoverFetch` replaces. */
 export const placeholderUrl = "https://server.invalid";
@@ -20,8 +21,10 @@ const minUploadRate = 4 << 10;
 const maxUploadDurationMs = 60_000;
 /** Three of the server's keep-alive intervals. */
 const watchTimeoutMs = 3_000;
-/** A server of an earlier release lacks this header, and its idle stream is silent. */
-const keepAliveHeader = "Rollcall-Keep-Alive-Ms";
+const staleHeader = "Rollcall-Stale-Epoch";
+/** Writes that change nothing if their request is empty, but whose epoch the server records. */
+const roomFencePath = "/rollcall.v1.RoomService/SetRoomName";
+const adminFencePath = "/rollcall.v1.AdminService/SetAccess";
 const unavailableStatuses = [502, 503, 504];
 /** These precede the server's check for duplicates. If a browser has resent the request, its first copy may still arrive. */
 const earlyRefusalStatuses = [401, 408, 429];
@@ -31,60 +34,92 @@ const earlyRefusalStatuses = [401, 408, 429];
  * say whether a failed request was sent, so only the next one goes to another URL.
  */
 export function createFailoverFetch(urls: ServerUrls): typeof fetch {
-  const sendRequest = async (
-    input: RequestInfo | URL,
-    init: RequestInit,
-    hasReplacedId: boolean,
-    superseded?: Write,
-  ): Promise<Response> => {
-    const serverUrl = urls.getFirst();
+  return (input, init = {}) => {
     const { pathname } = new URL(input instanceof Request ? input.url : input);
-    const avoidUrl = () => urls.avoid(serverUrl);
-    const timeoutMs = urls.count > 1 ? responseFailoverTimeoutMs : responseTimeoutMs;
-    let detectSilence: SilenceDetector | undefined;
-    if (pathname.endsWith("/WatchRosters")) {
-      // The status is 200 even if the body has only an error. Connect aborts `init.signal` at any end of the call.
-      init.signal?.addEventListener("abort", avoidUrl, { once: true });
-      detectSilence = createWatchDetector(timeoutMs);
-    } else if (!new Headers(init.headers).has("Connect-Timeout-Ms")) {
-      detectSilence = createProbingDetector(serverUrl, timeoutMs + getUploadDurationMs(init));
-    }
-    const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
-    const write = new Headers(init.headers).has("Rollcall-Write-Epoch")
-      ? undefined
-      : beginWrite(urls.primaryUrl, pathname, superseded);
-    const url = serverUrl + pathname + (write?.query ?? "");
+    const statesEpoch = new Headers(init.headers).has("Rollcall-Write-Epoch");
+    return statesEpoch || !isWrite(pathname) ? sendRequest(urls, pathname, init) : sendWrite(urls, pathname, init);
+  };
+}
+
+const isResultUnknown = ({ status }: Response): boolean => status >= 500 || earlyRefusalStatuses.includes(status);
+
+async function sendWrite(urls: ServerUrls, pathname: string, init: RequestInit): Promise<Response> {
+  const abandoned = await listAbandonedWrites(urls.primaryUrl);
+  const refusal = await supersedeWrites(urls, abandoned, init, pathname.includes(".AdminService/"));
+  if (refusal) return refusal;
+  let hasReplacedId = false;
+  for (let write = beginWrite(urls.primaryUrl); ; write = beginWrite(urls.primaryUrl, write)) {
+    const markEnded = await markPending(write.listed);
+    let isAbandoned = true;
     try {
-      const response = await fetchUntilSilent(url, init, avoidUrl, detectSilence);
-      if (write && response.headers.has("Rollcall-Stale-Epoch")) {
+      const response = await sendRequest(urls, pathname + write.query, init);
+      if (response.headers.has(staleHeader)) {
         const isReplaced = write.handleStaleEpoch();
         // One replacement suffices, because only the server has seen the new ID.
         if (!isReplaced || !hasReplacedId) {
-          await response.body?.cancel();
-          return await sendRequest(input, init, hasReplacedId || isReplaced, write);
+          hasReplacedId ||= isReplaced;
+          isAbandoned = false;
+          continue;
         }
       }
-      if (response.status >= 500 || earlyRefusalStatuses.includes(response.status)) write?.abandon();
-      if (unavailableStatuses.includes(response.status)) avoidUrl();
-      clearTimeout(failoverTimer);
-      // A failure in the body of a unary response counts as one before its headers.
-      return isStream(response) || !response.body ? response : new Response(await readBody(response.body), response);
-    } catch (error) {
-      write?.abandon();
-      avoidUrl();
-      throw error;
+      isAbandoned = isResultUnknown(response);
+      return response;
     } finally {
-      clearTimeout(failoverTimer);
+      if (isAbandoned) write.abandon();
+      markEnded(isAbandoned);
     }
-  };
-  return (input, init = {}) => sendRequest(input, init, false);
+  }
+}
+
+/** Makes the server refuse `writes` from now on, with the token in `init`. Returns the response that failed to, if any. */
+export async function supersedeWrites(
+  urls: ServerUrls,
+  writes: readonly AbandonedWrite[],
+  init: RequestInit,
+  isAdmin = false,
+): Promise<Response | undefined> {
+  for (const { clientId, epoch, markSuperseded } of writes) {
+    const path = `${isAdmin ? adminFencePath : roomFencePath}?client=${clientId}&epoch=${epoch}`;
+    const response = await sendRequest(urls, path, { ...init, method: "POST", redirect: "error", body: emptyBytes });
+    if (isResultUnknown(response) && !response.headers.has(staleHeader)) return response;
+    markSuperseded();
+  }
+  return undefined;
+}
+
+/** `path` includes the query. */
+async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): Promise<Response> {
+  const serverUrl = urls.getFirst();
+  const avoidUrl = () => urls.avoid(serverUrl);
+  const timeoutMs = urls.count > 1 ? responseFailoverTimeoutMs : responseTimeoutMs;
+  let detectSilence: SilenceDetector | undefined;
+  if (path.endsWith("/WatchRosters")) {
+    // The status is 200 even if the body has only an error. Connect aborts `init.signal` at any end of the call.
+    init.signal?.addEventListener("abort", avoidUrl, { once: true });
+    detectSilence = createWatchDetector(timeoutMs);
+  } else if (!new Headers(init.headers).has("Connect-Timeout-Ms")) {
+    detectSilence = createProbingDetector(serverUrl, timeoutMs + getUploadDurationMs(init));
+  }
+  const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
+  try {
+    const response = await fetchUntilSilent(serverUrl + path, init, avoidUrl, detectSilence);
+    if (unavailableStatuses.includes(response.status) && !response.headers.has(staleHeader)) avoidUrl();
+    clearTimeout(failoverTimer);
+    // A failure in the body of a unary response counts as one before its headers.
+    return isStream(response) || !response.body ? response : new Response(await readBody(response.body), response);
+  } catch (error) {
+    avoidUrl();
+    throw error;
+  } finally {
+    clearTimeout(failoverTimer);
+  }
 }
 
 /**
  * Calls `onSilence` if the server is silent for too long, until the returned function is called. `response` is
  * undefined during the wait for the headers.
  */
-type SilenceDetector = (onSilence: (message: string) => void, response?: Response) => (() => void) | undefined;
+type SilenceDetector = (onSilence: (message: string) => void, response?: Response) => () => void;
 
 /**
  * Measures `timeoutMs` in two consecutive halves, and returns a function that stops it. A pause of this process consumes
@@ -99,9 +134,8 @@ function startSilenceTimer(timeoutMs: number, onTimeout: () => void): () => void
 
 function createWatchDetector(startTimeoutMs: number): SilenceDetector {
   return (onSilence, response) => {
-    if (response && !response.headers.has(keepAliveHeader)) return undefined;
     const timeoutMs = response ? watchTimeoutMs : startTimeoutMs;
-    const message = `the server has sent nothing on the WatchRosters stream for ${timeoutMs} ms`;
+    const message = `the server has sent nothing on the WatchRosters stream for ${timeoutMs} ms, not even the keep-alive of release 0.3 and later`;
     return startSilenceTimer(timeoutMs, () => onSilence(message));
   };
 }

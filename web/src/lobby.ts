@@ -1,3 +1,4 @@
+import { bindMethods } from "./bind.js";
 import { millisecond } from "./clock.js";
 import { convertToError, ServerError } from "./errors.js";
 import { Deferred } from "./events.js";
@@ -9,10 +10,13 @@ import { Transport } from "./transport.js";
 export class Lobby {
   /** Undefined once the lobby has ended, or a join has taken it. */
   #transport: Transport | undefined;
+  readonly #device: Device;
   readonly #connected = new Deferred<string>();
 
   /** @internal */
-  constructor(private readonly device: Device) {
+  constructor(device: Device) {
+    bindMethods(this, Lobby.prototype);
+    this.#device = device;
     this.#transport = new Transport(device, {
       needsRoster: false,
       handleConnection: () => undefined,
@@ -51,17 +55,17 @@ export class Lobby {
    * @internal
    */
   followJoin(joined: Promise<unknown>): void {
-    joined.then(() => this.#connected.resolve(this.device.userId), this.#connected.reject);
+    joined.then(() => this.#connected.resolve(this.#device.userId), this.#connected.reject);
   }
 
   #handleFrame({ messages }: ServerFrame): void {
     try {
       for (const { body } of messages) {
         if (body.case === "welcome") {
-          applyWelcome(this.device, body.value);
+          applyWelcome(this.#device, body.value);
           this.#connected.resolve(body.value.userId);
         } else if (body.case === "nodeList") {
-          this.device.serverUrls.setNodeUrls(body.value.nodeUrls);
+          this.#device.serverUrls.setNodeUrls(body.value.nodeUrls);
         } else if (body.case === "error") {
           const refusal = new ServerError(body.value);
           if (!refusal.isRetryable) throw refusal;

@@ -11,6 +11,7 @@ import { encryptBundle, KeyRing, type RosterUpdate } from "./keyring/key-ring.js
 import { smallCallSize } from "./keyring/policy.js";
 import { firstKeyTimeout } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
+import { HeldMembers, maxFrameAge } from "./late-frames.js";
 import { type FindPin, Roster, type RosterRecord } from "./roster.js";
 
 const identityRetryInterval = 2 * second;
@@ -37,8 +38,8 @@ export interface MembershipOptions {
   readonly sendKeepAlive: () => void;
   /** Runs after each poll, when the roster or the own key may have changed. */
   readonly onChange: () => void;
-  /** Runs when a pin has blocked or unblocked a member, which changes the keys that can be exported. */
-  readonly onPinChange: (id: MembershipId) => void;
+  /** Runs when a key of the member `id` has arrived, or a pin has blocked or unblocked it. */
+  readonly onKeyChange: (id: MembershipId) => void;
   readonly onError: (error: unknown) => void;
 }
 
@@ -73,6 +74,9 @@ export class Membership {
    */
   #leaseStartedAt = 0;
   #isStopped = false;
+  readonly #held = new HeldMembers<IdentifiedMember>();
+  /** When `#held` last caused a keep-alive. */
+  #confirmationRequestedAt = 0;
   /** Whether the own roster entry was a listener at the last poll. */
   #isListener = false;
   /** Finite while a former listener waits for the delivery of its first key. */
@@ -115,6 +119,11 @@ export class Membership {
     return this.ring.isSender && !this.#isListener && this.#firstKeyDeadline === Infinity;
   }
 
+  /** Whether the roster lacks members because their frames were late. */
+  get hasHeldMembers(): boolean {
+    return this.#held.size > 0;
+  }
+
   isAttached(connection: Connection | undefined): boolean {
     return connection !== undefined && this.#attachment?.connection === connection;
   }
@@ -150,7 +159,9 @@ export class Membership {
     if (this.#isStopped) return;
     if (!ids.has(this.id)) throw new Error(`the server's snapshot lacks the own membership ${this.id}`);
     this.roster.retainMembers(ids);
-    this.ring.applySnapshot(this.#applyToRoster({ ...snapshot, removals: [] }, members, dates));
+    this.#held.clear();
+    const selected = this.#selectMembers(members, snapshot, dates);
+    this.ring.applySnapshot(this.#applyToRoster({ ...snapshot, removals: [] }, selected.members, dates));
     this.#attachment = { connection };
     this.hasHadSnapshot = true;
     this.rosterVersion = { replicaId: snapshot.version?.replicaId ?? 0n, counter: snapshot.version?.counter ?? 0n };
@@ -175,9 +186,18 @@ export class Membership {
   async applyDelta(delta: RosterDelta, dates: FrameDates): Promise<void> {
     const members = await this.#identifyMembers(delta.members);
     if (this.#isStopped) return;
-    this.ring.applyDelta(this.#applyToRoster(delta, members, dates));
+    for (const { handle } of delta.removals) this.#held.delete(handle);
+    const selected = this.#selectMembers(members, delta, dates);
+    this.ring.applyDelta(this.#applyToRoster(delta, selected.members, dates));
+    for (const record of selected.keys) void this.receiveKeys(record);
     this.rosterVersion.counter = delta.counter || this.rosterVersion.counter;
     this.requestIdentities();
+  }
+
+  /** Resolves once `records` are installed, or held with their senders. */
+  receiveKeys(records: Uint8Array): Promise<void> {
+    this.#held.holdKeys(records);
+    return this.ring.receiver.receiveKeys(records, ({ sender }) => this.options.onKeyChange(sender));
   }
 
   async applyIdentities({ identities }: IdentityList): Promise<void> {
@@ -219,7 +239,7 @@ export class Membership {
     const wasBlocked = record.isBlocked;
     const isBlocked = this.roster.checkPin(record);
     this.ring.setBlocked(record.handle, isBlocked);
-    if (isBlocked !== wasBlocked) this.options.onPinChange(record.member.id);
+    if (isBlocked !== wasBlocked) this.options.onKeyChange(record.member.id);
   }
 
   /** Asks for the identities that are needed and not yet requested, and repeats that until they have arrived. */
@@ -294,6 +314,27 @@ export class Membership {
       if (member.isSender) this.ring.prepareSender(id, member.publicKey);
       return Object.assign(member, { id });
     });
+  }
+
+  #selectMembers(
+    members: IdentifiedMember[],
+    { confirmations, removals = [] }: Pick<RosterDelta, "confirmations"> & Partial<Pick<RosterDelta, "removals">>,
+    dates: FrameDates,
+  ) {
+    const now = this.options.clock.getTime();
+    const removedHandles = new Set(removals.map(({ handle }) => handle));
+    const isInRoster = ({ id }: IdentifiedMember) => id === this.id || this.roster.keepsMember(id, removedHandles);
+    const selected = this.#held.selectMembers(members, confirmations, isInRoster, dates, now);
+    if (
+      this.hasHeldMembers &&
+      now - dates.writtenAt > maxFrameAge &&
+      dates.writtenAt >= this.#confirmationRequestedAt
+    ) {
+      this.#confirmationRequestedAt = now;
+      // Its answer has the confirmations for the held members.
+      this.options.sendKeepAlive();
+    }
+    return selected;
   }
 
   /** Applies a delta to the roster, and returns it in the ring's form. */

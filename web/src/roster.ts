@@ -10,6 +10,7 @@ export interface Member {
   readonly userId: string;
   readonly deviceId: string;
   readonly isSender: boolean;
+  /** Each read returns a new copy. */
   readonly applicationData: Bytes;
   /** The member contradicts a pinned identity. It gets no key, and its frames are refused. */
   readonly isRejected: boolean;
@@ -85,6 +86,12 @@ export class Roster {
     return this.#recordsById.get(id)?.member;
   }
 
+  /** Returns whether `id` is in the roster, and stays there after the removal of `removedHandles`. */
+  keepsMember(id: MembershipId, removedHandles: ReadonlySet<number>): boolean {
+    const record = this.#recordsById.get(id);
+    return record !== undefined && !removedHandles.has(record.handle);
+  }
+
   listRecords(): RosterRecord[] {
     return [...this.#recordsById.values()];
   }
@@ -114,7 +121,7 @@ export class Roster {
   setMember(id: MembershipId, { handle, userId, deviceId, isSender, applicationData }: MemberMessage): boolean {
     let record = this.#recordsById.get(id);
     const isRejected = record?.member.isRejected ?? false;
-    const member = { id, userId, deviceId, isSender, applicationData: applicationData.slice(), isRejected };
+    const member = createMember({ id, userId, deviceId, isSender, applicationData, isRejected });
     if (!record) {
       this.#recordsById.set(id, (record = { member, handle }));
       this.#changes.push({ kind: "added", member });
@@ -136,7 +143,7 @@ export class Roster {
     const isBlocked = pin !== undefined && !(identityKey && areBytesEqual(identityKey, pin));
     const isRejected = isBlocked && identityKey !== undefined;
     if (isBlocked && !isRejected) this.#unverifiedRecords.add(record);
-    if (isRejected !== member.isRejected) this.#updateMember(record, { ...member, isRejected });
+    if (isRejected !== member.isRejected) this.#updateMember(record, createMember({ ...member, isRejected }));
     return (record.isBlocked = isRejected || (isBlocked && !record.isPinDeferred));
   }
 
@@ -183,6 +190,19 @@ export class Roster {
   }
 }
 
+function createMember({
+  applicationData,
+  ...fields
+}: Omit<Member, "applicationData"> & Pick<MemberMessage, "applicationData">): Member {
+  const copy = applicationData.slice();
+  return {
+    ...fields,
+    get applicationData() {
+      return copy.slice();
+    },
+  };
+}
+
 /** Keeps the last `maxDepartureCount` IDs. */
 function trimDepartures(ids: Set<MembershipId> | Map<MembershipId, bigint>): void {
   const [oldestId] = ids.keys();
@@ -190,6 +210,6 @@ function trimDepartures(ids: Set<MembershipId> | Map<MembershipId, bigint>): voi
 }
 
 function settleIdentityFetch({ member, identityKey, identityFetch }: RosterRecord): void {
-  if (identityKey) identityFetch?.resolve(identityKey.slice());
+  if (identityKey) identityFetch?.resolve(identityKey);
   else identityFetch?.reject(new Error(`the identity signature of membership ${member.id} is invalid`));
 }

@@ -8,8 +8,8 @@ export class ServerUrls {
   readonly primaryUrl: string;
   readonly #configured: readonly string[];
   #urls: string[];
-  /** For each URL, what the node that last answered there has stated. */
-  readonly #nodes = new Map<string, { nodeUrl: string | undefined; hasCrossOriginHealthCheck: boolean }>();
+  /** For each URL, the own URL of the node that last answered there. */
+  readonly #nodeUrls = new Map<string, string | undefined>();
 
   constructor(serverUrl: string, fallbackUrls: readonly string[] = []) {
     this.primaryUrl = parseServerUrl(serverUrl);
@@ -26,17 +26,13 @@ export class ServerUrls {
     return [...this.#urls].sort((left, right) => history.indexOf(left) - history.indexOf(right))[0] ?? "";
   }
 
-  recordWelcome(url: string, { ownNodeUrl, hasCrossOriginHealthCheck }: Welcome): void {
-    this.#nodes.set(url, { nodeUrl: normalizeUrl(ownNodeUrl), hasCrossOriginHealthCheck });
-  }
-
-  hasCrossOriginHealthCheck(url: string): boolean {
-    return this.#nodes.get(url)?.hasCrossOriginHealthCheck ?? false;
+  recordWelcome(url: string, { ownNodeUrl }: Welcome): void {
+    this.#nodeUrls.set(url, normalizeUrl(ownNodeUrl));
   }
 
   /** Returns the other URLs that are known to reach the same node as `url`. */
   listAliases(url: string): string[] {
-    const getNodeUrl = (listed: string) => this.#nodes.get(listed)?.nodeUrl ?? listed;
+    const getNodeUrl = (listed: string) => this.#nodeUrls.get(listed) ?? listed;
     return this.#urls.filter((other) => other !== url && getNodeUrl(other) === getNodeUrl(url));
   }
 
@@ -63,7 +59,8 @@ export class ServerUrls {
 function parseServerUrl(serverUrl: string): string {
   const url = normalizeUrl(serverUrl);
   if (url) return url;
-  throw new TypeError(`serverUrl is ${JSON.stringify(serverUrl)}, expected https, or http with a loopback host`);
+  const redacted = serverUrl.replace(/^([^:/]*:\/\/)?(?:[^?#]*@)?([^?#]*).*/s, "$1$2");
+  throw new TypeError(`serverUrl is ${JSON.stringify(redacted)}, expected https, or http with a loopback host`);
 }
 
 function normalizeUrl(text: string): string | undefined {

@@ -1,4 +1,12 @@
-import { type Client, createClient, type Interceptor } from "@connectrpc/connect";
+import {
+  create,
+  type DescMessage,
+  type DescService,
+  fromBinary,
+  type MessageInitShape,
+  toBinary,
+} from "@bufbuild/protobuf";
+import { type CallOptions, type Client, createClient, type Interceptor, type Transport } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { createFailoverFetch, placeholderUrl } from "./failover-fetch.js";
 import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
@@ -24,8 +32,9 @@ export interface Services {
 }
 
 export function createServices(options: ServerOptions): Services {
+  const { token } = options;
   const addToken: Interceptor = (next) => async (request) => {
-    request.header.set("Authorization", `Bearer ${await getToken(options)}`);
+    request.header.set("Authorization", await getAuthorization({ token }));
     return next(request);
   };
   const urls = new ServerUrls(options.serverUrl, options.fallbackUrls);
@@ -35,9 +44,34 @@ export function createServices(options: ServerOptions): Services {
     interceptors: [addToken],
     fetch: createFailoverFetch(urls),
   });
-  return { rooms: createClient(RoomService, transport), admin: createClient(AdminService, transport) };
+  return { rooms: createCopyingClient(RoomService, transport), admin: createCopyingClient(AdminService, transport) };
+}
+
+/** Connect reads a request only after the token has arrived, so each method of the result passes it a copy. */
+function createCopyingClient<Service extends DescService>(service: Service, transport: Transport): Client<Service> {
+  const client = createClient(service, transport);
+  const methods = client as Record<string, (request: MessageInitShape<DescMessage>, options?: CallOptions) => unknown>;
+  for (const { localName, input } of service.methods) {
+    const send = methods[localName];
+    methods[localName] = (request, options) => {
+      try {
+        request = fromBinary(input, toBinary(input, create(input, request)));
+      } catch {
+        // Connect reports an invalid request as the result of the call.
+      }
+      return send?.(request, options);
+    };
+  }
+  return client;
 }
 
 export async function getToken({ token }: Pick<ServerOptions, "token">): Promise<string> {
   return typeof token === "string" ? token : token();
+}
+
+export async function getAuthorization(options: Pick<ServerOptions, "token">): Promise<string> {
+  const value = `Bearer ${await getToken(options)}`.trimEnd();
+  // The error of a Headers object would quote the token.
+  if (/[^ -~]/.test(value)) throw new TypeError("the token has a character that is not printable ASCII");
+  return value;
 }

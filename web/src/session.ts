@@ -5,15 +5,18 @@ import { type Connection, getPace, type MessageBody } from "./connection.js";
 import type { FrameDates } from "./dating.js";
 import { convertToError, RemovedError, ServerError } from "./errors.js";
 import { Deferred } from "./events.js";
+import { supersedeWrites } from "./failover-fetch.js";
 import { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
 import type { MembershipEnded, ServerFrame, ServerMessage, Welcome } from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import type { MembershipId } from "./identity.js";
 import { keyRecordSize } from "./keyring/receiver.js";
 import { encodeAge, Membership } from "./membership.js";
+import type { AbandonedWrite } from "./pending-writes.js";
 import type { FindPin, Member } from "./roster.js";
+import { getAuthorization } from "./services.js";
 import { Transport, type TransportListener, type TransportOptions } from "./transport.js";
-import { getJoinEpoch } from "./write-epoch.js";
+import { getJoinEpoch, type JoinEpoch } from "./write-epoch.js";
 
 const minRetryDelay = 200 * millisecond;
 /** A restarted server waits 5 s for its devices, so a member never waits longer than this to try again. */
@@ -40,7 +43,14 @@ export interface Device extends TransportOptions {
   readonly findPin: FindPin;
 }
 
-export function applyWelcome(device: Device, { userId, nodeUrls }: Welcome): void {
+export function applyWelcome(
+  device: Device,
+  { userId, serverName, nodeUrls, hasCrossOriginHealthCheck }: Welcome,
+): void {
+  // Every server since release 0.3 sets it.
+  if (!hasCrossOriginHealthCheck) {
+    throw new Error(`server "${serverName}" runs a release before 0.3, which this SDK does not support`);
+  }
   if (device.userId && device.userId !== userId) {
     throw new Error(`the token belongs to ${userId}, expected ${device.userId}`);
   }
@@ -81,6 +91,7 @@ export class Session implements TransportListener {
   readonly #unfinishedUpdates: { readonly result: Deferred<Receipt>; readonly receipt: Receipt }[] = [];
   /** The own roster entry that `#restoreEntry` compared last. */
   #comparedMember: Member | undefined;
+  #joinReceipt: { readonly membership: Membership; readonly receipt: Receipt } | undefined;
   #queuedKeyCount = 0;
   /** Whether any membership of this call has had a snapshot. */
   #hasJoined = false;
@@ -94,7 +105,7 @@ export class Session implements TransportListener {
   /** `#startedAt` in active time, which no step of the wall clock advances. */
   readonly #startedAtActiveTime: number;
   readonly #decidedAtUs = BigInt(Math.floor(Date.now() * millisecond));
-  readonly #writeEpoch: ReturnType<typeof getJoinEpoch>;
+  readonly #joinEpoch: Promise<JoinEpoch>;
   /** The server's last refusal of a token since it last accepted one, and how long it has been refusing them. */
   #tokenRefusal: { readonly refusedAt: number; readonly duration: number } | undefined;
   /** Resolves once every key record received so far is installed. */
@@ -115,7 +126,7 @@ export class Session implements TransportListener {
     this.#leaveTimer = new Timer(device.clock, () =>
       this.#end(new Error("the server did not acknowledge the hang-up")),
     );
-    this.#writeEpoch = getJoinEpoch(device.serverUrls.primaryUrl);
+    this.#joinEpoch = getJoinEpoch(device.serverUrls.primaryUrl);
     this.#startedAt = device.clock.getTime();
     this.#startedAtActiveTime = device.clock.getActiveTime();
     // The key pair is made while the transport dials.
@@ -182,13 +193,6 @@ export class Session implements TransportListener {
       queueMicrotask(() => connection.fail(new Error("the device is too far behind the server's messages")));
       return;
     }
-    const released = connection.lateFrames.addFrame({ frame, dates }, this.device.clock.getTime());
-    // The answer to this keep-alive ends the wait.
-    if (connection.lateFrames.frameCount === 1) this.transport.sendKeepAlive();
-    for (const dated of released) this.#enqueueFrame(connection, dated.frame, dated.dates);
-  }
-
-  #enqueueFrame(connection: Connection, frame: ServerFrame, dates: FrameDates): void {
     void this.#queue.add(async () => {
       for (const message of frame.messages) {
         if (this.stage !== "ended") await this.#handleMessage(connection, message, dates);
@@ -253,7 +257,7 @@ export class Session implements TransportListener {
     try {
       applyWelcome(this.device, welcome);
     } catch (error) {
-      // The Join was in the frame of the Hello, so the server has admitted the device under the token's user.
+      // The Join was in the frame of the Hello, so the server has admitted the device.
       if (this.membership) void connection.sendRequest(this.#createLeave(this.membership));
       throw error;
     }
@@ -320,12 +324,12 @@ export class Session implements TransportListener {
     const recordCount = Math.floor(keys.length / keyRecordSize);
     if (recordCount === 0 && !acknowledgeKeys) return undefined;
     const keyCount = (connection.keyRecordCount += recordCount);
-    const receiver = this.membership?.isAttached(connection) ? this.membership.ring.receiver : undefined;
+    const attached = this.membership?.isAttached(connection) ? this.membership : undefined;
     // These keys are dropped but acknowledged, so the server will not repeat them. Resuming with a snapshot makes the
     // ring request them.
-    if (!receiver && recordCount > 0) this.membership?.forgetVersion();
+    if (!attached && recordCount > 0) this.membership?.forgetVersion();
     this.#queuedKeyCount += recordCount;
-    const installation = receiver?.receiveKeys(keys, ({ sender }) => this.listener.handleKey(sender));
+    const installation = attached?.receiveKeys(keys);
     const acknowledgement = Promise.all([this.#keysInstalled, installation]).then(() => {
       this.#queuedKeyCount -= recordCount;
       connection.acknowledgeKeys(keyCount, acknowledgeKeys);
@@ -337,9 +341,24 @@ export class Session implements TransportListener {
   /** Sends the Join or Leave that a connection needs. It creates the membership if there is none. */
   async #startConnection(connection: Connection): Promise<void> {
     const membership = await this.#ensureMembership();
+    const { writeEpoch, otherWrites } = await this.#joinEpoch;
+    if (!this.#isRequested && !this.#hasJoined && otherWrites.length > 0)
+      await this.#supersedeWrites(connection, otherWrites);
     if (this.stage === "ended") return;
     if (this.stage === "leaving") this.#sendLeave(connection, membership);
-    else this.#sendJoin(connection, membership);
+    else this.#sendJoin(connection, membership, writeEpoch);
+  }
+
+  /** Keeps `writes` from undoing the join, or else fails `connection`. A refused token is left to the Hello. */
+  async #supersedeWrites(connection: Connection, writes: AbandonedWrite[]): Promise<void> {
+    try {
+      const headers = { Authorization: await getAuthorization(this.device), "Content-Type": "application/proto" };
+      const { status } = (await supersedeWrites(this.device.serverUrls, writes, { headers })) ?? {};
+      if (status && status !== 401)
+        throw new Error(`the request that supersedes an abandoned write got the status ${status}`);
+    } catch (error) {
+      connection.fail(convertToError(error));
+    }
   }
 
   async #ensureMembership(): Promise<Membership> {
@@ -357,15 +376,16 @@ export class Session implements TransportListener {
       sendKeepAlive: () => this.transport.requestKeepAlive(),
       onChange: () => {
         this.#restoreEntry();
+        this.#finishJoin();
         this.#finishUpdates();
         this.listener.handleChange();
       },
-      onPinChange: (id) => this.listener.handleKey(id),
+      onKeyChange: (id) => this.listener.handleKey(id),
       onError: (error) => this.#end(convertToError(error)),
     });
   }
 
-  #sendJoin(connection: Connection, membership: Membership): void {
+  #sendJoin(connection: Connection, membership: Membership, writeEpoch: JoinEpoch["writeEpoch"]): void {
     const createJoin = (): MessageBody => {
       membership.detach();
       this.#isRequested = true;
@@ -378,7 +398,7 @@ export class Session implements TransportListener {
         ageMs: Math.max(encodeAge(this.device.clock.getTime() - this.#startedAt), 1),
         minAgeMs: Math.max(encodeAge(this.device.clock.getActiveTime() - this.#startedAtActiveTime), 1),
         decidedAtUs: this.#decidedAtUs,
-        writeEpoch: this.#writeEpoch,
+        writeEpoch,
         rosterVersion: membership.rosterVersion,
         departedPrefixes,
         departureProofs,
@@ -392,7 +412,10 @@ export class Session implements TransportListener {
       isNeeded: () => this.stage === "active" && this.membership === membership,
       maxRetryDelay: membership.hasHadSnapshot ? maxResumeDelay : Infinity,
       retriesInternalError: this.#hasJoined,
-      onReceipt: (receipt) => this.joined.resolve(receipt),
+      onReceipt: (receipt) => {
+        this.#joinReceipt = { membership, receipt };
+        this.#finishJoin();
+      },
       onRefusal: (error) => this.#end(error),
     });
   }
@@ -439,6 +462,12 @@ export class Session implements TransportListener {
       const { isSender, applicationData } = this.entry;
       if (listed.isSender !== isSender || !areBytesEqual(listed.applicationData, applicationData)) this.update({});
     }
+  }
+
+  /** The join is complete once the roster is. */
+  #finishJoin(): void {
+    const { membership, receipt } = this.#joinReceipt ?? {};
+    if (receipt && membership === this.membership && !membership?.hasHeldMembers) this.joined.resolve(receipt);
   }
 
   #finishUpdates(): void {

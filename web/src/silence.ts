@@ -19,8 +19,7 @@ const maxFailoverTimeout = 5 * second;
  * link a large frame looks like silence. The timeout therefore includes twice the transfer time of the last large
  * frame, and doubles for each connection in a row that was replaced before it had shown that it keeps up.
  * One slow frame may have been a stall, so the transfer time counts in full only after a replacement, and for as long
- * as large frames follow each other. The replacement asks for fragments, which make the transfer time irrelevant
- * unless its server is of an earlier release.
+ * as large frames follow each other. The replacement asks for fragments, which make the transfer time irrelevant.
  */
 export class SilencePolicy {
   #pace = 0;

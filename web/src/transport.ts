@@ -55,7 +55,7 @@ export interface TransportOptions extends Pick<ServerOptions, "token"> {
   /**
    * Rejects unless the server answers HTTP. Browsers delay each WebSocket by up to 5 s after repeated
    * failures, so a redial probes first and opens one only when it can succeed. Only `mode` "cors" shows the status of
-   * another origin's answer, and so a proxy's error page, but it needs a server that allows it.
+   * another origin's answer, and so a proxy's error page, but it allows no credentials.
    */
   readonly probeServer:
     | ((url: string, signal: AbortSignal, mode: "cors" | "no-cors", credentials?: "include") => Promise<void>)
@@ -132,8 +132,6 @@ export class Transport implements ConnectionListener {
   readonly #silence = new SilencePolicy();
   /** P8: the wait for such a roster needs no longer timeout, which would keep a joiner on a hung node. */
   #expectsFragmentedRoster = false;
-  /** Whether the last Hello got an error. At the account's limit of connections, a resume in its frame can still pass. */
-  #wasHelloRefused = false;
   /** P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late. */
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
@@ -227,8 +225,6 @@ export class Transport implements ConnectionListener {
       case: "hello",
       value: { token: dial.token, deviceId: this.options.deviceId, acceptsFragments },
     });
-    // Release 0.2 sends no fragments. Its Welcome shows that, but shares the roster's frame if Hello shares the Join's.
-    if (this.#expectsFragmentedRoster && !this.#wasHelloRefused) connection.flush();
     this.#silenceTimer.stop();
     this.#expectAnswer();
     void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());
@@ -237,13 +233,9 @@ export class Transport implements ConnectionListener {
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void {
     if (connection !== this.active) return;
     for (const { body } of frame.messages) {
-      if (body.case === "error" && !connection.hasWelcome) this.#wasHelloRefused = true;
       if (body.case !== "welcome") continue;
-      connection.hasWelcome = true;
-      this.#wasHelloRefused = false;
       this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
       connection.hasFragments = body.value.sendsFragments;
-      this.#expectsFragmentedRoster &&= connection.hasFragments;
     }
     const observed = {
       size,
@@ -386,7 +378,7 @@ export class Transport implements ConnectionListener {
       if (!this.#dials.has(dial)) return;
       const url = `${serverUrl.replace(/^http/, "ws")}/v1/device${this.#markQuery}`;
       dial.handshakeStartedAt = clock.getTime();
-      dial.connection = new Connection(socketConstructor, url, clock, this);
+      dial.connection = new Connection(socketConstructor, url, nodeUrl, clock, this);
     } catch (error) {
       if (!this.#dials.has(dial)) return;
       if (error instanceof SignedOutError) this.listener.handleSignOut(error);
@@ -445,10 +437,15 @@ export class Transport implements ConnectionListener {
   }
 
   async #runProbe(dial: Dial): Promise<void> {
-    const { probeServer, serverUrls } = this.options;
-    const mode = serverUrls.hasCrossOriginHealthCheck(dial.nodeUrl) ? "cors" : "no-cors";
     try {
-      await probeServer?.(`${dial.serverUrl}/healthz${this.#markQuery}`, dial.abortController.signal, mode);
+      await this.options.probeServer?.(
+        `${dial.serverUrl}/healthz${this.#markQuery}`,
+        dial.abortController.signal,
+        "cors",
+      );
+    } catch {
+      // The message of the cause can contain the resume mark.
+      throw new Error(`${dial.nodeUrl} is unreachable`);
     } finally {
       if (this.#dials.has(dial) && this.#unprobedDialTimes.has(dial.serverUrl)) {
         this.#unprobedDialTimes.set(dial.serverUrl, Infinity);

@@ -91,7 +91,7 @@ class Attachment {
     this.cleanups.push(() => used.removeEventListener("error", handleFailure));
 
     const { port1, port2 } = new MessageChannel();
-    const options: TransformOptions = { direction, callId: getCallId(call), port: port2 };
+    const options: TransformOptions = { direction, callId: getCallId(call.getTarget()), port: port2 };
     target.transform = new RTCRtpScriptTransform(used, options, [port2]);
     port1.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
       if (message.type === "codecRequest") this.#answerCodecRequest(message.payloadType);
@@ -132,13 +132,13 @@ export function attachSender(
   rtpSender: RTCRtpSender,
   options: AttachOptions = {},
 ): SenderAttachment {
-  const tracks = usedTracks.get(call) ?? new Set<number>();
+  const tracks = usedTracks.get(call.getTarget()) ?? new Set<number>();
   // From the top, to leave the low numbers to the application's own frames.
   let track = trackCount - 1;
   while (tracks.has(track)) track--;
   if (track === 0) throw new RangeError(`the call has ${tracks.size} attached senders, which is the limit`);
   const attachment = new Attachment(call, connection, rtpSender, "encrypt", options);
-  usedTracks.set(call, tracks.add(track));
+  usedTracks.set(call.getTarget(), tracks.add(track));
   const exportKey = () =>
     call.exportSenderKey(track).catch((error: unknown) => {
       if (!(error instanceof FrameError)) throw error;

@@ -2,6 +2,7 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage, request, type Server } from "node:http";
 import { type AddressInfo, connect } from "node:net";
 import type { Duplex } from "node:stream";
+import { buffer } from "node:stream/consumers";
 
 /** A reverse proxy for a plain HTTP server on loopback. It strips a path prefix, and refuses every other path. */
 export class ReverseProxy {
@@ -9,6 +10,10 @@ export class ReverseProxy {
   isHung = false;
   /** If set, each HTTP response waits for the returned promise. `path` lacks the prefix. */
   delayResponse: ((path: string) => Promise<void>) | undefined;
+  /** If set, each HTTP request waits for the returned promise, even if its client has gone. `path` lacks the prefix. */
+  delayRequest: ((path: string) => Promise<void> | undefined) | undefined;
+  /** Has the path and the status of each answered HTTP request. */
+  readonly statuses = new Map<string, number | undefined>();
   readonly refusedPaths: string[] = [];
   readonly #server: Server;
   readonly #sockets = new Set<Duplex>();
@@ -21,12 +26,19 @@ export class ReverseProxy {
       const path = this.#stripPrefix(incoming);
       if (path === undefined) return void response.writeHead(404).end();
       const { method, headers } = incoming;
-      const outgoing = request({ host: target.hostname, port: target.port, path, method, headers }, (answer) => {
+      const handleAnswer = (answer: IncomingMessage) => {
+        this.statuses.set(path, answer.statusCode);
         const forwardResponse = () => answer.pipe(response.writeHead(answer.statusCode ?? 502, answer.headers));
         if (this.delayResponse) void this.delayResponse(path).then(forwardResponse);
         else forwardResponse();
-      });
-      incoming.pipe(outgoing.on("error", () => response.destroy()));
+      };
+      const sendRequest = () =>
+        request({ host: target.hostname, port: target.port, path, method, headers }, handleAnswer).on("error", () =>
+          response.destroy(),
+        );
+      const delay = this.delayRequest?.(path);
+      if (delay) void Promise.all([buffer(incoming), delay]).then(([body]) => sendRequest().end(body));
+      else incoming.pipe(sendRequest());
     });
     this.#server.on("connection", (socket) => this.#sockets.add(socket));
     this.#server.on("upgrade", (incoming: IncomingMessage, socket: Duplex) => this.#forwardWebSocket(incoming, socket));

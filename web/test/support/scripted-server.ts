@@ -14,6 +14,7 @@ import { Client, type ClientOptions, type Clock, type Socket } from "../../src/i
 import { waitUntil } from "./wait.js";
 
 export const options = { serverUrl: "https://a.example", token: "token", deviceId: "device", userId: "@user:a" };
+export const welcome = { userId: options.userId, hasCrossOriginHealthCheck: true };
 
 /** A task queue of the SDK yields through a MessagePort, whose message can arrive after a timer. */
 async function waitUntilIdle(): Promise<void> {
@@ -84,13 +85,12 @@ export class ScriptedSocket extends EventTarget {
     this.dispatchEvent(new Event("open"));
     const { requestId, body } = await waitUntil("a Join", 5_000, () => this.listMessages("join")[0]);
     assert.equal(body.case, "join");
-    this.deliver({ case: "welcome", value: { userId: options.userId } });
+    this.deliver({ case: "welcome", value: welcome });
     return { ...body.value, requestId };
   }
 }
 
-export function createSocketClass() {
-  const sockets: ScriptedSocket[] = [];
+export function createSocketClass(sockets: ScriptedSocket[] = []) {
   const WebSocket = class extends ScriptedSocket {
     constructor(url: string) {
       super();
@@ -101,9 +101,10 @@ export function createSocketClass() {
   return { sockets, WebSocket };
 }
 
-export async function joinCall(changes: Partial<ClientOptions> = {}) {
+/** `sockets` gets the call's sockets. It must be that of `changes.WebSocket`, if that is set. */
+export async function joinCall(changes: Partial<ClientOptions> = {}, sockets: ScriptedSocket[] = []) {
   const clock = new VirtualClock();
-  const { sockets, WebSocket } = createSocketClass();
+  const { WebSocket } = createSocketClass(sockets);
   const call = new Client({ ...options, clock, WebSocket, ...changes }).startJoin("!room:a");
   const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
   const { requestId, publicKey } = await socket.open();

@@ -151,16 +151,20 @@ test("a frame is a replay after a switch to another sender and back, and at anot
 
 test("a receiver keeps no reference to a withdrawn key", async () => {
   const receiver = createTransform("decrypt", { mimeType: "audio/opus" });
-  const secret = new WeakRef(new Uint8Array(32));
-  receiver.sendMessage({
-    type: "receiverKeys",
-    keys: [{ ...createKey("11".repeat(32)), secret: secret.deref() as Bytes }],
-  });
+  // The decryptor copies the secret, and passes that copy to Promise.resolve.
+  const resolvePromise = Promise.resolve.bind(Promise);
+  const secrets: WeakRef<Uint8Array>[] = [];
+  Promise.resolve = (value?: unknown) => {
+    if (value instanceof Uint8Array) secrets.push(new WeakRef(value));
+    return resolvePromise(value) as Promise<never>;
+  };
+  receiver.sendMessage({ type: "receiverKeys", keys: [createKey("11".repeat(32))] });
+  Promise.resolve = resolvePromise;
   setFlagsFromString("--expose-gc");
   const isSecretReachable = async () => {
     await setImmediate();
     (runInNewContext("gc") as () => void)();
-    return secret.deref() !== undefined;
+    return secrets.some((secret) => secret.deref() !== undefined);
   };
   assert.ok(await isSecretReachable());
   receiver.sendMessage({ type: "receiverKeys", keys: [] });

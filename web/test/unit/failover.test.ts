@@ -10,7 +10,7 @@ import { Client } from "../../src/index.js";
 import { ServerUrls } from "../../src/server-urls.js";
 import { SilencePolicy } from "../../src/silence.js";
 import { Transport, type TransportOptions } from "../../src/transport.js";
-import { createSocketClass, joinCall, options, VirtualClock } from "../support/scripted-server.js";
+import { createSocketClass, joinCall, options, VirtualClock, welcome } from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
 
 async function startTransport(changes: Partial<TransportOptions>) {
@@ -43,27 +43,23 @@ for (const [runtime, probeServer] of [
   });
 }
 
-test("a probe can see a proxy's error page if the server allows it", async () => {
-  for (const hasCrossOriginHealthCheck of [true, false]) {
-    const modes = new Set<string>();
-    const probeServer = (_url: string, _signal: AbortSignal, mode: string) => {
-      modes.add(mode);
-      return Promise.reject(new Error("unreachable"));
-    };
-    const { clock, sockets } = await startTransport({ probeServer });
-    sockets[0]?.dispatchEvent(new Event("open"));
-    sockets[0]?.deliver({ case: "welcome", value: { hasCrossOriginHealthCheck } });
-    sockets[0]?.dispatchEvent(new Event("close"));
-    await clock.advance(5 * second);
-    assert.deepEqual([...modes], [hasCrossOriginHealthCheck ? "cors" : "no-cors"]);
-  }
+test("a probe can see a proxy's error page", async () => {
+  const modes = new Set<string>();
+  const probeServer = (_url: string, _signal: AbortSignal, mode: string) => {
+    modes.add(mode);
+    return Promise.reject(new Error("unreachable"));
+  };
+  const { clock, sockets } = await startTransport({ probeServer });
+  sockets[0]?.dispatchEvent(new Event("close"));
+  await clock.advance(5 * second);
+  assert.deepEqual([...modes], ["cors"]);
 });
 
 test("a redial avoids the lost node under its own URL", async (context) => {
   context.mock.method(Math, "random", () => 0.5);
   const { clock, sockets, socket } = await joinCall();
   const nodeUrls = ["https://node1.example", "https://node2.example"];
-  socket.deliver({ case: "welcome", value: { userId: options.userId, nodeUrls, ownNodeUrl: "https://node1.example" } });
+  socket.deliver({ case: "welcome", value: { ...welcome, nodeUrls, ownNodeUrl: "https://node1.example" } });
   await clock.advance(second);
   socket.dispatchEvent(new Event("close"));
   await clock.advance(0.25 * second);
@@ -120,7 +116,7 @@ async function receiveSlowSnapshot(deliveredShare: number) {
     ({ messages }) => messages.some(({ body }) => body.case === "hello" && body.value.acceptsFragments),
   );
   assert.deepEqual([isOnlyNodeFragmented, isFirstFragmented], [false, true]);
-  socket.deliver({ case: "welcome", value: { userId: options.userId, sendsFragments } });
+  socket.deliver({ case: "welcome", value: { ...welcome, sendsFragments } });
   const member = { handle: 1, userId: options.userId, deviceId: options.deviceId, publicKey };
   const snapshot = { case: "snapshot" as const, value: { members: [member] } };
   if (deliveredShare < 1) socket.deliver(snapshot);
@@ -147,20 +143,6 @@ for (const [name, deliveredShare] of Object.entries({ after: 1, during: 0.9 })) 
     assert.notEqual(sockets.length, 2, "the device has dialled no other node after 8 s of silence");
   });
 }
-
-test("a joiner with several URLs waits for the large roster of a node of release 0.2", async () => {
-  const clock = new VirtualClock();
-  const { sockets, WebSocket } = createSocketClass();
-  const call = new Client({ ...options, clock, WebSocket, fallbackUrls: ["https://b.example"] }).startJoin("!room:a");
-  const socket = await waitUntil("a dial", 5_000, () => sockets[0]);
-  socket.dispatchEvent(new Event("open"));
-  await waitUntil("a Join", 5_000, () => socket.listMessages("join")[0]);
-  // After a Hello in the frame of the Join, that release puts its Welcome in the frame of the roster.
-  if (socket.frameCount > 1) socket.deliver({ case: "welcome", value: { userId: options.userId } });
-  await clock.advance(9 * second);
-  call.close();
-  assert.equal(sockets.length, 1);
-});
 
 test("a browser whose probes hang replaces its hung WebSocket within 3 s at first", async () => {
   const { clock, sockets } = await startTransport({ probeServer: () => new Promise(() => undefined) });
@@ -295,7 +277,7 @@ test("only a distant Firefox keeps a connection to the node that it would dial n
   }
 });
 
-test("after a refused Hello, a device with several URLs sends its Join in the same frame", async () => {
+test("a device with several URLs sends its Join in the frame of its Hello", async () => {
   const clock = new VirtualClock();
   const { sockets, WebSocket } = createSocketClass();
   const call = new Client({ ...options, clock, WebSocket, fallbackUrls: ["https://b.example"] }).startJoin("!room:a");
@@ -305,11 +287,11 @@ test("after a refused Hello, a device with several URLs sends its Join in the sa
     socket.dispatchEvent(new Event("open"));
     await waitUntil("a Join", 5_000, () => socket.listMessages("join")[0]);
     frameCounts.push(socket.frameCount);
-    if (isWelcomed) socket.deliver({ case: "welcome", value: { userId: options.userId } });
+    if (isWelcomed) socket.deliver({ case: "welcome", value: welcome });
     socket.deliver({ case: "error", value: { code: ErrorCode.UNAVAILABLE } });
     socket.dispatchEvent(new Event("close"));
     await clock.advance(1.1 * second);
   }
   call.close();
-  assert.deepEqual(frameCounts, [2, 1, 2]);
+  assert.deepEqual(frameCounts, [1, 1, 1]);
 });

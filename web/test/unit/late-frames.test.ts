@@ -6,26 +6,6 @@ import { second } from "../../src/clock.js";
 import { joinCall } from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
 
-test("a late frame adds no member that has left", async () => {
-  const { call, clock, socket } = await joinCall();
-  const userIds: string[] = [];
-  call.on("roster", (changes) => userIds.push(...changes.map(({ member }) => member.userId)));
-  const members = [2, 3].map((handle) => ({
-    handle,
-    userId: `@peer${handle}:b`,
-    deviceId: "device",
-    publicKey: new Uint8Array(32).fill(handle),
-  }));
-  const stamp = { notBeforeUs: BigInt(clock.now) };
-  await clock.advance(6.2 * second);
-  socket.deliverFrame({ stamp, messages: [{ body: { case: "delta", value: { members } } }] });
-  socket.deliverFrame({ stamp, messages: [{ body: { case: "delta", value: { removals: [{ handle: 2 }] } } }] });
-  socket.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now) } });
-  await waitUntil("a roster change", 5_000, () => userIds.length > 0);
-  assert.deepEqual(userIds, ["@peer3:b"]);
-  call.close();
-});
-
 const createMember = (handle: number) => ({
   handle,
   userId: `@peer${handle}:b`,
@@ -35,6 +15,12 @@ const createMember = (handle: number) => ({
 });
 const createAddition = (...handles: number[]) => ({
   body: { case: "delta" as const, value: { members: handles.map(createMember) } },
+});
+
+/** The answer to a keep-alive, written at `writtenAt`. */
+const createConfirmation = (writtenAt: number) => ({
+  stamp: { sentAtUs: 1n, notBeforeUs: BigInt(writtenAt) },
+  messages: [{ body: { case: "delta" as const, value: { confirmations: [{ origin: 0, confirmedAtUs: 1n }] } } }],
 });
 
 /** Returns a call that has received nothing for 6.2 s, and the `stamp` of a frame from before that. */
@@ -49,6 +35,7 @@ async function joinStalledCall(context: TestContext) {
 }
 
 for (const [name, messages] of Object.entries({
+  "of two members": [createAddition(2, 3)],
   "of over 12 KB": [createAddition(...Array.from({ length: 100 }, (_, index) => index + 2))],
   "with an error": [createAddition(2, 3), { body: { case: "error" as const, value: {} } }],
 })) {
@@ -56,7 +43,7 @@ for (const [name, messages] of Object.entries({
     const { clock, socket, userIds, stamp } = await joinStalledCall(context);
     socket.deliverFrame({ stamp, messages });
     socket.deliverFrame({ stamp, messages: [{ body: { case: "delta", value: { removals: [{ handle: 2 }] } } }] });
-    socket.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now) } });
+    socket.deliverFrame(createConfirmation(clock.now));
     await waitUntil("a roster change", 5_000, () => userIds.includes("@peer3:b"));
     assert.ok(!userIds.includes("@peer2:b"), "the roster has added the departed member");
   });
@@ -70,13 +57,37 @@ test("a late frame adds no member before the end of the membership", async (cont
   assert.ok(!userIds.includes("@peer2:b"), "the roster has added the member");
 });
 
-test("a standing delay buffers no frame", async (context) => {
+test("a delay of under 5 s adds a member whose origin is confirmed", async (context) => {
   const { clock, socket, userIds, stamp } = await joinStalledCall(context);
-  socket.deliverFrame({ stamp });
-  const notBeforeUs = BigInt(clock.now);
-  await clock.advance(4.3 * second);
-  socket.deliverFrame({ stamp: { notBeforeUs }, messages: [createAddition(2)] });
+  socket.deliverFrame({ stamp, messages: [createAddition(2)] });
+  socket.deliverFrame(createConfirmation(clock.now - 4.3 * second));
   await waitUntil("the addition", 5_000, () => userIds.includes("@peer2:b"));
+});
+
+test("a standing delay of over 5 s holds only additions", async (context) => {
+  const { call, clock, socket } = await joinStalledCall(context);
+  const listUserIds = () =>
+    call
+      .getRoster()
+      .map(({ userId }) => userId)
+      .slice(1);
+  socket.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now) }, messages: [createAddition(2)] });
+  for (const message of [
+    createAddition(3),
+    createAddition(4),
+    { body: { case: "delta" as const, value: { removals: [{ handle: 2 }, { handle: 3 }] } } },
+    createAddition(5),
+  ]) {
+    await clock.advance(2 * second);
+    const { stamp, messages } = createConfirmation(clock.now - 6 * second);
+    socket.deliverFrame({ stamp, messages: [message, ...messages] });
+  }
+  socket.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now) } });
+  await waitUntil("the removal", 5_000, () => listUserIds().length === 0);
+  assert.match(String(call.getState().error), /too late/);
+  socket.deliverFrame(createConfirmation(clock.now));
+  await waitUntil("the additions", 5_000, () => listUserIds().length > 0);
+  assert.deepEqual([listUserIds(), call.getState().phase], [["@peer4:b", "@peer5:b"], "joined"]);
 });
 
 test("a second stall in a row adds no member that has left", async (context) => {
@@ -86,7 +97,7 @@ test("a second stall in a row adds no member that has left", async (context) => 
   await clock.advance(6.2 * second);
   socket.deliverFrame({ stamp, messages: [createAddition(2, 3)] });
   socket.deliverFrame({ stamp, messages: [{ body: { case: "delta", value: { removals: [{ handle: 2 }] } } }] });
-  socket.deliverFrame({ stamp: { notBeforeUs: BigInt(clock.now) } });
+  socket.deliverFrame(createConfirmation(clock.now));
   await waitUntil("a roster change", 5_000, () => userIds.length > 0);
   assert.deepEqual(userIds, ["@peer3:b"]);
 });

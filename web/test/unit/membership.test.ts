@@ -27,7 +27,7 @@ async function createFixture() {
     findPin: () => undefined,
     sendKeepAlive: () => undefined,
     onChange: () => undefined,
-    onPinChange: () => undefined,
+    onKeyChange: () => undefined,
     onError: assert.ifError,
   });
   const members = [

@@ -157,11 +157,11 @@ describe("createServices", { concurrency: true }, () => {
     });
   }
 
-  test("keeps the idle stream of a server that sends no keep-alives", async (context) => {
+  test("ends the idle stream of a server before release 0.3 by name", async (context) => {
     const { admin } = await startServer(context, (response) => {
       response.writeHead(200, streamHeaders).write(emptyMessage);
     });
-    await assert.rejects(readToEnd(admin.watchRosters({}, { timeoutMs: 6_000 })), { code: Code.DeadlineExceeded });
+    await assert.rejects(readToEnd(admin.watchRosters({}, { timeoutMs: 6_000 })), /release 0\.3/);
   });
 
   test("keeps a stream whose response arrives slowly", async (context) => {

@@ -5,7 +5,14 @@ import { test } from "node:test";
 import { second } from "../../src/clock.js";
 import { exportPublicKey } from "../../src/identity.js";
 import { Client, type ClientOptions, ErrorCode, LeaveReason, ServerError, SignedOutError } from "../../src/index.js";
-import { createSocketClass, joinCall, options, type ScriptedSocket, VirtualClock } from "../support/scripted-server.js";
+import {
+  createSocketClass,
+  joinCall,
+  options,
+  type ScriptedSocket,
+  VirtualClock,
+  welcome,
+} from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
 
 function createClient(changes: Partial<ClientOptions> = {}) {
@@ -28,7 +35,7 @@ for (const order of ["before", "after"]) {
   test(`a join ${order} the Welcome takes the lobby's connection`, async () => {
     const { client, sockets, lobby, socket } = await openLobby();
     const early = order === "before" ? client.startJoin("!room:a") : undefined;
-    socket.deliver({ case: "welcome", value: { userId: options.userId } });
+    socket.deliver({ case: "welcome", value: welcome });
     const call = early ?? client.startJoin("!room:a");
     const { requestId } = await waitUntil("a Join", 5_000, () => socket.listMessages("join")[0]);
     socket.deliver({ case: "reply", value: { requestId, result: { case: "receipt", value: {} } } });
@@ -41,7 +48,7 @@ for (const order of ["before", "after"]) {
 
 test("a join replaces a lobby's dead connection within 3 s", async () => {
   const { client, clock, sockets, socket } = await openLobby();
-  socket.deliver({ case: "welcome", value: { userId: options.userId } });
+  socket.deliver({ case: "welcome", value: welcome });
   client.startJoin("!room:a");
   await clock.advance(3 * second);
   assert.equal((await sockets[1]?.open())?.isResume, false);
@@ -76,7 +83,7 @@ for (const [name, getToken, expectedError, expectedSeconds] of [
         await clock.advance(0);
         const hello = dialled.messages[0]?.body;
         const isFresh = hello?.case === "hello" && hello.value.token === "fresh";
-        if (isFresh) dialled.deliver({ case: "welcome", value: { userId: options.userId } });
+        if (isFresh) dialled.deliver({ case: "welcome", value: welcome });
         else dialled.deliver({ case: "error", value: { code: ErrorCode.TOKEN_EXPIRED } });
         if (!isFresh) dialled.dispatchEvent(new Event("close"));
       }
@@ -91,7 +98,7 @@ for (const loss of ["close", "silence"]) {
   test(`after a ${loss}, dials go to the server's other nodes first, and none sends the token unencrypted`, async () => {
     const { clock, sockets, socket } = await joinCall({ fallbackUrls: ["https://b.example/"] });
     const nodeUrls = ["https://a.example", "https://c.example/calls", "http://localhost", "http://d.example", "e"];
-    socket.deliver({ case: "welcome", value: { userId: options.userId, nodeUrls } });
+    socket.deliver({ case: "welcome", value: { ...welcome, nodeUrls } });
     await clock.advance(0);
     if (loss === "close") socket.dispatchEvent(new Event("close"));
     while (sockets.length < 5) await clock.advance(0.5 * second);
@@ -104,7 +111,7 @@ for (const loss of ["close", "silence"]) {
 
 test("a NodeList replaces the node URLs of the Welcome", async () => {
   const { clock, sockets, socket } = await joinCall();
-  socket.deliver({ case: "welcome", value: { userId: options.userId, nodeUrls: ["https://removed.example"] } });
+  socket.deliver({ case: "welcome", value: { ...welcome, nodeUrls: ["https://removed.example"] } });
   socket.deliver({ case: "nodeList", value: { nodeUrls: ["https://added.example"] } });
   await clock.advance(0);
   socket.dispatchEvent(new Event("close"));
@@ -239,4 +246,10 @@ test("a listener with a downlink of 24 kbit/s gets a roster of 40 KB, and then s
     socket?.deliverFrame({ stamp: createStamp(), keys });
   }
   assert.deepEqual([call.getState().phase, sockets.length], ["joined", 2]);
+});
+
+test("a server before release 0.3 is refused by name", async () => {
+  const { lobby, socket } = await openLobby();
+  socket.deliver({ case: "welcome", value: { userId: options.userId, serverName: "a.example" } });
+  await assert.rejects(lobby.waitConnected(), /"a.example" runs a release before 0.3/);
 });
