@@ -80,9 +80,13 @@ linters:
           deny:
             - pkg: net
             - pkg: os
-        # They import neither each other nor anything that blocks.
+        # They import nothing that blocks, and of each other only the pure decisions.
         pure-state-machines:
-          files: ["!$test", "${base-path}/internal/core/{call,recovery,replication}/**"]
+          files: ["!$test", "${base-path}/internal/core/{admission,call,recovery,replication,roomsync}/**"]
+          list-mode: lax
+          allow:
+            - github.com/rollcall/rollcall/internal/core/admission
+            - github.com/rollcall/rollcall/internal/core/roomsync
           deny:
             - pkg: net
             - pkg: os

@@ -204,9 +204,6 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *event.Event, source eventSource, isHistory bool) {
 	switch content := applied.Body.Content.(type) {
 	case *pb.Event_CallEntry:
-		if writer == r.Own && (source == fromPeer || source == fromCheckpoint) {
-			e.calls.RestoreEntryParents(applied)
-		}
 		// The tombstone makes a leave final in every order of arrival.
 		isLive := writer.Entries.Find(applied.MembershipID) != nil || e.findLeave(r, applied.MembershipID) == nil
 		isApplied := isLive && e.applyEntry(r, writer, applied, isHistory)
@@ -222,7 +219,7 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 		r.leaves.addLeave(applied.MembershipID)
 		e.calls.RemoveMembership(applied.MembershipID, content.CallLeave.Reason)
 	default:
-		e.observeControlEvent(r, writer, applied, source)
+		e.calls.ObserveControlEvent(r.call, applied, e.dateRemoval(r, applied, source))
 		e.addControlEvent(r, applied, source)
 	}
 }

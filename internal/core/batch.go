@@ -12,6 +12,7 @@ import (
 // This file connects the engine to package commit.
 
 func (e *Engine) newPipeline() *commit.Pipeline {
+	e.options.Store.NewRowCache()
 	return commit.New(commit.Options{
 		Store: e.options.Store, Mirror: e.options.Mirror, Clock: e.options.Clock, ElapsedClock: e.elapsedClock,
 		ObserveDuration: e.options.Metrics.commitDuration.Observe,

@@ -4,15 +4,16 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/recovery"
-	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/writeepoch"
@@ -51,7 +52,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	case call.DeleteJoinRecord:
 		e.getWrites().DeleteJoinRecord(effect.ID)
 	case call.StoreRemoval:
-		e.getWrites().PutLastRemoval(effect.Key, effect.Removal)
+		e.getWrites().PutLastRemoval(effect.Key, admission.MergeRemovals(callHost{e}.FindLastRemoval(effect.Key), effect.Removal))
 	case call.Acknowledge:
 		if link := e.edges[effect.Edge]; link != nil {
 			e.pipeline.AddReceiptWithDeadline(effect.EventID, effect.Deadline, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
@@ -84,7 +85,9 @@ func (e *Engine) applyDecisions(record *pb.LogRecord) {
 		e.getWrites().PutLocalTombstone(tombstone)
 	}
 	for _, expiry := range record.Expiries {
-		e.getWrites().PutExpiry(expiry)
+		if expiry.LastJoin == nil || expiry.LastJoin.Times != nil { // A log of release 0.3 has only wall dates.
+			e.getWrites().PutExpiry(expiry)
+		}
 	}
 	for _, join := range record.Joins {
 		isLive := e.calls.ApplyJoinRecord(join)
@@ -94,43 +97,12 @@ func (e *Engine) applyDecisions(record *pb.LogRecord) {
 	}
 }
 
-// maxWallOffsetAge covers the backlog of a new link. Later, either wall clock may have been corrected.
-const maxWallOffsetAge = 30 * time.Second
-
-// correctPeerDate converts createdAtMs, a date of p, to this server's wall clock if the two clocks differed when the link came up.
-// A date within the lifetime of the link stays unchanged, because that is what a clock gives that has been corrected since.
-func (e *Engine) correctPeerDate(p *peer, createdAtMs int64) int64 {
-	wall, linkAge := e.options.Clock.WallTime(), e.now.Sub(p.wallTimeAt)
-	isDuringLink := wall.Add(-linkAge).UnixMilli() <= createdAtMs && createdAtMs <= wall.UnixMilli()
-	if p.wallTime.IsZero() || linkAge >= maxWallOffsetAge || isDuringLink {
-		return createdAtMs
-	}
-	return createdAtMs - (p.wallTime.Add(linkAge).UnixMilli() - wall.UnixMilli())
-}
-
-// observeControlEvent dates a new control event for the joins that it may have overtaken. Another server's event
-// is later than that server's last confirmation, which covered all its earlier events.
-func (e *Engine) observeControlEvent(r *room, writer *replication.Origin, observed *event.Event, source eventSource) {
-	var notBefore clock.Time
-	switch {
-	case source == fromLocal:
-		notBefore = e.now
-	case source == fromPeer && writer != r.Own:
-		notBefore = writer.Entries.GetConfirmedAt()
-	}
-	createdAtMs := observed.Body.CreatedAtMs
-	if p := e.peers[observed.Stream.Origin]; p != nil && writer != r.Own {
-		createdAtMs = e.correctPeerDate(p, createdAtMs)
-	}
-	e.calls.ObserveControlEvent(r.call, observed, createdAtMs, notBefore)
-}
-
 // findLeave returns the tombstone of a membership, or nil.
 func (e *Engine) findLeave(r *room, id event.MembershipID) *store.Leave {
 	if !r.leaves.mayContain(id) {
 		return nil
 	}
-	tombstone, err := e.getStore().FindLeave(r.hash, id)
+	tombstone, err := e.options.Store.GetRowCache().FindLeave(r.hash, id)
 	e.checkStore(err)
 	return tombstone
 }
@@ -158,13 +130,13 @@ func (h callHost) FindRoom(roomID string) (*call.Room, error) {
 }
 
 func (h callHost) FindLocalTombstone(id event.MembershipID) *pb.LocalTombstone {
-	tombstone, err := h.engine.getStore().FindLocalTombstone(id)
+	tombstone, err := h.engine.options.Store.GetRowCache().FindLocalTombstone(id)
 	h.engine.checkStore(err)
 	return tombstone
 }
 
 func (h callHost) FindExpiry(deviceKey []byte) *pb.Expiry {
-	expiry, err := h.engine.getStore().FindExpiry(deviceKey)
+	expiry, err := h.engine.options.Store.GetRowCache().FindExpiry(deviceKey)
 	h.engine.checkStore(err)
 	return expiry
 }
@@ -176,7 +148,7 @@ func (h callHost) FindJoinRecord(id event.MembershipID) *pb.JoinRecord {
 }
 
 func (h callHost) FindLastRemoval(key event.MembershipID) *pb.LastRemoval {
-	removal, err := h.engine.getStore().FindLastRemoval(key)
+	removal, err := h.engine.options.Store.GetRowCache().FindLastRemoval(key)
 	h.engine.checkStore(err)
 	return removal
 }
@@ -187,7 +159,9 @@ func (h callHost) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) ui
 	return binary.BigEndian.Uint64(mac.Sum(nil))&^call.DepartureReasonMask | uint64(reason)
 }
 
-func (h callHost) GetWallTime() time.Time { return h.engine.options.Clock.WallTime() }
+func (h callHost) GetElapsedTime(at clock.Time) elapsed.Time {
+	return h.engine.elapsedClock.GetTimeAt(at)
+}
 
 func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 	status := h.engine.getLogStatus()
@@ -197,7 +171,7 @@ func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 // roomState implements call.RoomState.
 type roomState struct{ *room }
 
-func (r roomState) GetCallEndDigest() uint64                        { return r.getState().GetCallEndDigest() }
+func (r roomState) GetGraph() call.Graph                            { return r.getState() }
 func (r roomState) GetExclusion(entry *roster.Entry) pb.LeaveReason { return r.getExclusion(entry) }
 func (r roomState) FindDenial(userID string) *pb.Denial             { return r.findRoomDenial(userID) }
 func (r roomState) MayJoin(userID string) bool {
@@ -222,61 +196,13 @@ func (r *room) ListEntryParents(id event.MembershipID) [][]byte {
 	return stored.Body.ControlParents
 }
 
-func (r roomState) HasAllEvents(eventIDs [][]byte) bool { return r.getState().HasAllEvents(eventIDs) }
-
-func (r roomState) ListHeadIDs() [][]byte { return r.getState().ListHeadIDs() }
-
-func (r roomState) ListPrecedingEvents(userID string) [][]byte {
-	return r.getState().ListPrecedingEvents(userID)
-}
-
-func (r roomState) PrecedesEntry(id event.ID, parentIDs [][]byte) bool {
-	return r.getState().PrecedesEntry(id, parentIDs)
-}
-
-func (r roomState) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
-	return r.getState().HasRoomExitAfter(userID, parentIDs)
-}
-
-func (r roomState) HasReplacedExitAfter(userID string, parentIDs [][]byte) bool {
-	return r.getState().HasReplacedExitAfter(userID, parentIDs)
-}
-
-func (r roomState) FindOwnMemberEvent(userID string, beforeMs int64) []byte {
-	return r.getState().FindOwnMemberEvent(userID, beforeMs)
-}
-
-func (r roomState) HasCallEndAfter(parentIDs [][]byte) bool {
-	return r.getState().HasCallEndAfter(parentIDs)
-}
-
-func (r roomState) HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool {
-	return r.getState().HasUserRemovalAfter(userID, targets, countMarkers, parentIDs)
-}
-
-func (r roomState) ListRevokedPrefixes(userID string) []uint64 {
-	return r.getState().ListRevokedPrefixes(userID)
-}
-
-func (r roomState) FindControlEvent(id event.ID) (isAttached, hasTakenEffect bool) {
-	return r.getState().Has(id), r.getState().HasTakenEffect(id)
-}
-
 func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
 	member := r.getState().GetMemberEvent(userID)
 	return member.Membership, member.ID
 }
 
-func (r roomState) FindLastJoin(userID string) event.ID {
-	return r.getState().FindLastJoin(userID)
-}
-
 func (r roomState) GetModeration(userID string, id event.MembershipID) pb.LeaveReason {
 	return r.control.GetExclusion(userID, id)
-}
-
-func (r roomState) GetAttachedModeration(userID string, id event.MembershipID) pb.LeaveReason {
-	return r.getState().GetRemovalReason(userID, id)
 }
 
 func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
@@ -286,3 +212,12 @@ func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
 func (r roomState) IsOmittedByPeers(id event.MembershipID) bool {
 	return r.engine.replication.IsOmittedByPeers(r.Room, id.GetPrefix())
 }
+
+func (r roomState) CheckOperation(roomsync.Operation, roomsync.Request) roomsync.Verdict {
+	if r.heal != nil {
+		return roomsync.Wait
+	}
+	return roomsync.Proceed
+}
+
+func (r roomState) RecordWait(roomsync.Operation) { r.DeferDecision() }

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/retention"
@@ -148,11 +148,7 @@ func (e *Engine) deleteStay(view originView, stay *retention.Stay, ranges map[*s
 		}
 	}
 	if view.isOwn {
-		// A compaction drops each logged Expiry that differs from the stored one.
-		for _, rewritten := range e.deleteJoinTimes(view.roomID, stay.UserID, stay.DeviceID, stay.ID) {
-			record := e.getLogRecord(proto.Size(rewritten))
-			record.Expiries = append(record.Expiries, rewritten)
-		}
+		e.deleteJoinTimes(view.roomID, stay.UserID, stay.DeviceID, stay.ID)
 	}
 	// The tombstone stays while an entry of the membership could still arrive, or a delayed request of a recent stay.
 	hasEveryStream := view.streams.IsComplete() && (view.isOwn || view.loaded != nil && view.loaded.Entries.IsCovered())
@@ -161,7 +157,7 @@ func (e *Engine) deleteStay(view originView, stay *retention.Stay, ranges map[*s
 	}
 	e.getWrites().DeleteTombstones(room, stay.ID)
 	if view.isOwn {
-		deviceKey := call.ComputeDeviceKey(view.roomID, stay.UserID, stay.DeviceID)
+		deviceKey := admission.ComputeDeviceKey(view.roomID, stay.UserID, stay.DeviceID)
 		expiry, err := e.options.Store.FindExpiry(deviceKey[:])
 		e.checkStore(err)
 		if expiry != nil && (len(expiry.MembershipId) == 0 || bytes.Equal(expiry.MembershipId, stay.ID[:])) {

@@ -10,16 +10,20 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// maxPrefetchedInputCount bounds the inputs that wait for the store reads of later ones.
+const maxPrefetchedInputCount = 512
+
 // EdgeLink is the core's end of the streams to one edge. Its exported methods are safe for concurrent use.
 type EdgeLink struct {
 	engine *Engine
 	send   func(*pb.CoreBatch)
 	edge   *call.Edge
+	joins  joinPrefetcher
 }
 
 // AttachEdge starts the streams to an edge. digests may be nil. send must not block or change the batch, and must be safe for concurrent use.
 func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch)) *EdgeLink {
-	link := &EdgeLink{engine: e, send: send}
+	link := &EdgeLink{engine: e, send: send, joins: joinPrefetcher{sessions: make(map[uint64]*pb.SessionOpen)}}
 	// It precedes a new leader's first seal, which is long, and which then serves every edge. A stopped engine sends nothing.
 	_ = e.submit(&task{lane: commitLane, needsCommit: true, change: func() error {
 		link.edge = e.calls.AddEdge(digests)
@@ -33,6 +37,7 @@ func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch))
 func (l *EdgeLink) Close() {
 	_ = l.engine.update(func() error {
 		l.engine.calls.RemoveEdge(l.edge)
+		l.joins.retainUndecided(l.edge, nil)
 		delete(l.engine.edges, l.edge)
 		return nil
 	})
@@ -45,23 +50,29 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 	if sessionCount, timeCount := len(batch.KeepAliveSessions), len(batch.KeepAliveTimesUs); sessionCount != timeCount {
 		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
 	}
-	inputs := slices.DeleteFunc(slices.Clone(batch.Inputs), func(input *pb.SessionInput) bool { return input.GetClose() != nil })
-	group := task{lane: edgeLane, needsCommit: len(inputs) > 0}
-	for start := 0; start <= len(inputs); {
-		remaining := inputs[start:]
-		runCount, _, err := e.submitGroup(group, len(remaining)+1, func(index int) error {
-			e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
-			if index < len(remaining) {
-				e.calls.HandleInput(l.edge, remaining[index], convertTime(clock.Time(remaining[index].WrittenAtUs)))
-			} else {
-				e.calls.FinishBatch(l.edge, batch, convertTime)
+	needsCommit := slices.ContainsFunc(batch.Inputs, func(input *pb.SessionInput) bool { return input.GetClose() == nil })
+	for remaining, isLast := batch.Inputs, false; !isLast; {
+		chunk := remaining[:min(len(remaining), maxPrefetchedInputCount)]
+		remaining, isLast = remaining[len(chunk):], len(chunk) == len(remaining)
+		pins := l.joins.pinJoins(e, chunk)
+		chunk = slices.DeleteFunc(slices.Clone(chunk), func(input *pb.SessionInput) bool { return input.GetClose() != nil })
+		for start := 0; start <= len(chunk); {
+			runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: needsCommit}, len(chunk)+1-start, func(index int) error {
+				e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
+				if index += start; index < len(chunk) {
+					e.calls.HandleInput(l.edge, chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)))
+					return nil
+				}
+				if l.joins.retainUndecided(l.edge, pins); isLast {
+					e.calls.FinishBatch(l.edge, batch, convertTime)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
 			}
-			return nil
-		})
-		if err != nil {
-			return err
+			start += runCount
 		}
-		start += runCount
 	}
 	return nil
 }

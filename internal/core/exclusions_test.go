@@ -287,7 +287,9 @@ func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
 		roomID, _ := f.startCall(abc[:2])
 		a, b := f.servers["a"], f.servers["b"]
 		release := b.restartWithBlockedLoad(roomID)
-		must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@other:b", requests.ActionBan, ""))
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Millisecond) // It ends the receipt's wait for b.
+		defer cancel()
+		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@other:b", requests.ActionBan, ""))
 		ban := inspectRoom(a, roomID, func(r *room) *event.Event {
 			return must(a.engine.getStore().FindControlEvent(r.hash, r.getState().GetHeads()[0]))
 		})

@@ -4,27 +4,17 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/stream"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// deleteJoinTimes removes the times of the local membership id from the device's Expiry rows, and returns the rows that it
-// rewrote. They keep the hashes that order a rejoin. It does not see pending writes.
-func (e *Engine) deleteJoinTimes(roomID, userID, deviceID string, id event.MembershipID) (rewritten []*pb.Expiry) {
-	for _, key := range []event.MembershipID{call.ComputeLastJoinKey(roomID, userID, deviceID), call.ComputeDeviceKey(roomID, userID, deviceID), id} {
-		stored, err := e.options.Store.FindExpiry(key[:])
-		e.checkStore(err)
-		if bytes.Equal(stored.GetLastJoin().GetMembershipId(), id[:]) {
-			e.getWrites().DeleteExpiry(key[:])
-		} else if stored.GetFirstJoin() != nil && bytes.Equal(stored.MembershipId, id[:]) {
-			stored.FirstJoin = &pb.FirstJoin{PrecedingEventIds: stored.FirstJoin.PrecedingEventIds}
-			e.getWrites().PutExpiry(stored)
-			rewritten = append(rewritten, stored)
-		}
+// deleteJoinTimes deletes the device's pb.Expiry.LastJoin, if that is of the local membership id.
+func (e *Engine) deleteJoinTimes(roomID, userID, deviceID string, id event.MembershipID) {
+	key := admission.ComputeLastJoinKey(roomID, userID, deviceID)
+	if stored := (callHost{e}).FindExpiry(key[:]); bytes.Equal(stored.GetLastJoin().GetMembershipId(), id[:]) {
+		e.getWrites().DeleteExpiry(key[:])
 	}
-	return rewritten
 }
 
 // deleteJoinTimesOfEvent is deleteJoinTimes for the membership of a call entry or leave.
@@ -50,7 +40,6 @@ func (e *Engine) deleteJoinTimesInRange(r *room, named event.Stream, deleted str
 func (e *Engine) deleteReplayedJoinTimes(events []*event.Event) {
 	for _, replayed := range events {
 		if r := e.rooms[replayed.RoomID]; r != nil && r.Own.Streams.FindDeletion(replayed.Stream).Contains(replayed.Body.Sequence) {
-			e.applyWrites()
 			e.deleteJoinTimesOfEvent(replayed)
 		}
 	}

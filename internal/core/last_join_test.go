@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/admission"
 )
 
 func TestErasureDeletesTheTimeOfTheLastJoin(t *testing.T) {
@@ -21,7 +21,7 @@ func TestErasureDeletesTheTimeOfTheLastJoin(t *testing.T) {
 		time.Sleep(time.Second)
 		visitor.leave()
 		time.Sleep(time.Second)
-		key := call.ComputeLastJoinKey(roomID, visitor.userID, "phone")
+		key := admission.ComputeLastJoinKey(roomID, visitor.userID, "phone")
 		if must(a.engine.options.Store.FindExpiry(key[:])) == nil {
 			t.Fatal("the store has no last join before the erasure")
 		}

@@ -70,7 +70,7 @@ func TestRenewedInviteEndsARejoinOnlyAfterAKick(t *testing.T) {
 	}
 }
 
-// P6: the entry that a peer returns proves that the exit preceded it.
+// P6: the context of the lost join proves that the exit preceded it.
 func TestEarlierExitThatAPeerReturnsLateEndsNoRejoin(t *testing.T) {
 	for _, test := range []struct{ isKick, hasExpiredRejoin bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
@@ -91,7 +91,7 @@ func TestEarlierExitThatAPeerReturnsLateEndsNoRejoin(t *testing.T) {
 				rollBack()
 				b.isolate()
 				time.Sleep(time.Minute)
-				if device = device.rejoinAfterEnd(); test.hasExpiredRejoin {
+				if device = device.rejoinWithContext(); test.hasExpiredRejoin {
 					device.expireLease()
 					device.rejoinAfterEnd()
 				}

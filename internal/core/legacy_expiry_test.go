@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/admission"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // downgradeExpiry reduces the stored Expiry of d to the fields of version 0.2.
 func (d *testDevice) downgradeExpiry() {
-	engine, key := d.server.engine, call.ComputeDeviceKey(d.roomID, d.userID, "phone")
+	engine, key := d.server.engine, admission.ComputeDeviceKey(d.roomID, d.userID, "phone")
 	inspectRoom(d.server, d.roomID, func(*room) bool {
 		expiry := callHost{engine}.FindExpiry(key[:])
 		expiry.PredecessorPrefixes, expiry.ControlParents, expiry.FirstJoin, expiry.ObservedHeads = nil, nil, nil, nil
@@ -21,13 +21,9 @@ func (d *testDevice) downgradeExpiry() {
 	time.Sleep(time.Second)
 }
 
-// In a legacyExpiryCase, a removal of the phone precedes the expired membership, unless omitsEarlierRemoval is set.
+// In a legacyExpiryCase, a removal of the phone precedes the expired membership.
 type legacyExpiryCase struct {
-	omitsEarlierRemoval bool
-
 	laterRemoval *pb.RemoveFromCallRequest
-	// isRejoin means that version 0.2 admitted the expired membership as a rejoin, despite the removal.
-	isRejoin bool
 	// hasReload restarts the age of the user's decision.
 	hasReload bool
 	expected  pb.LeaveReason
@@ -36,29 +32,13 @@ type legacyExpiryCase struct {
 func TestExpiryOfVersion02IsOrderedAgainstDeviceRemovals(t *testing.T) {
 	const removed = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	runLegacyExpiryCases(t, map[string]legacyExpiryCase{
-		"removal of the device":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
-		"removal before a reload": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
-		"removal of the user":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
-		"end of the call":         {laterRemoval: &pb.RemoveFromCallRequest{}, expected: pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
-		"ignored removal":         {isRejoin: true, expected: removed},
-	})
-}
-
-// An earlier removal refuses the rejoin by itself, so only these cases show that the later decision is the cause.
-func TestExpiryOfVersion02RefusesARejoinOnlyAfterItsRemoval(t *testing.T) {
-	const removed = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
-	cases := map[string]legacyExpiryCase{
-		"no later decision":         {},
-		"removal of another device": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "laptop"}},
 		"removal of the device":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
 		"removal before a reload":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
 		"removal of the user":       {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
-	}
-	for name, testCase := range cases {
-		testCase.omitsEarlierRemoval = true
-		cases[name] = testCase
-	}
-	runLegacyExpiryCases(t, cases)
+		"end of the call":           {laterRemoval: &pb.RemoveFromCallRequest{}, expected: pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
+		"no later decision":         {},
+		"removal of another device": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "laptop"}},
+	})
 }
 
 func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
@@ -66,14 +46,9 @@ func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc[:2], func(f *testFederation) {
 				a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
-				decidedAt := time.Now()
+				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
 				time.Sleep(2 * time.Second)
-				if !testCase.omitsEarlierRemoval {
-					must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
-				}
-				if time.Sleep(2 * time.Second); !testCase.isRejoin {
-					decidedAt = time.Now()
-				}
+				decidedAt := time.Now()
 				expired := b.join("u", roomID)
 				expired.expireLease()
 				expired.downgradeExpiry()
@@ -98,6 +73,35 @@ func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
 					f.expectRoster(roomID, abc[:2], "@u:b")
 				}
 			})
+		})
+	}
+}
+
+func TestOutlastedCallEndForbidsNoRejoinAfterAnUpgrade(t *testing.T) {
+	for _, isDowngraded := range []bool{false, true} {
+		runFederation(t, abc[:2], func(f *testFederation) {
+			a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
+			a.isolate()
+			must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+			time.Sleep(10 * time.Second)
+			device := b.join("u", roomID)
+			time.Sleep(time.Second)
+			f.connect("a", "b")
+			time.Sleep(10 * time.Second)
+			device.expireLease()
+			inspectRoom(b, roomID, func(*room) bool {
+				key := admission.ComputeDeviceKey(roomID, device.userID, "phone")
+				if expiry := (callHost{b.engine}).FindExpiry(key[:]); isDowngraded { // Builds before release 0.3 wrote neither list.
+					expiry.ObservedHeads, expiry.FirstJoin = nil, &pb.FirstJoin{}
+					b.engine.getWrites().PutExpiry(expiry)
+				}
+				return true
+			})
+			device = device.rejoinAfterEnd()
+			time.Sleep(10 * time.Second)
+			if actual := device.getView().endReason; actual != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+				f.t.Errorf("with isDowngraded %v, the rejoin has the end reason %v, expected none", isDowngraded, actual)
+			}
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"crypto/rand"
 	"testing"
 	"time"
 
@@ -52,15 +51,6 @@ func (s *testServer) prepareRollback() (rollBack func()) {
 	}
 }
 
-// rejoinWithAge is rejoinAfterEnd for a device whose user asked to join at decidedAt.
-func (d *testDevice) rejoinWithAge(decidedAt time.Time) *testDevice {
-	next := &testDevice{server: d.server, userID: d.userID, roomID: d.roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
-	rand.Read(next.publicKey)
-	next.previousPublicKey, next.ageMs = d.publicKey, uint32(max(time.Since(decidedAt).Milliseconds(), 1))
-	next.connect(false)
-	return next
-}
-
 func TestOlderExpiryDoesNotHideARestoredOne(t *testing.T) {
 	runLaterDecisions(t, func(b *testServer, roomID string, decide func()) *testDevice {
 		device := b.join("u", roomID)
@@ -105,7 +95,7 @@ func TestDecisionThatAPeerReturnsLateEndsARejoin(t *testing.T) {
 			rollBack()
 			b.isolate()
 			time.Sleep(time.Minute)
-			device = device.rejoinAfterEnd()
+			device = device.rejoinWithContext()
 			time.Sleep(10 * time.Second)
 			b.federation.expectRoster(roomID, []string{"b"}, "@u:b")
 			b.federation.connect("a", "b")
@@ -114,24 +104,23 @@ func TestDecisionThatAPeerReturnsLateEndsARejoin(t *testing.T) {
 	}
 }
 
-// loseJoin returns a device of @u:b whose membership has no copy left, and when it asked to join.
-func (s *testServer) loseJoin(roomID string) (device *testDevice, decidedAt time.Time) {
+// loseJoin returns a device of @u:b whose membership has no copy left.
+func (s *testServer) loseJoin(roomID string) *testDevice {
 	rollBack := s.prepareRollback()
 	s.isolate()
-	decidedAt = time.Now()
-	device = s.join("u", roomID)
+	device := s.join("u", roomID)
 	time.Sleep(5 * time.Second)
 	rollBack()
 	time.Sleep(10 * time.Second)
-	return device, decidedAt
+	return device
 }
 
-func TestRejoinOfALostMembershipIsOrderedByItsAge(t *testing.T) {
+func TestRejoinOfALostMembershipIsOrderedByItsContext(t *testing.T) {
 	runLaterDecisions(t, func(b *testServer, roomID string, decide func()) *testDevice {
 		must(0, b.joinRoom("u", roomID))
-		device, decidedAt := b.loseJoin(roomID)
+		device := b.loseJoin(roomID)
 		decide()
-		return device.rejoinWithAge(decidedAt)
+		return device.rejoinWithContext()
 	})
 }
 
@@ -151,13 +140,13 @@ func TestEarlierLeaveForbidsNoRejoinOfALostMembership(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			joinAndLeave()
-			device, decidedAt := b.loseJoin(roomID)
+			device := b.loseJoin(roomID)
 			expected := []string{"@u:b"}
 			if test.hasLaterLeave {
 				joinAndLeave()
-				decidedAt, expected = time.Now(), nil // A reload of the page resets the age.
+				expected = nil
 			}
-			device.rejoinWithAge(decidedAt)
+			device.rejoinWithContext()
 			time.Sleep(5 * time.Second)
 			f.expectRoster(roomID, abc[:2], expected...)
 		})

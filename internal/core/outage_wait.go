@@ -66,7 +66,7 @@ func (r *room) CheckOutageEvents(class event.Class) error {
 // joinRoomAfterOutageWait is joinRoom after CheckOutageEvents. Each leader begins its own wait, so join.PendingDuration limits
 // their sum. A join that skips the wait was requested before the outage, and is concurrent with the events of that outage.
 func (e *Engine) joinRoomAfterOutageWait(r *room, join call.JoinRoom) (*event.Event, error) {
-	if join.PendingDuration < maxFailoverWait {
+	if join.Request.ArrivedAt == 0 || e.now.Sub(join.Request.ArrivedAt)+join.Request.Age < maxFailoverWait {
 		if err := cmp.Or(r.checkIdle(), r.CheckOutageEvents(event.ClassControl)); err != nil {
 			return nil, err
 		}

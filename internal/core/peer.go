@@ -7,6 +7,8 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/wire"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
@@ -30,9 +32,6 @@ type peer struct {
 	renewalLag time.Duration
 	// catchUpDeadline ends the wait for the peer's leaves after a stall.
 	catchUpDeadline clock.Time
-	// wallTime is the peer's wall clock at wallTimeAt, when the last link came up. It is zero if the two clocks may have agreed.
-	wallTime   time.Time
-	wallTimeAt clock.Time
 }
 
 func (e *Engine) ensurePeer(name string) *peer {
@@ -60,10 +59,6 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 	_ = e.update(func() error { // The links of a stopped engine are about to close.
 		p := e.ensurePeer(link.GetPeerName())
 		p.link = link
-		p.wallTime, p.wallTimeAt = time.Time{}, e.now
-		if reporter, isReporter := link.(federation.WallOffsetReporter); isReporter && reporter.GetWallOffset() != 0 {
-			p.wallTime = e.options.Clock.WallTime().Add(reporter.GetWallOffset())
-		}
 		e.replication.HandleLinkUp(p.Peer)
 		e.erasures.RepeatRequests(p.Peer)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
@@ -103,9 +98,10 @@ func (e *Engine) getQueuedSize(p *replication.Peer) int {
 // sendFrames sends on the present link, if there is one, once the open batch is durable.
 func (e *Engine) sendFrames(p *peer, lane federation.Lane, frames [][]byte) {
 	if link := p.link; link != nil {
+		suffix := wire.Encode(&pb.ReplicationFrame{ElapsedOffsetUs: new(int64(e.elapsedClock.GetTimeAt(0)))})
 		e.pipeline.AddEffect(func() {
 			for _, frame := range frames {
-				link.Send(lane, frame)
+				link.Send(lane, append(frame, suffix...))
 			}
 		})
 	}

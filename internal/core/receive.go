@@ -20,6 +20,7 @@ import (
 // HandleMessages implements federation.Handler for the events and history lanes. An error closes the link.
 func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, frames []federation.Message) error {
 	from := &sender{link: link, lane: lane}
+	receivedAt := e.options.Clock.Now()
 	var backlog <-chan struct{}
 	err := e.submit(&task{lane: peerLane, change: func() error {
 		from.peer = e.ensurePeer(link.GetPeerName())
@@ -37,6 +38,7 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	}
 	return inbound.HandleFrames(inbound.Options{
 		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped,
+		ElapsedClock: e.elapsedClock, ReceivedAt: receivedAt,
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
 			return e.submitGroup(task{lane: peerLane, needsCommit: true}, len(inputs), func(index int) error { return e.applyInput(from, inputs[index]) })
 		},

@@ -28,7 +28,7 @@ func TestEarlierKickForbidsNoRejoinOfALostMembership(t *testing.T) {
 		must(0, b.joinRoom("u", roomID))
 		time.Sleep(time.Second)
 		a.applyMemberAction("owner", roomID, "@u:b", requests.ActionLeave)
-		device, _ := b.loseJoin(roomID)
+		device := b.loseJoin(roomID)
 		device.rejoinWithContext()
 		time.Sleep(5 * time.Second)
 		if len(b.listUsers(roomID)) == 0 {
@@ -42,7 +42,7 @@ func TestReloadOfALostMembershipUndoesNoCallEnd(t *testing.T) {
 		a, b := f.servers["a"], f.servers["b"]
 		roomID := a.createRoom()
 		must(0, b.joinRoom("u", roomID))
-		device, _ := b.loseJoin(roomID)
+		device := b.loseJoin(roomID)
 		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
 		time.Sleep(5 * time.Second)
 		device.rejoinWithContext()
@@ -78,4 +78,32 @@ func TestRejoinWaitsForTheDecisionsOfItsContext(t *testing.T) {
 		time.Sleep(time.Second)
 		f.expectRoster(roomID, abc[:2], "@u:b")
 	})
+}
+
+// Without a record and a context the baseline is empty, so any removal refuses the rejoin.
+func TestRejoinWithoutAnyBaseline(t *testing.T) {
+	for step, expected := range map[string]pb.LeaveReason{
+		"no removal": pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, "earlier kick": pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, "later end": pb.LeaveReason_LEAVE_REASON_CALL_ENDED,
+	} {
+		t.Run(step, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
+				must(0, b.joinRoom("other", roomID))
+				if time.Sleep(time.Second); step == "earlier kick" {
+					a.applyMemberAction("owner", roomID, "@u:b", requests.ActionLeave)
+				}
+				device := b.loseJoin(roomID)
+				if step == "later end" {
+					must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+				}
+				time.Sleep(5 * time.Second)
+				device.rejoinContext = nil
+				device = device.rejoinWithContext()
+				time.Sleep(5 * time.Second)
+				if actual := device.getView().endReason; actual != expected || (len(b.listUsers(roomID)) == 1) != (step == "no removal") {
+					f.t.Errorf("the rejoin has the end reason %v and the roster is %v, expected %v", actual, b.listUsers(roomID), expected)
+				}
+			})
+		})
+	}
 }

@@ -76,7 +76,7 @@ func TestEarlierCallEndThatAPeerReturnsLateEndsNoRejoin(t *testing.T) {
 		rollBack()
 		b.isolate()
 		time.Sleep(time.Minute)
-		device = device.rejoinAfterEnd()
+		device = device.rejoinWithContext()
 		time.Sleep(10 * time.Second)
 		f.connect("a", "b")
 		time.Sleep(10 * time.Second)

@@ -37,8 +37,9 @@ func (f *testFederation) revokeKickDuringCatchUp(user string, isUnattached bool)
 	a.isolate()
 	must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:c", 0))
 	inspectRoom(b, roomID, func(r *room) bool { b.engine.startRoomCatchUp(r).awaitsPeers = true; return true })
+	kickedAt := time.Now()
 	c.applyMemberAction("u", roomID, device.userID, requests.ActionLeave)
-	time.Sleep(500 * time.Millisecond)
+	time.Sleep(500*time.Millisecond - time.Since(kickedAt))
 	if !inspectRoom(b, roomID, func(r *room) bool { return r.Own.Entries.CountEntries() == 1 && r.Own.Entries.CountShown() == 0 }) {
 		f.t.Error("after the kick, the local entry is not both live and hidden")
 	}

@@ -149,3 +149,8 @@ func encodeStatement(id ID) []byte { return append([]byte("rollcall.v1 event"), 
 func NewMemberBody(sender, userID string, membership pb.RoomMembership, reason string) *pb.Event {
 	return &pb.Event{Sender: sender, Content: &pb.Event_Member{Member: &pb.RoomMember{UserId: userID, Membership: membership, Reason: reason}}}
 }
+
+// GetPublicForm returns Signed without what only servers exchange, and so is the same on each of them.
+func (e *Event) GetPublicForm() *pb.SignedEvent {
+	return &pb.SignedEvent{Body: e.Signed.Body, Signature: e.Signed.Signature}
+}

@@ -12,7 +12,6 @@ import (
 	"math/big"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,8 +33,6 @@ type connection struct {
 	echo              clock.Echo
 	localKey, peerKey ed25519.PublicKey
 	peerHello         *pb.LinkHello
-	// wallOffset is the result of computeWallOffset.
-	wallOffset time.Duration
 	// relayName is empty on a direct path.
 	relayName string
 	// peerDirectoryVersion is the newest version that the peer is known to have or to have been sent.

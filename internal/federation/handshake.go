@@ -103,7 +103,6 @@ func (n *Network) readHello(c *connection, maxSize int64) error {
 		return fmt.Errorf("%w: %w", errProtocol, err)
 	}
 	c.echo.ObserveStamp(c.peerHello.Stamp, n.options.Clock.Now())
-	c.wallOffset = n.computeWallOffset(c)
 	c.peerDirectoryVersion, c.peerHello.Version = c.peerHello.DirectoryVersion, fmt.Sprintf("%.64s", c.peerHello.Version)
 	return n.checkDuplicateProof(c)
 }

@@ -1,8 +1,6 @@
 package federation
 
 import (
-	"time"
-
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -45,13 +43,6 @@ type Link interface {
 type QueueReporter interface {
 	// GetQueuedSize returns the bytes that wait in the send queue of lane.
 	GetQueuedSize(lane Lane) int
-}
-
-// WallOffsetReporter is a Link that has compared the wall clocks of its two ends.
-type WallOffsetReporter interface {
-	// GetWallOffset returns by how much the peer's wall clock was certainly ahead when the link was set up. It is negative
-	// for a clock that was behind, and zero if the clocks may agree.
-	GetWallOffset() time.Duration
 }
 
 // Message is the payload of one Send, and when that was called.

@@ -20,10 +20,8 @@ var (
 // session implements Link. It owns a reader, a writer, and one goroutine for each lane that has
 // received a message. It can move from one connection to another without losing a frame.
 type session struct {
-	// wallOffset is that of the first connection.
-	wallOffset time.Duration
-	network    *Network
-	peer       *peer
+	network *Network
+	peer    *peer
 
 	// writable and migrated have capacity 1, and wake the writer and the reader.
 	writable, migrated chan struct{}
@@ -70,7 +68,6 @@ func newSession(n *Network, p *peer, c *connection) *session {
 		announced: make(chan struct{}), closed: make(chan struct{}), done: make(chan struct{}),
 		reading: c, writing: c, newest: c,
 		echo:                 c.echo,
-		wallOffset:           c.wallOffset,
 		peerDirectoryVersion: c.peerDirectoryVersion,
 		isHeartbeatDue:       true,
 		lastRequiredAt:       now,

@@ -39,6 +39,10 @@ const (
 	// P2: a server can die just before a lease fires, and 20 s + 35 s < 60 s.
 	EntryTTL = 35 * time.Second
 
+	// MaxDatingError is by how much the lower bound of a message's time can be early. It is the delay from the reader to the
+	// writer, which is below the round trip of 1 s of a connected pair.
+	MaxDatingError = time.Second
+
 	// MinRetentionPeriod is the shortest time after its leave at which a stay can expire.
 	MinRetentionPeriod = 24 * time.Hour
 

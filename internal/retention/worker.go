@@ -312,7 +312,8 @@ type logFilter struct {
 
 func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 	record := &pb.LogRecord{}
-	err := proto.Unmarshal(payload, record)
+	// The fields that this release lacks are the join times of earlier ones.
+	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(payload, record)
 	record.Events = slices.DeleteFunc(record.Events, func(signed *pb.SignedEvent) bool {
 		decoded, decodeError := event.Decode(signed)
 		err = errors.Join(err, decodeError)

@@ -201,17 +201,6 @@ func (g *Graph) isBypassedWithdrawal(index nodeIndex) bool {
 	return true
 }
 
-// FindOwnMemberEvent returns the ID of the last join or leave that userID sent before beforeMs, by the clock of that user's server, or nil.
-func (g *Graph) FindOwnMemberEvent(userID string, beforeMs int64) []byte {
-	for index := g.keys.At(g.findKey(userID)).latest; index != noNode; index = g.nodes.At(index).previousOfKey {
-		g.countStep()
-		if found := *g.nodes.At(index); found.sender == found.key && found.createdAtMs < beforeMs {
-			return found.id[:]
-		}
-	}
-	return nil
-}
-
 // PrecedesEntry reports whether the graph has the accepted event id, as one of parentIDs or an ancestor of one.
 func (g *Graph) PrecedesEntry(id event.ID, parentIDs [][]byte) bool {
 	index, isPresent := g.findNode(id)

@@ -1,8 +1,6 @@
 package room
 
 import (
-	"encoding/binary"
-
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -36,27 +34,9 @@ func (g *Graph) describeMemberEvent(index nodeIndex) MemberEvent {
 	return MemberEvent{ID: current.id, Membership: current.getMembership(), Sender: g.copyKeyName(current.sender), Reason: g.readText(index)}
 }
 
-// GetCallEndDigest returns a value that changes whenever a moderator ends the call for everyone.
-func (g *Graph) GetCallEndDigest() uint64 { return g.callEndDigest }
-
 // getRemovalKey returns the state key of the removals of userID by sender, which has no event if there are none.
 func (g *Graph) getRemovalKey(sender keyIndex, userID string) stateKey {
 	return *g.keys.At(g.findKey(formatRemovalKey(g.copyKeyName(sender), userID)))
-}
-
-// getIDPrefix returns 0 for noNode.
-func (g *Graph) getIDPrefix(index nodeIndex) uint64 {
-	if index == noNode {
-		return 0
-	}
-	return binary.BigEndian.Uint64(g.nodes.At(index).id[:])
-}
-
-// toggleCallEnd updates callEndDigest when an event of kindCallRemoval enters or leaves the resolved state.
-func (g *Graph) toggleCallEnd(index nodeIndex) {
-	if g.readRemovedUser(index) == "" {
-		g.callEndDigest ^= g.getIDPrefix(index)
-	}
 }
 
 // ListRemovedPrefixes returns the membership prefixes of the removal of userID by sender that the resolved state has, in the

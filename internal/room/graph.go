@@ -105,10 +105,9 @@ type Graph struct {
 	candidates []candidateState
 	// current is the resolution of heads. It owns its mutable blocks. The fields below, and
 	// stateKey.current, are derived from it.
-	current       stateSet
-	joinedCounts  map[string]int
-	removals      removalIndex
-	callEndDigest uint64
+	current      stateSet
+	joinedCounts map[string]int
+	removals     removalIndex
 	// removalSenders has each sender of an accepted event of kindCallRemoval, whether or not that is in the resolved state.
 	removalSenders []keyIndex
 	// isLoading is set during Load, which defers the resolution. needsResolution then means that current is stale.

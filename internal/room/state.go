@@ -204,11 +204,8 @@ func (l *changeList) addChange(change Change) {
 // countEvent updates the derived counts for an event that enters (+1) or leaves (-1) the state. It
 // invalidates pointers into pages.
 func (g *Graph) countEvent(index nodeIndex, delta int) {
-	switch counted := g.nodes.At(index); {
-	case counted.getMembership() == membershipJoin:
+	if counted := g.nodes.At(index); counted.getMembership() == membershipJoin {
 		addCount(g.joinedCounts, event.GetServerName(g.copyKeyName(counted.key)), delta)
-	case counted.kind == kindCallRemoval:
-		g.toggleCallEnd(index)
 	}
 }
 

@@ -62,16 +62,11 @@ func (b *Batch) PutLastRemoval(key event.MembershipID, removal *pb.LastRemoval) 
 	b.putMessage(encodeIDKey(prefixLastRemoval, key[:]), removal)
 }
 
-// FindLastRemoval returns nil if key has none.
-func (s *Store) FindLastRemoval(key event.MembershipID) (*pb.LastRemoval, error) {
-	return findMessage(s, encodeIDKey(prefixLastRemoval, key[:]), &pb.LastRemoval{})
-}
-
 // findMessage decodes a row into message, and returns nil if the key is absent.
 func findMessage[Message proto.Message](rows rowReader, key []byte, message Message) (absent Message, err error) {
 	value, err := rows.getRow(key)
 	if value == nil {
 		return absent, err
 	}
-	return message, proto.Unmarshal(value, message)
+	return message, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, message)
 }

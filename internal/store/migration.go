@@ -32,7 +32,10 @@ type migration struct {
 }
 
 // migrationSteps run in order.
-var migrationSteps = []migrationStep{}
+var migrationSteps = []migrationStep{
+	{"removal-times", string(prefixLastRemoval), convertLastRemoval},
+	{"join-times", string(prefixExpiry), deleteJoinTimes},
+}
 
 // ReadFormatVersion returns FormatVersion from the first batch of Migrate on. Until then an earlier release can open the store.
 func (s *Store) ReadFormatVersion() (int, error) {

@@ -59,6 +59,9 @@ func (s *Store) NewRowCache() *RowCache {
 	return cache
 }
 
+// GetRowCache returns the last result of NewRowCache.
+func (s *Store) GetRowCache() *RowCache { return s.rowCache.Load() }
+
 // addRow needs the cache's mutex.
 func (p *Pin) addRow(key []byte) *cachedRow {
 	row := p.cache.rows[string(key)]

@@ -38,8 +38,8 @@ func (m *Machine) ObserveInputDelay(edge *Edge, createdAt clock.Time) {
 // the rejoin of a membership that has expired here. The edge cannot check is_rejoin and admits every Join that has it, so
 // any other such Join is refused here while that edge sheds joins.
 func (m *Machine) shedIfBacklogged(r *Room, j *Join) bool {
-	edge, isRejoin := j.session.edge, j.message.IsRejoin
-	if j.message.IsResume || (!edge.isBacklogged && (!isRejoin || !edge.isOverloaded)) || m.isRejoinAfterExpiry(r, j) {
+	edge, isRejoin := j.session.edge, j.Message.IsRejoin
+	if j.Message.IsResume || (!edge.isBacklogged && (!isRejoin || !edge.isOverloaded)) || m.isRejoinAfterExpiry(r, j) {
 		return false
 	}
 	cause := fmt.Sprintf("its requests wait over %v for the event loop", maxInputDelay)

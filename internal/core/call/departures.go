@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -146,7 +147,7 @@ func (m *Machine) findReportedLeave(member *membership) pb.LeaveReason {
 // one of its predecessors, or UNSPECIFIED. No automatic rejoin may continue it then. expiry may be nil.
 func (m *Machine) findReportedRemoval(r *Room, expiry *pb.Expiry) pb.LeaveReason {
 	if expiry != nil && len(m.reportedDepartures) > 0 {
-		for _, prefix := range listContinuedPrefixes(expiry) {
+		for _, prefix := range admission.ListSeriesPrefixes(expiry) {
 			if reason := m.reportedDepartures[departure{r.ID, prefix}]; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && event.IsByModerator(reason) {
 				return reason
 			}

@@ -1,10 +1,9 @@
 package call
 
 import (
-	"time"
-
 	"fmt"
 
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -24,11 +23,10 @@ type BootstrapRoom struct {
 
 // JoinRoom makes a user a member of a room, unless the user is one. The owner answers with HandleRoomJoin.
 type JoinRoom struct {
-	Join   *Join
-	Room   *Room
-	UserID string
-	// PendingDuration is the time since the user asked to join. It is zero for a rejoin.
-	PendingDuration time.Duration
+	Join    *Join
+	Room    *Room
+	UserID  string
+	Request roomsync.Request
 }
 
 // Commit signs, applies and pushes a call event. The owner answers with HandleCommit.
@@ -52,7 +50,7 @@ type StoreJoinRecord struct{ Record *pb.JoinRecord }
 // DeleteJoinRecord follows the end of a membership.
 type DeleteJoinRecord struct{ ID event.MembershipID }
 
-// StoreRemoval replaces what Host.FindLastRemoval returns for Key.
+// StoreRemoval merges Removal into what Host.FindLastRemoval returns for Key, by admission.MergeRemovals.
 type StoreRemoval struct {
 	Key     event.MembershipID
 	Removal *pb.LastRemoval

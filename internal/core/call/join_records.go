@@ -1,78 +1,59 @@
 package call
 
 import (
-	"bytes"
-	"slices"
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Each live membership has a JoinRecord in the mirrored log. It orders the device's other joins after a restart,
-// and links an automatic rejoin to the memberships that it continues. A moderator's decision about those may
-// arrive after the rejoin, and then ends it.
+// This file writes the records that package admission reads. All are in the mirrored log. A live membership has a JoinRecord,
+// which dates its request and links a rejoin to its series. An expired one leaves an Expiry, which is the device's permission to
+// rejoin. A decision about a membership for which no event can be written is a LocalTombstone.
 
-// maxPredecessorCount bounds Expiry.PredecessorPrefixes. A lease lasts 20 s, so it covers a cut of over 5 hours.
-const maxPredecessorCount = 1024
+const (
+	// maxPredecessorCount bounds Expiry.PredecessorPrefixes. A lease lasts 20 s, so it covers a cut of over 5 hours.
+	maxPredecessorCount = 1024
+	// maxContextPredecessorCount replaces it in a rejoin context.
+	maxContextPredecessorCount = 32
+)
 
-// recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has
-// used or replaced.
+// recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has used or replaced.
 func (m *Machine) recordJoin(j *Join) {
-	record := &pb.JoinRecord{MembershipId: bytes.Clone(j.id[:])}
+	record := j.NewJoinRecord(m.getElapsedTime())
 	decisions := &pb.LogRecord{Joins: []*pb.JoinRecord{record}}
-	if j.decidedAt.wallTimeUs != 0 {
-		record.DecidedAtUs, record.DecidedByUnixUs = j.decidedAt.wallTimeUs, m.convertToWallTime(j.decidedAt.latest)
-		key := ComputeLastJoinKey(j.room.ID, j.session.userID, j.session.deviceID)
-		decisions.Expiries = []*pb.Expiry{{DeviceKey: key[:], LastJoin: proto.CloneOf(record)}}
+	if j.Time.DeviceTimeUs != 0 {
+		decisions.Expiries = []*pb.Expiry{{DeviceKey: j.getKeys().LastJoin[:], LastJoin: proto.CloneOf(record)}}
 	}
-	if expiry := m.findDeviceExpiry(j); len(expiry.GetMembershipId()) > 0 {
-		if j.continuesMembership(expiry) {
-			record.Predecessor = expiry
-		} else {
+	// The leave of the device's previous membership may have replaced the Expiry since the decision.
+	facts := admission.Facts{Stored: admission.Stored{DeviceExpiry: m.host.FindExpiry(j.getKeys().Device[:])}}
+	if expiry := facts.Stored.DeviceExpiry; len(expiry.GetMembershipId()) > 0 {
+		if !admission.IsInSeries(expiry, j.PreviousID) {
 			m.recordTombstone(expiry.MembershipId, pb.LeaveReason_LEAVE_REASON_REPLACED)
 		}
 		decisions.Expiries = append(decisions.Expiries, &pb.Expiry{DeviceKey: expiry.DeviceKey})
 	}
-	if record.Predecessor == nil {
-		record.Predecessor = m.findRestoredExpiry(j)
-	}
-	if len(j.message.PreviousPublicKey) > 0 {
-		record.Predecessor = j.selectExpiry(record.Predecessor, j.previousID)
-	}
-	if record.Predecessor == nil && len(j.message.PreviousPublicKey) > 0 {
-		// The Expiry was lost with a disk, and the device has no rejoin context.
-		record.Predecessor = j.room.newExpiry(j.session.userID, j.previousID)
-		record.Predecessor.ControlParents = j.room.state.ListEntryParents(j.id)
-	}
-	if record.Predecessor == nil && !j.message.IsRejoin && !j.message.IsResume {
-		record.FirstJoin = &pb.FirstJoin{DecidedAtMs: m.convertToWallTime(j.decidedAt.earliest) / 1000, PrecedingEventIds: j.room.state.ListPrecedingEvents(j.session.userID)}
-		record.FirstJoin.AdmittedAtUnixUs, record.FirstJoin.DelayUs = m.convertToWallTime(m.now), m.now.Sub(j.decidedBy).Microseconds()
+	if j.IsRejoin() {
+		facts.Stored.RestoredExpiry = m.host.FindExpiry(j.PreviousID[:])
+		record.Predecessor = j.FindSeries(&facts, j.PreviousID)
+	} else {
+		record.FirstJoin = &pb.FirstJoin{PrecedingEventIds: j.room.state.GetGraph().ListPrecedingEvents(j.UserID)}
 	}
 	m.addEffect(Record{decisions})
 }
 
-// continuesMembership reports whether j is the automatic rejoin of the membership of expiry, which may be nil.
-// A device of version 0.1 does not name its previous membership.
-func (j *Join) continuesMembership(expiry *pb.Expiry) bool {
-	if len(j.message.PreviousPublicKey) == 0 {
-		return j.message.IsRejoin && len(expiry.GetMembershipId()) > 0
-	}
-	return coversMembership(expiry, j.previousID)
-}
-
-// coversMembership reports whether id is the membership of expiry, which may be nil, or one of its predecessors. A
-// device names a predecessor if it has never learnt that its last rejoin was admitted.
-func coversMembership(expiry *pb.Expiry, id event.MembershipID) bool {
-	return bytes.Equal(expiry.GetMembershipId(), id[:]) || slices.Contains(expiry.GetPredecessorPrefixes(), id.GetPrefix())
+func (m *Machine) recordTombstone(id []byte, reason pb.LeaveReason) {
+	m.addEffect(Record{&pb.LogRecord{Tombstones: []*pb.LocalTombstone{{MembershipId: id, Reason: reason}}}})
 }
 
 // isInSeriesOf reports whether id is member, which may be nil, or one of its predecessors.
 func (member *membership) isInSeriesOf(id event.MembershipID) bool {
-	return member != nil && (member.entry.ID == id || coversMembership(member.predecessor, id))
+	return member != nil && (member.entry.ID == id || admission.IsInSeries(member.predecessor, id))
 }
 
 // ApplyJoinRecord gives a membership its record, and reports whether the membership is live. Otherwise the owner
@@ -85,74 +66,62 @@ func (m *Machine) ApplyJoinRecord(record *pb.JoinRecord) bool {
 	if member == nil {
 		return false
 	}
-	m.restoreJoin(member, record)
+	member.restoreRecord(record)
 	if member.predecessor != nil && !member.isNew {
 		m.RecheckRoom(member.room)
 	}
 	return true
 }
 
-// restoreJoin accepts a nil record.
-func (m *Machine) restoreJoin(member *membership, record *pb.JoinRecord) {
-	m.restoreFirstJoin(member, record.GetFirstJoin())
-	member.predecessor, member.usedGrace = record.GetPredecessor(), time.Duration(record.GetUsedGraceMs())*time.Millisecond
-	if member.decidedAt == unknownDecisionTime {
-		member.decidedAt = m.decodeDecisionTime(record)
+// restoreRecord accepts a nil record.
+func (member *membership) restoreRecord(record *pb.JoinRecord) {
+	member.firstJoin, member.predecessor = record.GetFirstJoin(), record.GetPredecessor()
+	member.usedGrace = time.Duration(record.GetUsedGraceMs()) * time.Millisecond
+	if !member.isNew {
+		member.requestTime, member.joinDelay = cmp.Or(member.requestTime, admission.DecodeRequestTime(record)), admission.DecodeDelay(record)
+	}
+	if series := member.predecessor; series != nil && len(admission.ListBaselineIDs(series)) == 0 {
+		// No copy of the baseline remains, but the events that precede the entry have not refused it.
+		series.ControlParents = member.room.state.ListEntryParents(member.entry.ID)
 	}
 }
 
-// decodeDecisionTime accepts a nil record. The result has no lower bound, so another Join precedes it only by
-// both the server's and the device's wall clock.
-func (m *Machine) decodeDecisionTime(record *pb.JoinRecord) decisionTime {
-	decidedAt := unknownDecisionTime
-	if record.GetDecidedAtUs() != 0 {
-		if latest, isPast := m.convertFromWallTime(record.DecidedByUnixUs); isPast {
-			decidedAt.latest, decidedAt.wallTimeUs = latest, record.DecidedAtUs
-		}
-	}
-	return decidedAt
-}
-
-// ComputeLastJoinKey returns the storage key of pb.Expiry.LastJoin for one device in one room.
-func ComputeLastJoinKey(roomID, userID, deviceID string) event.MembershipID {
-	return event.ComputeMembershipID(roomID, userID, deviceID, []byte("last join"))
-}
-
-// precedesLastJoin reports whether the server has admitted a later decision of the join's device, even if that membership has ended.
-func (m *Machine) precedesLastJoin(j *Join) bool {
-	key := ComputeLastJoinKey(j.message.RoomId, j.session.userID, j.session.deviceID)
-	last := m.host.FindExpiry(key[:]).GetLastJoin()
-	// A rejoin follows the membership that it continues, whatever the clocks say.
-	if bytes.Equal(last.GetMembershipId(), j.previousID[:]) {
-		return false
-	}
-	return m.endedDecisions.hasDecisionAfter(j) || j.decidedAt.isBefore(m.decodeDecisionTime(last))
-}
-
-// convertToWallTime returns the Unix time in microseconds of at.
-func (m *Machine) convertToWallTime(at clock.Time) int64 {
-	return m.host.GetWallTime().Add(at.Sub(m.now)).UnixMicro()
-}
-
-// convertFromWallTime is the inverse of convertToWallTime. A time that is not past comes from a wrong clock.
-func (m *Machine) convertFromWallTime(unixUs int64) (at clock.Time, isPast bool) {
-	age := m.host.GetWallTime().Sub(time.UnixMicro(unixUs))
-	return m.now.Add(-age), age >= 0
-}
-
-// newExpiry returns the room's present state as the Expiry of the membership id of userID.
-func (r *Room) newExpiry(userID string, id event.MembershipID) *pb.Expiry {
-	expiry := &pb.Expiry{MembershipId: id[:], CallEndDigest: r.state.GetCallEndDigest(), UserRemovalCount: r.countUserRemovals(userID)}
-	if relation, eventID := r.state.GetMember(userID); relation == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
-		expiry.RoomJoinEventId = eventID[:]
+// continueSeries returns the part of the Expiry of member that does not depend on when member ends.
+func (member *membership) continueSeries(maxPrefixCount int) *pb.Expiry {
+	id := member.entry.ID
+	expiry := &pb.Expiry{MembershipId: id[:], FirstJoin: cmp.Or(member.firstJoin, member.predecessor.GetFirstJoin())}
+	if predecessor := member.predecessor; predecessor != nil {
+		prefixes := admission.ListSeriesPrefixes(predecessor)
+		expiry.PredecessorPrefixes = prefixes[max(len(prefixes)-maxPrefixCount, 0):]
+		expiry.UserRemovalCount, expiry.ControlParents, expiry.ObservedHeads = predecessor.UserRemovalCount, predecessor.ControlParents, predecessor.ObservedHeads
 	}
 	return expiry
+}
+
+// encodeRejoinContext returns the context for the device of j, or nil if it has that already or member has no JoinRecord.
+func (member *membership) encodeRejoinContext(j *Join) []byte {
+	if j.Message.IsResume || member.firstJoin == nil && member.predecessor == nil {
+		return nil
+	}
+	return wire.Encode(member.continueSeries(maxContextPredecessorCount))
+}
+
+// restoreSeries gives member the context of its resume j, if its JoinRecord is lost. Nothing is stored, since each resume has it.
+func (m *Machine) restoreSeries(member *membership, j *Join) {
+	switch {
+	case member.firstJoin != nil || member.predecessor != nil || len(j.Message.RejoinContext) == 0:
+	case j.IsRejoin():
+		member.restoreRecord(&pb.JoinRecord{Predecessor: j.DecodeContext(j.PreviousID), UsedGraceMs: uint32(member.usedGrace.Milliseconds())})
+		m.RecheckRoom(member.room)
+	default:
+		member.firstJoin = j.DecodeContext(j.ID).GetFirstJoin()
+	}
 }
 
 func (m *Machine) recordExpiry(expired *membership) {
 	expiries := []*pb.Expiry{m.buildExpiry(expired)}
 	if expired.isRemovalProvisional {
-		// The heal may return an older membership of the device, whose Expiry then takes the device key.
+		// The backlog may return an older membership of the device, whose Expiry then takes the device key.
 		copied := proto.CloneOf(expiries[0])
 		copied.DeviceKey, expiries = copied.MembershipId, append(expiries, copied)
 	}
@@ -162,43 +131,54 @@ func (m *Machine) recordExpiry(expired *membership) {
 // buildExpiry returns the Expiry of the live membership expired, if that ends now.
 func (m *Machine) buildExpiry(expired *membership) *pb.Expiry {
 	r, entry := expired.room, expired.entry
-	deviceKey, present := ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId), r.newExpiry(entry.UserID, entry.ID)
-	expiry := expired.continueSeries(maxPredecessorCount)
-	expiry.DeviceKey, expiry.RoomJoinEventId = deviceKey[:], present.RoomJoinEventId
+	expiry, deviceKey := expired.continueSeries(maxPredecessorCount), admission.ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId)
+	expiry.DeviceKey = deviceKey[:]
 	if expired.predecessor == nil {
-		expiry.ControlParents = r.state.ListEntryParents(entry.ID)
-		expiry.ObservedHeads, expiry.CallEndDigest, expiry.UserRemovalCount = expired.listObservedHeads(), present.CallEndDigest, present.UserRemovalCount
+		expiry.ControlParents, expiry.ObservedHeads = r.state.ListEntryParents(entry.ID), expired.listObservedHeads()
+		expiry.UserRemovalCount = r.getControl().CountUserRemovals(entry.UserID)
 	}
-	if !expired.isNew && m.recovery.HasLostEvents() && m.mayAttachLostJoin(r) {
-		// The resolved state may have a room join from before or after that of the membership.
-		expiry.RoomJoinEventId = nil
-	} else if len(expiry.RoomJoinEventId) == 0 {
-		// During a heal, a membership can outlive its user's join of the room.
-		if joinID := r.state.FindLastJoin(entry.UserID); joinID != (event.ID{}) {
+	// After a loss, the resolved state may have a room join from before or after that of the membership.
+	if expired.isNew || !m.recovery.HasLostEvents() || !m.mayAttachLostJoin(r) {
+		relation, joinID := r.state.GetMember(entry.UserID)
+		if relation != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+			joinID = r.state.GetGraph().FindLastJoin(entry.UserID) // During a backlog, a membership can outlive it.
+		}
+		if joinID != (event.ID{}) {
 			expiry.RoomJoinEventId = joinID[:]
 		}
 	}
 	return expiry
 }
 
-// RestoreExpiry must be called for each leave of this server that a peer returns. The Expiry of an expired lease or of a reload
-// was lost with it, and the leave's control parents are the heads of that time. The order of a device's restored memberships is
-// unknown, so each Expiry is stored under its membership ID. The copy under the device key serves joins that name no membership.
-func (m *Machine) RestoreExpiry(leave *event.Event) {
-	content, id := leave.Body.GetCallLeave(), leave.MembershipID
-	hasExpired := content.Reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED
-	if !hasExpired && content.Reason != pb.LeaveReason_LEAVE_REASON_HANG_UP {
+// listObservedHeads returns the room's heads when member was last known to be live, or nil if they are unknown.
+func (member *membership) listObservedHeads() [][]byte {
+	if member.isUnresumed {
+		return member.loadedHeadIDs // The disk may have lost a leave that precedes the later events.
+	}
+	return member.room.state.GetGraph().ListHeadIDs()
+}
+
+// markLoadedHeadsOutdated must precede a new control event of r. It stores a nonzero usedGrace for the unresumed memberships, so that
+// a further start does not add that event to their baselines.
+func (m *Machine) markLoadedHeadsOutdated(r *Room) {
+	if !r.hasLoadedHeads {
 		return
 	}
-	keys, deviceKey := [][]byte{id[:]}, ComputeDeviceKey(leave.RoomID, leave.Body.Sender, content.DeviceId)
-	if hasExpired && (!m.recovery.IsServing() || len(m.host.FindExpiry(deviceKey[:]).GetMembershipId()) == 0) {
-		keys = append(keys, deviceKey[:])
+	r.hasLoadedHeads = false
+	for entry := range r.own.ListEntries() {
+		if member := m.memberships[entry.ID]; member.isUnresumed && member.loadedHeadIDs != nil {
+			m.setUsedGrace(member, max(member.usedGrace, time.Millisecond))
+		}
 	}
-	record := &pb.LogRecord{}
-	for _, key := range keys {
-		record.Expiries = append(record.Expiries, &pb.Expiry{DeviceKey: key, MembershipId: id[:], ControlParents: leave.Body.ControlParents})
+}
+
+// RestoreExpiry must be called for each leave of this server that a peer returns. The Expiry of an expired lease or of a reload
+// was lost with it, and the leave's control parents are the heads of that time. The order of a device's restored memberships is
+// unknown, so each Expiry is stored under its membership ID.
+func (m *Machine) RestoreExpiry(leave *event.Event) {
+	if reason, id := leave.Body.GetCallLeave().Reason, leave.MembershipID; reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || reason == pb.LeaveReason_LEAVE_REASON_HANG_UP {
+		m.addEffect(Record{&pb.LogRecord{Expiries: []*pb.Expiry{{DeviceKey: id[:], MembershipId: id[:], ControlParents: leave.Body.ControlParents}}}})
 	}
-	m.addEffect(Record{record})
 }
 
 // retainPredecessors records an Expiry for a rejoin that ends before its lease, so that a further rejoin inherits its
@@ -211,47 +191,41 @@ func (m *Machine) retainPredecessors(ended *membership) {
 
 // isRejoinAfterExpiry reports whether j continues a membership that its device did not end itself. r may be nil.
 func (m *Machine) isRejoinAfterExpiry(r *Room, j *Join) bool {
-	expiry := m.findExpiry(j)
-	if !j.message.IsRejoin || !j.continuesMembership(expiry) {
+	if !j.IsRejoin() {
 		return false
 	}
+	expiry := m.host.FindExpiry(j.getKeys().Device[:])
+	if !admission.IsInSeries(expiry, j.PreviousID) {
+		expiry = m.host.FindExpiry(j.PreviousID[:])
+	}
 	var id event.MembershipID
-	copy(id[:], expiry.MembershipId)
+	copy(id[:], expiry.GetMembershipId())
 	reason, _ := r.findLeave(id)
-	return reason != pb.LeaveReason_LEAVE_REASON_HANG_UP && reason != pb.LeaveReason_LEAVE_REASON_REPLACED
+	return expiry != nil && reason != pb.LeaveReason_LEAVE_REASON_HANG_UP && reason != pb.LeaveReason_LEAVE_REASON_REPLACED
 }
 
-// listContinuedPrefixes returns the ID prefixes of the membership of expiry and of its predecessors, oldest first.
-func listContinuedPrefixes(expiry *pb.Expiry) []uint64 {
-	var id event.MembershipID
-	copy(id[:], expiry.MembershipId)
-	return append(slices.Clip(expiry.PredecessorPrefixes), id.GetPrefix())
-}
-
-// findLostJoinParent returns the ID of an event that precedes the membership that j continues, if no copy of that membership
-// remains, or nil. It is a join or leave of the user, which this server has dated, from before the user's decision and the loss.
-func (m *Machine) findLostJoinParent(j *Join) []byte {
-	if j.decidedAt == unknownDecisionTime || j.room.hasLeave(j.previousID) || m.memberships[j.previousID] != nil {
-		return nil
+// findRejoinExclusion returns the reason of a removal that arrived after the admission of the rejoin member and ends it, or UNSPECIFIED.
+func (m *Machine) findRejoinExclusion(member *membership) pb.LeaveReason {
+	r, entry, series := member.room, member.entry, member.predecessor
+	control := r.getControl()
+	reason := admission.OmitRoomRemoval(control.FindNamedRemoval(entry.UserID, series))
+	if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || !m.isStateComplete(r) {
+		return reason
 	}
-	return j.room.state.FindOwnMemberEvent(j.session.userID, m.convertToWallTime(min(j.decidedBy, m.recovery.GetStartTime()))/1000)
+	reason = control.FindRemovalSince(entry.UserID, entry.Content.DeviceId, series)
+	// The rest of a backlog may still return events of the baseline.
+	if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !control.Graph.HasAllEvents(admission.ListBaselineIDs(series)) && r.deferRefusal() {
+		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	}
+	return reason
 }
 
-// listContinuedParents returns listPrecedingIDs for the membership that j continues, or nil if there is none or no record of it.
-func (m *Machine) listContinuedParents(j *Join) [][]byte {
-	if !j.message.IsRejoin {
-		return nil
-	}
-	if expiry := m.findExpiry(j); j.continuesMembership(expiry) {
-		return listPrecedingIDs(j.selectExpiry(expiry, j.previousID))
-	}
-	return append(listPrecedingIDs(j.decodeRejoinContext(j.previousID)), j.room.state.ListEntryParents(j.previousID)...)
-}
-
-// awaitsControlParents reports whether the graph lacks events that order the expired membership of the join's device, and
-// may still get them.
-func (m *Machine) awaitsControlParents(r *Room, j *Join) bool {
-	return (r.state.IsResolving() || m.recovery.MayRecoverLostEvents(m.now)) && !r.state.HasAllEvents(listBaselineIDs(j.selectExpiry(m.findExpiry(j), j.previousID)))
+// lacksOnlyRoomJoin reports whether member is a rejoin whose user is outside the room by an exit that precedes its series, and may
+// return. The join of the room that followed that exit was then lost with a disk.
+func (member *membership) lacksOnlyRoomJoin() bool {
+	control, userID := member.room.getControl(), member.entry.UserID
+	return member.predecessor != nil && control.IsOutside(userID) &&
+		!control.Graph.HasRoomExitAfter(userID, admission.ListPrecedingIDs(member.predecessor)) && control.Members.MayJoin(userID)
 }
 
 // isStateComplete reports whether the resolved state has every event that this server had when it wrote an Expiry.

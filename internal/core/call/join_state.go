@@ -42,7 +42,7 @@ func (m *Machine) setState(j *Join, state joinState) {
 	s := j.session
 	switch j.state {
 	case joinParked, joinRetained:
-		delete(m.parked, j.id)
+		delete(m.parked, j.ID)
 	case joinBound, joinAttached:
 		if j.state == joinAttached {
 			s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Detachment{Detachment: &pb.Detachment{}}})
@@ -56,15 +56,15 @@ func (m *Machine) setState(j *Join, state joinState) {
 	case joinQueued, joinBootstrapped:
 		m.queue = append(m.queue, j)
 	case joinParked, joinRetained:
-		if replaced := m.parked[j.id]; replaced != nil {
+		if replaced := m.parked[j.ID]; replaced != nil {
 			m.setState(replaced, joinEnded)
 		}
-		m.parked[j.id] = j
+		m.parked[j.ID] = j
 	case joinBound:
 		s.membership.room.bound = append(s.membership.room.bound, j)
 		m.markDirty(s.membership.room)
 	case joinAttached, joinEnded:
-		j.message = nil // It may be large, and a session keeps its last Join.
+		j.Message, j.keys = nil, nil // They are large, and a session keeps its last Join.
 	}
 }
 
@@ -87,7 +87,7 @@ func (m *Machine) failJoin(j *Join, cause error) {
 }
 
 func (m *Machine) parkJoin(j *Join) {
-	if parked := m.parked[j.id]; parked != nil && parked.state == joinParked {
+	if parked := m.parked[j.ID]; parked != nil && parked.state == joinParked {
 		if parked.hasNewerConnectionThan(j) {
 			m.failJoin(j, errMoved)
 			return
@@ -101,7 +101,7 @@ func (m *Machine) parkJoin(j *Join) {
 // retainJoin refuses a join with cause, but lets it count as a keep-alive if recovery restores its membership. A
 // device that got no snapshot before a crash repeats its Join without is_resume, and must keep its lease too (P6).
 func (m *Machine) retainJoin(j *Join, cause error) {
-	if parked := m.parked[j.id]; parked != nil && parked.state == joinParked {
+	if parked := m.parked[j.ID]; parked != nil && parked.state == joinParked {
 		m.failJoin(j, cause)
 		return
 	}
@@ -113,7 +113,7 @@ func (m *Machine) retainJoin(j *Join, cause error) {
 func (m *Machine) ResumeJoins(roomID string) {
 	var resumed []*Join
 	for _, j := range m.parked {
-		if j.state == joinParked && (roomID == "" || j.message.RoomId == roomID) {
+		if j.state == joinParked && (roomID == "" || j.Message.RoomId == roomID) {
 			resumed = append(resumed, j)
 		}
 	}

@@ -23,7 +23,7 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 		return newInvalidArgumentError(fmt.Errorf("public_key has %d bytes, expected %d", len(leave.PublicKey), event.PublicKeySize))
 	}
 	id := event.ComputeMembershipID(leave.RoomId, s.userID, s.deviceID, leave.PublicKey)
-	if s.join != nil && s.join.id == id && s.membership == nil {
+	if s.join != nil && s.join.ID == id && s.membership == nil {
 		m.endJoin(s)
 	}
 	isLive := m.memberships[id] != nil

@@ -2,11 +2,12 @@ package call
 
 import (
 	"errors"
-	"time"
 
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -16,18 +17,13 @@ import (
 var ErrBusy = errors.New("the room is busy")
 
 // Limits are the operator's bounds on use.
-type Limits struct {
-	MaxCallSize       int
-	MaxDeviceCount    int
-	MaxDevicesPerUser int
-	MaxRoomsPerUser   int
-}
+type Limits = admission.Limits
 
 // Options are the dependencies of a Machine.
 type Options struct {
 	ServerName string
 	StartedAt  clock.Time
-	Limits     Limits
+	Limits     admission.Limits
 	Host       Host
 	Recovery   Recovery
 	// IsProbed is nil, or reports whether a RecordProbe still prolongs the grace period of a device.
@@ -53,8 +49,8 @@ type Host interface {
 	// ComputeDepartureProof returns a MAC of a membership's ID prefix and its leave's reason, which is the same in every
 	// run. The bits of DepartureReasonMask are the reason.
 	ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64
-	// GetWallTime returns the calendar time, which dates only what the monotonic clock of this run cannot.
-	GetWallTime() time.Time
+	// GetElapsedTime returns the reading of the elapsed clock at a time of this run.
+	GetElapsedTime(clock.Time) elapsed.Time
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
 	// is intact.
 	GetLogStatus() (isKnown, isIntact bool)
@@ -66,7 +62,6 @@ type Recovery interface {
 	IsRenewing() bool
 	IsServing() bool
 	HasLostEvents() bool
-	GetStartTime() clock.Time
 	HasDecidedMemberships() bool
 	MayRecoverLostEvents(now clock.Time) bool
 	IsLeaseProven(keepAliveAt clock.Time) bool
@@ -120,7 +115,8 @@ type Machine struct {
 	loadReports        map[string]map[departureReport]bool
 	loadReportCount    int
 
-	endedDecisions endedDecisions
+	// committedID is the membership whose first entry is being committed, or zero. The store has no record of it.
+	committedID event.MembershipID
 
 	// unjoinedLeaveCounts counts by user the leaves without a join, until unjoinedLeavesResetAt.
 	unjoinedLeaveCounts   map[string]int
@@ -170,7 +166,6 @@ func (m *Machine) Tick() {
 		// A new map, because a cleared map keeps the capacity of its largest burst.
 		m.unjoinedLeaveCounts, m.unjoinedLeavesResetAt = make(map[string]int), m.now.Add(unjoinedLeavePeriod)
 	}
-	m.endedDecisions.expireDecisions(m.now)
 	m.expireParkedJoins()
 	m.countGrace()
 	m.markSilence()

@@ -158,8 +158,8 @@ func TestIndexesFollowTheJoinStatesUnderRandomInputs(t *testing.T) {
 
 func (s *transcript) checkIndexes(j *Join) {
 	isParked, isBound := j.state == joinParked || j.state == joinRetained, j.state == joinBound || j.state == joinAttached
-	bound := s.memberships[j.id]
-	if isParked != (s.parked[j.id] == j) || isBound != (j.session.join == j && bound != nil && bound.session == j.session && j.session.membership == bound) ||
+	bound := s.memberships[j.ID]
+	if isParked != (s.parked[j.ID] == j) || isBound != (j.session.join == j && bound != nil && bound.session == j.session && j.session.membership == bound) ||
 		(j.state != joinEnded && j.session.join != j) {
 		s.t.Fatalf("the indexes disagree with a join in state %d after\n%s", j.state, strings.Join(s.lines, "\n"))
 	}

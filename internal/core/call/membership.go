@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/lease"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -36,8 +37,8 @@ type membership struct {
 	keepAliveAt clock.Time
 	// isLeaseChanged is set while the membership is in Machine.changedLeases.
 	isLeaseChanged bool
-	// decidedAt is the latest Join.decidedAt of the membership in this run, or else that of its JoinRecord.
-	decidedAt decisionTime
+	// requestTime is the latest Join.Time of the membership in this run, or else that of its JoinRecord.
+	requestTime admission.RequestTime
 	// predecessor and firstJoin are those of the JoinRecord.
 	predecessor *pb.Expiry
 	firstJoin   *pb.FirstJoin
@@ -47,7 +48,7 @@ type membership struct {
 	// usedGrace is zero unless the device has missed a part of a grace period since its last keep-alive (silence.go).
 	usedGrace time.Duration
 	// joinDelay is empty unless a first Join created the membership. lateRemovalReason is that of a removal during it.
-	joinDelay         joinDelay
+	joinDelay         admission.Delay
 	lateRemovalReason pb.LeaveReason
 	// countedGraceStart is the start of the last grace period that a resume of this membership extended, so that
 	// it extends each only once.
@@ -62,13 +63,15 @@ func (m *Machine) HasMembership(id event.MembershipID) bool { return m.membershi
 // from the disk, a mirror or a peer it stays overdue until the device resumes, or else the membership gets its
 // leave.
 func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
-	added := &membership{room: r, entry: entry, decidedAt: unknownDecisionTime, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
+	added := &membership{room: r, entry: entry, keepAliveAt: m.takeInheritedKeepAlive(entry.ID)}
 	added.isUnresumed = added.keepAliveAt == 0
-	record := m.host.FindJoinRecord(entry.ID)
-	m.restoreJoin(added, record)
-	added.loadedHeadIDs = record.GetObservedHeads()
+	if entry.ID != m.committedID {
+		record := m.host.FindJoinRecord(entry.ID)
+		added.restoreRecord(record)
+		added.loadedHeadIDs = record.GetObservedHeads()
+	}
 	if added.isUnresumed && added.firstJoin != nil && added.usedGrace == 0 {
-		added.loadedHeadIDs, r.hasLoadedHeads = r.state.ListHeadIDs(), true
+		added.loadedHeadIDs, r.hasLoadedHeads = r.state.GetGraph().ListHeadIDs(), true
 	}
 	m.markLeaseChanged(added)
 	added.lease = m.leases.Add(added, added.keepAliveAt)
@@ -95,7 +98,6 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 	m.leases.Remove(removed.lease)
 	m.markLeaseChanged(removed)
 	m.removeAbsence(removed)
-	m.endedDecisions.recordDecision(removed)
 	m.addEffect(DeleteJoinRecord{id})
 	delete(m.memberships, removed.entry.ID)
 	m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed })
@@ -188,15 +190,6 @@ func (m *Machine) mayAttachLostJoin(r *Room) bool {
 	return r.state.IsCatchingUp() || (m.recovery.HasLostEvents() && r.state.IsResolving())
 }
 
-// omitRoomRemoval returns reason, unless it is REMOVED_FROM_ROOM. Only a removal from the call names a membership, and so
-// holds whatever events follow it.
-func omitRoomRemoval(reason pb.LeaveReason) pb.LeaveReason {
-	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
-		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
-	}
-	return reason
-}
-
 // getOwnExclusion returns why a local membership must end, or UNSPECIFIED.
 func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	if m.host.CheckAccess(member.entry.UserID, member.entry.Content.DeviceId) != nil {
@@ -204,7 +197,7 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 	}
 	reason := member.room.state.GetExclusion(member.entry)
 	if !member.isNew && m.mayAttachLostJoin(member.room) {
-		reason = omitRoomRemoval(member.room.state.GetModeration(member.entry.UserID, member.entry.ID))
+		reason = admission.OmitRoomRemoval(member.room.state.GetModeration(member.entry.UserID, member.entry.ID))
 	}
 	reason = cmp.Or(reason, member.lateRemovalReason)
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {

@@ -14,17 +14,10 @@ const (
 )
 
 // getReceiptDeadline returns when j must stop waiting for a mirror to meet maxJoinDuration, or zero if it cannot meet that.
-func (j *Join) getReceiptDeadline(now clock.Time) clock.Time {
-	if j.decidedAt.earliest <= now.Add(-maxJoinDuration) {
+func (m *Machine) getReceiptDeadline(j *Join) clock.Time {
+	age := m.getElapsedTime().Sub(j.Time.Earliest)
+	if age >= maxJoinDuration {
 		return 0
 	}
-	return j.decidedAt.earliest.Add(maxJoinDuration - receiptMargin)
-}
-
-// getPendingDuration returns zero for a rejoin or a resume, whose age is that of an earlier request.
-func (j *Join) getPendingDuration(now clock.Time) time.Duration {
-	if j.message.IsRejoin || j.message.IsResume {
-		return 0
-	}
-	return now.Sub(j.decidedAt.earliest)
+	return m.now.Add(maxJoinDuration - receiptMargin - age)
 }

@@ -73,7 +73,8 @@ func TestRejoinAfterAHangUpDoesNotSkipAdmission(t *testing.T) {
 // roomWithCallEnd is a room in which a moderator has ended the call, by an event that names no membership.
 type roomWithCallEnd struct{ *transcript }
 
-func (*roomWithCallEnd) GetCallEndDigest() uint64 { return 1 }
+func (r *roomWithCallEnd) GetGraph() Graph             { return r }
+func (*roomWithCallEnd) HasCallEndAfter([][]byte) bool { return true }
 
 func TestReloadDoesNotRestartACallThatEndedAfterItsHangUp(t *testing.T) {
 	s := newTranscript(t, 10)

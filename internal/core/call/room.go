@@ -1,6 +1,8 @@
 package call
 
 import (
+	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -9,41 +11,20 @@ import (
 
 // RoomState reads one room's control graph and tombstones. If the store fails, it returns zero values.
 type RoomState interface {
+	admission.Members
+	// GetGraph returns the control graph, which is valid until the next effect.
+	GetGraph() Graph
 	// FindLeave returns UNSPECIFIED unless the membership has a leave.
 	FindLeave(event.MembershipID) (pb.LeaveReason, event.ID)
-	// GetMember returns the user's membership of the room, and the event that gave it.
-	GetMember(userID string) (pb.RoomMembership, event.ID)
-	GetCallEndDigest() uint64
-	ListHeadIDs() [][]byte
 	// ListEntryParents returns the control parents of the entry of a live membership, or nil.
 	ListEntryParents(event.MembershipID) [][]byte
-	// These order decisions against such parents; see the methods of room.Graph.
-	HasAllEvents(eventIDs [][]byte) bool
-	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
-	ListPrecedingEvents(userID string) [][]byte
-	HasRoomExitAfter(userID string, parentIDs [][]byte) bool
-	HasReplacedExitAfter(userID string, parentIDs [][]byte) bool
-	FindOwnMemberEvent(userID string, beforeMs int64) []byte
-	HasCallEndAfter(parentIDs [][]byte) bool
-	HasUserRemovalAfter(userID string, targets, countMarkers []uint64, parentIDs [][]byte) bool
-	// ListRevokedPrefixes returns the membership prefixes of the user's removals from the call that a resolution has dropped.
-	ListRevokedPrefixes(userID string) []uint64
-	// FindControlEvent reports whether the graph has an event, and whether the resolved state has it or a successor.
-	FindControlEvent(event.ID) (isAttached, hasTakenEffect bool)
-	// GetExclusion returns why the roster hides an entry, and GetModeration why a moderator's event ends a
-	// membership of a joined user. Both return UNSPECIFIED otherwise.
+	// GetExclusion returns why the roster hides an entry, or UNSPECIFIED.
 	GetExclusion(*roster.Entry) pb.LeaveReason
-	GetModeration(userID string, id event.MembershipID) pb.LeaveReason
-	// GetAttachedModeration is GetModeration without the events that apply by a proof.
-	GetAttachedModeration(userID string, id event.MembershipID) pb.LeaveReason
-	// DeferDecision reports whether the state may be an intermediate one of a heal. ResumeJoins then follows within a bounded time.
-	DeferDecision() bool
-	// FindLastJoin returns the user's last join of the room, even if the resolved state has dropped or replaced it.
-	FindLastJoin(userID string) event.ID
 	// FindDenial returns why a user is outside the room, or nil.
 	FindDenial(userID string) *pb.Denial
-	// MayJoin is false only if a current copy of the room refuses the user.
-	MayJoin(userID string) bool
+	// CheckOperation and RecordWait are those of roomsync.State. ResumeJoins follows a recorded wait within a bounded time.
+	CheckOperation(roomsync.Operation, roomsync.Request) roomsync.Verdict
+	RecordWait(roomsync.Operation)
 	// CheckIdle returns ErrBusy while the resolved state may lack an acknowledged event.
 	CheckIdle() error
 	// IsResolving reports whether stored events are still being attached.
@@ -59,6 +40,18 @@ type RoomState interface {
 	IsOmittedByPeers(event.MembershipID) bool
 	// DescribeOrigins returns what a new edge is told of the room's servers.
 	DescribeOrigins() []*pb.RoomOrigin
+}
+
+// Graph is the methods of room.Graph that a call needs.
+type Graph interface {
+	admission.Graph
+	Has(event.ID) bool
+	HasTakenEffect(event.ID) bool
+	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
+	ListHeadIDs() [][]byte
+	ListPrecedingEvents(userID string) [][]byte
+	ListRevokedPrefixes(userID string) []uint64
+	FindLastJoin(userID string) event.ID
 }
 
 // Room is the call of one loaded room.
@@ -77,10 +70,8 @@ type Room struct {
 	mayExcludeOwn, hasReportedDepartures bool
 	// hasLoadedHeads is set while the room's heads are the loadedHeadIDs of a membership.
 	hasLoadedHeads bool
-	// pendingRemovals have arrived, but the resolved state has yet to accept them. removals has the last accepted
-	// one since the room was loaded, by computeRemovalKey.
+	// pendingRemovals have arrived, but the resolved state has yet to accept them.
 	pendingRemovals []removal
-	removals        map[event.MembershipID]removal
 }
 
 // AddRoom registers a loaded room. The owner then calls AddMembership for each entry of own.
@@ -111,3 +102,16 @@ func (m *Machine) RecheckUser(userID string) {
 }
 
 func (m *Machine) markDirty(r *Room) { m.addEffect(MarkDirty{r}) }
+
+func (r *Room) getControl() *admission.Room {
+	return &admission.Room{ID: r.ID, Graph: r.state.GetGraph(), Members: r.state}
+}
+
+// deferRefusal reports whether the state may be an intermediate one of a backlog, and then asks for ResumeJoins.
+func (r *Room) deferRefusal() bool {
+	isProvisional := r.state.CheckOperation(roomsync.RefuseJoin, roomsync.Request{}) != roomsync.Proceed
+	if isProvisional {
+		r.state.RecordWait(roomsync.RefuseJoin)
+	}
+	return isProvisional
+}

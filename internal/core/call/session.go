@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -150,7 +151,7 @@ func (m *Machine) handleRequest(s *session, request *pb.ClientMessage, originalA
 	var err error
 	switch body := request.Body.(type) {
 	case *pb.ClientMessage_Join:
-		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, message: body.Join, sentAgeMs: cmp.Or(originalAgeMs, body.Join.AgeMs)}, writtenAt)
+		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, Request: admission.Request{Message: body.Join}, sentAgeMs: cmp.Or(originalAgeMs, body.Join.AgeMs)}, writtenAt)
 	case *pb.ClientMessage_Update:
 		err = m.handleUpdate(s, request.RequestId, body.Update)
 	case *pb.ClientMessage_Leave:

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
+	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -38,7 +40,7 @@ type transcript struct {
 
 func newTranscript(t testing.TB, maxCallSize int) *transcript {
 	s := &transcript{t: t, source: roster.Source{Name: "a"}, leaves: make(map[event.MembershipID]pb.LeaveReason), expiries: make(map[string]*pb.Expiry)}
-	s.Machine = New(Options{ServerName: "a", Host: s, Recovery: s, Limits: Limits{MaxCallSize: maxCallSize, MaxDeviceCount: 100, MaxDevicesPerUser: 8}})
+	s.Machine = New(Options{ServerName: "a", Host: s, Recovery: s, Limits: admission.Limits{MaxCallSize: maxCallSize, MaxDeviceCount: 100, MaxDevicesPerUser: 8}})
 	s.SetTime(clock.Epoch)
 	members := roster.New(s.GetExclusion)
 	s.edge, s.room = s.AddEdge(nil), s.AddRoom(roomID, members, members.AddOrigin(&s.source), s)
@@ -53,18 +55,15 @@ func (*transcript) FindLocalTombstone(event.MembershipID) *pb.LocalTombstone { r
 func (*transcript) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64 {
 	return ^prefix&^DepartureReasonMask | uint64(reason)
 }
-func (s *transcript) FindExpiry(key []byte) *pb.Expiry                     { return s.expiries[string(key)] }
-func (*transcript) GetLogStatus() (isKnown, isIntact bool)                 { return true, true }
-func (*transcript) FindJoinRecord(event.MembershipID) *pb.JoinRecord       { return nil }
-func (*transcript) FindLastRemoval(event.MembershipID) *pb.LastRemoval     { return nil }
-func (*transcript) FindControlEvent(event.ID) (isAttached, isCurrent bool) { return false, false }
-func (s *transcript) GetWallTime() time.Time                               { return time.UnixMicro(int64(s.now)) }
+func (s *transcript) FindExpiry(key []byte) *pb.Expiry                 { return s.expiries[string(key)] }
+func (*transcript) GetLogStatus() (isKnown, isIntact bool)             { return true, true }
+func (*transcript) FindJoinRecord(event.MembershipID) *pb.JoinRecord   { return nil }
+func (*transcript) FindLastRemoval(event.MembershipID) *pb.LastRemoval { return nil }
 
 func (*transcript) HasReplayed() bool                               { return true }
 func (*transcript) IsRenewing() bool                                { return true }
 func (s *transcript) IsServing() bool                               { return s.readyError == nil }
 func (*transcript) HasLostEvents() bool                             { return false }
-func (*transcript) GetStartTime() clock.Time                        { return 0 }
 func (*transcript) HasDecidedMemberships() bool                     { return true }
 func (*transcript) MayRecoverLostEvents(clock.Time) bool            { return false }
 func (*transcript) IsLeaseProven(clock.Time) bool                   { return true }
@@ -80,12 +79,10 @@ func (s *transcript) FindLeave(id event.MembershipID) (pb.LeaveReason, event.ID)
 func (*transcript) GetMember(string) (pb.RoomMembership, event.ID) {
 	return pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, event.ID{}
 }
-func (*transcript) GetCallEndDigest() uint64                                { return 0 }
 func (*transcript) ListRevokedPrefixes(string) []uint64                     { return nil }
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
-func (*transcript) DeferDecision() bool                                     { return false }
 func (*transcript) FindLastJoin(string) event.ID                            { return event.ID{} }
 func (*transcript) MayJoin(string) bool                                     { return true }
 func (s *transcript) CheckIdle() error                                      { return s.busyError }
@@ -96,19 +93,29 @@ func (*transcript) IsOmittedByPeers(event.MembershipID) bool                { re
 func (*transcript) GetAudience(roster.Absence) (audience roster.Audience)   { return audience }
 func (*transcript) DescribeOrigins() []*pb.RoomOrigin                       { return nil }
 
-func (*transcript) GetAttachedModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
+func (*transcript) GetRemovalReason(string, event.MembershipID) pb.LeaveReason { return 0 }
 
 func (*transcript) ListEntryParents(event.MembershipID) [][]byte { return nil }
 func (*transcript) HasAllEvents([][]byte) bool                   { return true }
 func (*transcript) PrecedesEntry(event.ID, [][]byte) bool        { return false }
 func (*transcript) HasRoomExitAfter(string, [][]byte) bool       { return false }
-func (*transcript) HasCallEndAfter([][]byte) bool                { return true }
+func (*transcript) HasCallEndAfter([][]byte) bool                { return false }
 func (*transcript) ListPrecedingEvents(string) [][]byte          { return nil }
 func (*transcript) ListHeadIDs() [][]byte                        { return nil }
 
 func (*transcript) HasReplacedExitAfter(string, [][]byte) bool                    { return false }
-func (*transcript) FindOwnMemberEvent(string, int64) []byte                       { return nil }
 func (*transcript) HasUserRemovalAfter(string, []uint64, []uint64, [][]byte) bool { return false }
+
+func (*transcript) GetElapsedTime(at clock.Time) elapsed.Time {
+	return elapsed.Epoch + elapsed.Time(at)
+}
+func (s *transcript) GetGraph() Graph            { return s }
+func (*transcript) Has(event.ID) bool            { return false }
+func (*transcript) HasTakenEffect(event.ID) bool { return false }
+func (*transcript) CheckOperation(roomsync.Operation, roomsync.Request) roomsync.Verdict {
+	return roomsync.Proceed
+}
+func (*transcript) RecordWait(roomsync.Operation) {}
 
 func formatUserID(number uint64) string { return fmt.Sprintf("@u%d:a", number%10) }
 

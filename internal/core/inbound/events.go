@@ -5,11 +5,14 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -155,6 +158,7 @@ func (r *receiver) verifyEvents(signed []*pb.SignedEvent) ([]*event.Event, error
 			if events[index].RoomID != roomID {
 				return fmt.Errorf("event %s belongs to room %s, not %s", events[index].ID, events[index].RoomID, roomID)
 			}
+			events[index].Signed.RemovalElapsedUs = int64(r.convertRemovalTime(events[index]))
 		}
 		return nil
 	}
@@ -171,4 +175,15 @@ func (r *receiver) verifyEvents(signed []*pb.SignedEvent) ([]*event.Event, error
 		group.Go(func() error { return verifyChunk(start) })
 	}
 	return events, group.Wait()
+}
+
+// convertRemovalTime returns the time of a removal on this server's elapsed clock, or zero if the peer has not stated its age.
+func (r *receiver) convertRemovalTime(received *event.Event) elapsed.Time {
+	const maxAge = elapsed.Time(10 * 365 * 24 * time.Hour / time.Microsecond)
+	stated := elapsed.Time(received.Signed.RemovalElapsedUs)
+	if stated <= 0 || r.peerElapsedTime <= 0 || !admission.IsRemoval(received.Body) {
+		return 0
+	}
+	age := r.peerElapsedTime.Sub(min(max(stated, r.peerElapsedTime-maxAge), r.peerElapsedTime))
+	return admission.ComputeRemovalTime(age, r.ElapsedClock.GetTimeAt(r.current.Dating.WrittenAt), r.ElapsedClock.GetTimeAt(r.ReceivedAt))
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -31,6 +33,9 @@ type Options struct {
 	Lane                 federation.Lane
 	Directory            *directory.Holder
 	Quota                *Quota
+	// ElapsedClock dates removals. ReceivedAt follows the arrival of the frames.
+	ElapsedClock *elapsed.Clock
+	ReceivedAt   clock.Time
 	// Apply has the core apply a prefix of inputs, up to the first error. duration is how long that occupied the core.
 	Apply func(inputs []Input) (appliedCount int, duration time.Duration, err error)
 	// Stopped is closed when the core has stopped.
@@ -43,7 +48,9 @@ type receiver struct {
 	Options
 	// current is the message that is being verified.
 	current Input
-	pending []Input
+	// peerElapsedTime is the peer's elapsed clock when it wrote the current frame, or zero if it has not stated that.
+	peerElapsedTime elapsed.Time
+	pending         []Input
 }
 
 // HandleFrames applies the messages of frames in order, up to the first that is invalid.
@@ -59,6 +66,9 @@ func (r *receiver) handleFrame(received federation.Message) error {
 	frame := &pb.ReplicationFrame{}
 	if err := wire.Decode(received.Payload, frame, MaxFrameFieldCount); err != nil {
 		return fmt.Errorf("decode replication frame: %w", err)
+	}
+	if r.peerElapsedTime = 0; frame.ElapsedOffsetUs != nil {
+		r.peerElapsedTime = elapsed.Time(*frame.ElapsedOffsetUs + int64(received.Dating.PeerSentAt))
 	}
 	for _, message := range frame.Messages {
 		r.current = Input{Message: message, Dating: received.Dating}
@@ -114,12 +124,12 @@ func (r *receiver) waitForLimiter(limiter *rate.Limiter, cost int) error {
 	if delay == 0 {
 		return nil
 	}
-	elapsed := time.After(delay)
+	due := time.After(delay)
 	if err := r.applyPending(); err != nil {
 		return err
 	}
 	select {
-	case <-elapsed:
+	case <-due:
 		return nil
 	case <-r.Stopped:
 		return ErrStopped

@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -57,7 +58,9 @@ func (s *Service) commitControl(ctx context.Context, roomID, userID string, buil
 // commitControls commits several control events on behalf of the member userID. change calls commit with each
 // event, or with the error that prevented building it. The receipt is that of the last event.
 func (s *Service) commitControls(ctx context.Context, roomID, userID string, change func(r *Room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
-	return s.commitRequest(ctx, func() (committed *event.Event, err error) {
+	var affectedServers []string
+	var committedAt clock.Time
+	receipt, err := s.commitRequest(ctx, func() (committed *event.Event, err error) {
 		r, err := s.findJoinedRoom(roomID, userID)
 		if err != nil {
 			return nil, err
@@ -72,10 +75,15 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 			if committed, err = r.CommitEvent(body); apierror.IsFinal(err) {
 				return cmp.Or(r.CheckOutageEvents(event.ClassControl), err)
 			}
+			affectedServers, committedAt = append(affectedServers, r.listAffectedServers(body)...), s.host.GetTime()
 			return err
 		})
 		return committed, err
 	})
+	if err == nil {
+		s.waitForDelivery(ctx, roomID, affectedServers, committedAt)
+	}
+	return receipt, err
 }
 
 // CreateRoom creates a room whose only member is userID.
@@ -208,6 +216,9 @@ func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID str
 // RemoveFromCall ends the memberships of one device of the user typedID, of all its devices if deviceID is
 // empty, or of everyone if typedID is empty.
 func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, deviceID string) (*pb.Receipt, error) {
+	if typedID == userID && deviceID != "" {
+		return s.hangUpOwnDevice(ctx, roomID, userID, deviceID)
+	}
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
 		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {

@@ -29,7 +29,7 @@ func (s *Service) CompareRosters(ctx context.Context, roomID, userID string) ([]
 	err := s.host.Run(ctx, func() error {
 		r, err := s.findMemberRoom(roomID, userID)
 		if err == nil {
-			query = s.startRosterQuery(r)
+			query = s.startRosterQuery(r, r.getState().ListServers())
 		}
 		return err
 	})
@@ -66,7 +66,7 @@ func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb
 			}
 			calls = append(calls, call)
 			if compare {
-				query := s.startRosterQuery(r)
+				query := s.startRosterQuery(r, call.Servers)
 				call.Digests, queries = query.digests, append(queries, query)
 			}
 		}
@@ -78,11 +78,11 @@ func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb
 	return calls, s.finishRosterQueries(ctx, queries...)
 }
 
-func (s *Service) startRosterQuery(r *Room) *rosterQuery {
+func (s *Service) startRosterQuery(r *Room, serverNames []string) *rosterQuery {
 	s.queryCount++
 	query := &rosterQuery{id: s.queryCount, remainingCount: 1, answered: make(chan struct{})}
 	s.queries[query.id] = query
-	for _, name := range r.getState().ListServers() {
+	for _, name := range serverNames {
 		if name != s.options.ServerName && r.IsRevoked(name) {
 			continue
 		}

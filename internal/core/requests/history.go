@@ -142,7 +142,7 @@ func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsRes
 	s.host.CheckStore(err)
 	response.HasDeletedEvents = response.HasDeletedEvents || len(events) < storedCount
 	for _, listed := range events {
-		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.Signed, Event: listed.Body}
+		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.GetPublicForm(), Event: listed.Body}
 		if listed.Stream.Class == event.ClassCall {
 			item.MembershipId, item.IsDeletedByOrigin = listed.MembershipID[:], deletions.HasFinalDeletion(listed)
 		}

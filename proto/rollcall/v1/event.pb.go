@@ -270,9 +270,9 @@ type SignedEvent struct {
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
 	// For a removal from the call or the room: an upper bound of its time, on the elapsed clock of the server that stores or
 	// sends this message. It is not signed, and the API omits it.
-	RemovedAtUs   *int64 `protobuf:"zigzag64,3,opt,name=removed_at_us,json=removedAtUs,proto3,oneof" json:"removed_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovalElapsedUs int64 `protobuf:"varint,3,opt,name=removal_elapsed_us,json=removalElapsedUs,proto3" json:"removal_elapsed_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SignedEvent) Reset() {
@@ -319,9 +319,9 @@ func (x *SignedEvent) GetSignature() []byte {
 	return nil
 }
 
-func (x *SignedEvent) GetRemovedAtUs() int64 {
-	if x != nil && x.RemovedAtUs != nil {
-		return *x.RemovedAtUs
+func (x *SignedEvent) GetRemovalElapsedUs() int64 {
+	if x != nil {
+		return x.RemovalElapsedUs
 	}
 	return 0
 }
@@ -1271,12 +1271,11 @@ var File_rollcall_v1_event_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\n" +
-	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"z\n" +
+	"\x17rollcall/v1/event.proto\x12\vrollcall.v1\"m\n" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x12'\n" +
-	"\rremoved_at_us\x18\x03 \x01(\x12H\x00R\vremovedAtUs\x88\x01\x01B\x10\n" +
-	"\x0e_removed_at_us\"\xe8\b\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
+	"\x12removal_elapsed_us\x18\x03 \x01(\x03R\x10removalElapsedUs\"\xe8\b\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1456,7 +1455,6 @@ func file_rollcall_v1_event_proto_init() {
 	if File_rollcall_v1_event_proto != nil {
 		return
 	}
-	file_rollcall_v1_event_proto_msgTypes[0].OneofWrappers = []any{}
 	file_rollcall_v1_event_proto_msgTypes[1].OneofWrappers = []any{
 		(*Event_Create)(nil),
 		(*Event_PowerLevels)(nil),

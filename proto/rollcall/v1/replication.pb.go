@@ -25,7 +25,7 @@ const (
 type ReplicationFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Messages []*ReplicationMessage  `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	// The sender's elapsed clock minus its monotonic clock. Without it, no SignedEvent.removed_at_us of the frame counts.
+	// The sender's elapsed clock minus its monotonic clock. Without it, no SignedEvent.removal_elapsed_us of the frame counts.
 	ElapsedOffsetUs *int64 `protobuf:"zigzag64,2,opt,name=elapsed_offset_us,json=elapsedOffsetUs,proto3,oneof" json:"elapsed_offset_us,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2376,22 +2376,20 @@ func (x *LocalTombstone) GetReason() LeaveReason {
 }
 
 // Expiry orders a device's automatic rejoin against moderators' decisions. One of those forbids the rejoin, unless it is among
-// `control_parents`, `observed_heads`, the events of `first_join` and their ancestors. Without any, the digest and the count decide.
+// `control_parents`, `observed_heads`, the events of `first_join` and their ancestors.
 type Expiry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The membership ID for an empty public key.
 	DeviceKey []byte `protobuf:"bytes,1,opt,name=device_key,json=deviceKey,proto3" json:"device_key,omitempty"`
 	// Empty once a rejoin or another join of the device has followed the membership.
 	MembershipId []byte `protobuf:"bytes,2,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
-	// The XOR of the first 8 bytes of the IDs of the state's events that end the call.
-	CallEndDigest uint64 `protobuf:"fixed64,3,opt,name=call_end_digest,json=callEndDigest,proto3" json:"call_end_digest,omitempty"`
 	// The event by which the user was in the room, if there was one.
 	RoomJoinEventId []byte `protobuf:"bytes,4,opt,name=room_join_event_id,json=roomJoinEventId,proto3" json:"room_join_event_id,omitempty"`
 	// How often all devices of the user had been removed from the call.
 	UserRemovalCount uint32 `protobuf:"varint,5,opt,name=user_removal_count,json=userRemovalCount,proto3" json:"user_removal_count,omitempty"`
 	// The first 8 bytes, big-endian, of the IDs of the memberships that this one continued by automatic rejoins, oldest first.
 	PredecessorPrefixes []uint64 `protobuf:"fixed64,6,rep,packed,name=predecessor_prefixes,json=predecessorPrefixes,proto3" json:"predecessor_prefixes,omitempty"`
-	// Event.control_parents of the membership's last entry. A rejoin inherits those of its predecessor. Version 0.2 leaves it empty.
+	// Event.control_parents of the membership's last entry. A rejoin inherits those of its predecessor.
 	ControlParents [][]byte `protobuf:"bytes,7,rep,name=control_parents,json=controlParents,proto3" json:"control_parents,omitempty"`
 	// The join that began the series of rejoins, if it is known.
 	FirstJoin *FirstJoin `protobuf:"bytes,9,opt,name=first_join,json=firstJoin,proto3" json:"first_join,omitempty"`
@@ -2448,13 +2446,6 @@ func (x *Expiry) GetMembershipId() []byte {
 		return x.MembershipId
 	}
 	return nil
-}
-
-func (x *Expiry) GetCallEndDigest() uint64 {
-	if x != nil {
-		return x.CallEndDigest
-	}
-	return 0
 }
 
 func (x *Expiry) GetRoomJoinEventId() []byte {
@@ -2516,15 +2507,10 @@ func (x *Expiry) GetIsHungUp() bool {
 // FirstJoin orders a join that was no automatic rejoin.
 type FirstJoin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A lower bound of when the user asked to join, on the server's wall clock.
-	DecidedAtMs int64 `protobuf:"varint,3,opt,name=decided_at_ms,json=decidedAtMs,proto3" json:"decided_at_ms,omitempty"`
 	// The room's heads at the admission, and its last decisions about the user.
 	PrecedingEventIds [][]byte `protobuf:"bytes,4,rep,name=preceding_event_ids,json=precedingEventIds,proto3" json:"preceding_event_ids,omitempty"`
-	// The admission, on the server's wall clock, and a lower bound of the time for which the Join had been pending by then.
-	AdmittedAtUnixUs int64 `protobuf:"varint,5,opt,name=admitted_at_unix_us,json=admittedAtUnixUs,proto3" json:"admitted_at_unix_us,omitempty"`
-	DelayUs          int64 `protobuf:"zigzag64,6,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *FirstJoin) Reset() {
@@ -2557,32 +2543,11 @@ func (*FirstJoin) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
-func (x *FirstJoin) GetDecidedAtMs() int64 {
-	if x != nil {
-		return x.DecidedAtMs
-	}
-	return 0
-}
-
 func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
 	if x != nil {
 		return x.PrecedingEventIds
 	}
 	return nil
-}
-
-func (x *FirstJoin) GetAdmittedAtUnixUs() int64 {
-	if x != nil {
-		return x.AdmittedAtUnixUs
-	}
-	return 0
-}
-
-func (x *FirstJoin) GetDelayUs() int64 {
-	if x != nil {
-		return x.DelayUs
-	}
-	return 0
 }
 
 // JoinRecord is what a home server keeps of a live membership besides its entry.
@@ -2591,8 +2556,6 @@ type JoinRecord struct {
 	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
 	// Join.decided_at_us, on the device's wall clock.
 	DecidedAtUs int64 `protobuf:"varint,2,opt,name=decided_at_us,json=decidedAtUs,proto3" json:"decided_at_us,omitempty"`
-	// An upper bound of the same time, on the server's wall clock.
-	DecidedByUnixUs int64 `protobuf:"varint,3,opt,name=decided_by_unix_us,json=decidedByUnixUs,proto3" json:"decided_by_unix_us,omitempty"`
 	// Set for an automatic rejoin.
 	Predecessor *Expiry `protobuf:"bytes,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	// The time in grace periods for which the device has failed to resume. It is stored, but not mirrored.
@@ -2651,13 +2614,6 @@ func (x *JoinRecord) GetDecidedAtUs() int64 {
 	return 0
 }
 
-func (x *JoinRecord) GetDecidedByUnixUs() int64 {
-	if x != nil {
-		return x.DecidedByUnixUs
-	}
-	return 0
-}
-
 func (x *JoinRecord) GetPredecessor() *Expiry {
 	if x != nil {
 		return x.Predecessor
@@ -2697,11 +2653,11 @@ func (x *JoinRecord) GetTimes() *JoinTimes {
 type JoinTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The bounds of when the user asked to join.
-	EarliestRequestUs int64 `protobuf:"zigzag64,1,opt,name=earliest_request_us,json=earliestRequestUs,proto3" json:"earliest_request_us,omitempty"`
-	LatestRequestUs   int64 `protobuf:"zigzag64,2,opt,name=latest_request_us,json=latestRequestUs,proto3" json:"latest_request_us,omitempty"`
-	AdmittedAtUs      int64 `protobuf:"zigzag64,3,opt,name=admitted_at_us,json=admittedAtUs,proto3" json:"admitted_at_us,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	EarliestRequestElapsedUs int64 `protobuf:"varint,1,opt,name=earliest_request_elapsed_us,json=earliestRequestElapsedUs,proto3" json:"earliest_request_elapsed_us,omitempty"`
+	LatestRequestElapsedUs   int64 `protobuf:"varint,2,opt,name=latest_request_elapsed_us,json=latestRequestElapsedUs,proto3" json:"latest_request_elapsed_us,omitempty"`
+	AdmissionElapsedUs       int64 `protobuf:"varint,3,opt,name=admission_elapsed_us,json=admissionElapsedUs,proto3" json:"admission_elapsed_us,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *JoinTimes) Reset() {
@@ -2734,23 +2690,23 @@ func (*JoinTimes) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *JoinTimes) GetEarliestRequestUs() int64 {
+func (x *JoinTimes) GetEarliestRequestElapsedUs() int64 {
 	if x != nil {
-		return x.EarliestRequestUs
+		return x.EarliestRequestElapsedUs
 	}
 	return 0
 }
 
-func (x *JoinTimes) GetLatestRequestUs() int64 {
+func (x *JoinTimes) GetLatestRequestElapsedUs() int64 {
 	if x != nil {
-		return x.LatestRequestUs
+		return x.LatestRequestElapsedUs
 	}
 	return 0
 }
 
-func (x *JoinTimes) GetAdmittedAtUs() int64 {
+func (x *JoinTimes) GetAdmissionElapsedUs() int64 {
 	if x != nil {
-		return x.AdmittedAtUs
+		return x.AdmissionElapsedUs
 	}
 	return 0
 }
@@ -2760,16 +2716,16 @@ func (x *JoinTimes) GetAdmittedAtUs() int64 {
 type LastRemoval struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason LeaveReason            `protobuf:"varint,1,opt,name=reason,proto3,enum=rollcall.v1.LeaveReason" json:"reason,omitempty"`
-	// On this server's wall clock.
+	// Only before store format 6: the time on this server's wall clock.
 	DecidedAtUnixUs int64 `protobuf:"varint,2,opt,name=decided_at_unix_us,json=decidedAtUnixUs,proto3" json:"decided_at_unix_us,omitempty"`
 	// The client and epoch of the API write that made the removal, if it stated them.
 	WriteEpoch *WriteValue `protobuf:"bytes,3,opt,name=write_epoch,json=writeEpoch,proto3" json:"write_epoch,omitempty"`
 	// With `write_epoch`: the last removal that was not of this client, without its own `write_epoch` and `previous`.
 	Previous *LastRemoval `protobuf:"bytes,4,opt,name=previous,proto3" json:"previous,omitempty"`
 	// On this server's elapsed clock.
-	RemovedAtUs   int64 `protobuf:"zigzag64,5,opt,name=removed_at_us,json=removedAtUs,proto3" json:"removed_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemovalElapsedUs int64 `protobuf:"varint,5,opt,name=removal_elapsed_us,json=removalElapsedUs,proto3" json:"removal_elapsed_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LastRemoval) Reset() {
@@ -2830,9 +2786,9 @@ func (x *LastRemoval) GetPrevious() *LastRemoval {
 	return nil
 }
 
-func (x *LastRemoval) GetRemovedAtUs() int64 {
+func (x *LastRemoval) GetRemovalElapsedUs() int64 {
 	if x != nil {
-		return x.RemovedAtUs
+		return x.RemovalElapsedUs
 	}
 	return 0
 }
@@ -3196,12 +3152,11 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xe3\x03\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xd2\x03\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
-	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12&\n" +
-	"\x0fcall_end_digest\x18\x03 \x01(\x06R\rcallEndDigest\x12+\n" +
+	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12+\n" +
 	"\x12room_join_event_id\x18\x04 \x01(\fR\x0froomJoinEventId\x12,\n" +
 	"\x12user_removal_count\x18\x05 \x01(\rR\x10userRemovalCount\x121\n" +
 	"\x14predecessor_prefixes\x18\x06 \x03(\x06R\x13predecessorPrefixes\x12'\n" +
@@ -3212,34 +3167,30 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	" \x03(\fR\robservedHeads\x124\n" +
 	"\tlast_join\x18\v \x01(\v2\x17.rollcall.v1.JoinRecordR\blastJoin\x12\x1c\n" +
 	"\n" +
-	"is_hung_up\x18\f \x01(\bR\bisHungUpJ\x04\b\b\x10\t\"\xb5\x01\n" +
-	"\tFirstJoin\x12\"\n" +
-	"\rdecided_at_ms\x18\x03 \x01(\x03R\vdecidedAtMs\x12.\n" +
-	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIds\x12-\n" +
-	"\x13admitted_at_unix_us\x18\x05 \x01(\x03R\x10admittedAtUnixUs\x12\x19\n" +
-	"\bdelay_us\x18\x06 \x01(\x12R\adelayUsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xf5\x02\n" +
+	"is_hung_up\x18\f \x01(\bR\bisHungUpJ\x04\b\x03\x10\x04J\x04\b\b\x10\tR\x0fcall_end_digest\"\x87\x01\n" +
+	"\tFirstJoin\x12.\n" +
+	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIdsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\aR\rdecided_at_msR\x13admitted_at_unix_usR\bdelay_us\"\xe2\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
-	"\rdecided_at_us\x18\x02 \x01(\x03R\vdecidedAtUs\x12+\n" +
-	"\x12decided_by_unix_us\x18\x03 \x01(\x03R\x0fdecidedByUnixUs\x125\n" +
+	"\rdecided_at_us\x18\x02 \x01(\x03R\vdecidedAtUs\x125\n" +
 	"\vpredecessor\x18\x04 \x01(\v2\x13.rollcall.v1.ExpiryR\vpredecessor\x12\"\n" +
 	"\rused_grace_ms\x18\x05 \x01(\rR\vusedGraceMs\x125\n" +
 	"\n" +
 	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
 	"\x0eobserved_heads\x18\t \x03(\fR\robservedHeads\x12,\n" +
-	"\x05times\x18\x14 \x01(\v2\x16.rollcall.v1.JoinTimesR\x05timesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x8d\x01\n" +
-	"\tJoinTimes\x12.\n" +
-	"\x13earliest_request_us\x18\x01 \x01(\x12R\x11earliestRequestUs\x12*\n" +
-	"\x11latest_request_us\x18\x02 \x01(\x12R\x0flatestRequestUs\x12$\n" +
-	"\x0eadmitted_at_us\x18\x03 \x01(\x12R\fadmittedAtUs\"\x80\x02\n" +
+	"\x05times\x18\x14 \x01(\v2\x16.rollcall.v1.JoinTimesR\x05timesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x12decided_by_unix_us\"\xb7\x01\n" +
+	"\tJoinTimes\x12=\n" +
+	"\x1bearliest_request_elapsed_us\x18\x01 \x01(\x03R\x18earliestRequestElapsedUs\x129\n" +
+	"\x19latest_request_elapsed_us\x18\x02 \x01(\x03R\x16latestRequestElapsedUs\x120\n" +
+	"\x14admission_elapsed_us\x18\x03 \x01(\x03R\x12admissionElapsedUs\"\x8a\x02\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\x128\n" +
 	"\vwrite_epoch\x18\x03 \x01(\v2\x17.rollcall.v1.WriteValueR\n" +
 	"writeEpoch\x124\n" +
-	"\bprevious\x18\x04 \x01(\v2\x18.rollcall.v1.LastRemovalR\bprevious\x12\"\n" +
-	"\rremoved_at_us\x18\x05 \x01(\x12R\vremovedAtUs\"\xf1\x02\n" +
+	"\bprevious\x18\x04 \x01(\v2\x18.rollcall.v1.LastRemovalR\bprevious\x12,\n" +
+	"\x12removal_elapsed_us\x18\x05 \x01(\x03R\x10removalElapsedUs\"\xf1\x02\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +

@@ -1,0 +1,88 @@
+package call
+
+import (
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file collects the facts of admission.DecideJoin, and executes its decisions.
+
+func (m *Machine) getElapsedTime() elapsed.Time { return m.host.GetElapsedTime(m.now) }
+
+// readFacts accepts a nil room. The caller must have settled its removals.
+func (m *Machine) readFacts(r *Room, j *Join) *admission.Facts {
+	facts := &admission.Facts{Now: m.getElapsedTime(), AccessError: m.host.CheckAccess(j.UserID, j.DeviceID)}
+	facts.Sync.MayRecoverLostEvents = m.recovery.MayRecoverLostEvents(m.now)
+	stored, keys := &facts.Stored, j.getKeys()
+	stored.Own, stored.DeviceExpiry, stored.LastJoin = m.readTombstones(r, j.ID), m.host.FindExpiry(keys.Device[:]), m.host.FindExpiry(keys.LastJoin[:]).GetLastJoin()
+	if j.IsRejoin() {
+		stored.Previous = m.readTombstones(r, j.PreviousID)
+	}
+	if continuedID := j.GetContinuedID(); !j.IsFirstJoin() {
+		stored.RestoredExpiry = m.host.FindExpiry(continuedID[:])
+	} else {
+		for index, key := range keys.Removals {
+			stored.Removals[index] = m.host.FindLastRemoval(key)
+		}
+	}
+	if r == nil {
+		return facts
+	}
+	facts.Room = r.getControl()
+	facts.FindReportedRemoval = func(series *pb.Expiry) pb.LeaveReason { return m.findReportedRemoval(r, series) }
+	facts.Sync.IsIncomplete, facts.Sync.MayLackRoomJoin = r.state.CheckIdle() != nil || r.state.IsCatchingUp(), m.mayAttachLostJoin(r)
+	facts.Sync.IsResolving, facts.Sync.Refusal = r.state.IsResolving(), r.state.CheckOperation(roomsync.RefuseJoin, roomsync.Request{})
+	if live := m.findDeviceMembership(r, j.UserID, j.DeviceID); live != nil {
+		facts.Live = admission.Membership{IsLive: true, Time: live.requestTime}
+		if live.isInSeriesOf(j.ID) || live.isInSeriesOf(j.PreviousID) {
+			facts.Live.Series = m.buildExpiry(live)
+		}
+	}
+	return facts
+}
+
+func (m *Machine) readTombstones(r *Room, id event.MembershipID) admission.Tombstones {
+	leave, _ := r.findLeave(id)
+	return admission.Tombstones{Leave: leave, Local: m.host.FindLocalTombstone(id).GetReason()}
+}
+
+func (m *Machine) measureUsage(r *Room, s *session) *admission.Usage {
+	return &admission.Usage{
+		Limits: m.options.Limits, DeviceCount: len(m.memberships), UserDeviceCount: len(m.membershipsOf[s.userID]),
+		CallSize:    max(r.roster.Len()-r.own.CountShown(), r.state.GetExpectedRemoteCount()) + r.own.CountEntries(),
+		KeepAliveAt: m.host.GetElapsedTime(s.keepAliveAt),
+	}
+}
+
+// decideJoin reports whether j may go on. Otherwise it has parked or answered j. r may be nil.
+func (m *Machine) decideJoin(r *Room, j *Join, facts *admission.Facts) bool {
+	decision := admission.DecideJoin(&j.Request, facts)
+	switch decision.Reason {
+	case admission.AwaitsBacklog:
+		r.state.RecordWait(roomsync.RefuseJoin)
+	case admission.ServerIsFull:
+		m.addEffect(JoinShed)
+	case admission.IsOutsideRoom:
+		decision.Err = decision.Err.(*apierror.Error).WithDenial(r.state.FindDenial(j.UserID))
+	}
+	switch {
+	case decision.Outcome == admission.Wait:
+		m.parkJoin(j)
+	case decision.Err != nil:
+		m.failJoin(j, decision.Err)
+	case decision.Outcome == admission.Refuse:
+		m.reportMembershipEnded(j.session, r, j.Message.PublicKey, decision.LeaveReason)
+		m.setState(j, joinEnded)
+	}
+	return decision.Outcome == admission.Admit
+}
+
+// IsJoinUndecided reports whether message, a Join of one of the edge's sessions, may still need its facts.
+func (edge *Edge) IsJoinUndecided(sessionNumber uint64, message *pb.Join) bool {
+	s := edge.sessions[sessionNumber]
+	return s != nil && s.join != nil && s.join.Message == message && s.join.state < joinBound && s.join.state != joinRetained
+}

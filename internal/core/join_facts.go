@@ -1,0 +1,97 @@
+package core
+
+import (
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// joinPrefetcher reads the stored facts of an edge's joins before they reach the event loop. It is safe for concurrent use.
+type joinPrefetcher struct {
+	// mutex guards the fields below.
+	mutex    sync.Mutex
+	sessions map[uint64]*pb.SessionOpen
+	// pins has the joins that have been handled, until they are decided.
+	pins []joinPin
+}
+
+type joinPin struct {
+	*store.Pin
+	session uint64
+	message *pb.Join
+}
+
+// pinJoins needs no turn. It omits resumes, which read nothing while their membership is live.
+func (p *joinPrefetcher) pinJoins(e *Engine, inputs []*pb.SessionInput) (pins []joinPin) {
+	for _, input := range inputs {
+		device, message := p.observeInput(input), input.GetRequest().GetJoin()
+		if device == nil || message == nil || message.IsResume {
+			continue
+		}
+		request, keys := admission.NewRequest(message, device.UserId, device.DeviceId), admission.ComputeKeys(message.RoomId, device.UserId, device.DeviceId)
+		rows := store.JoinKeys{RoomID: message.RoomId, UserID: device.UserId, Memberships: []event.MembershipID{request.ID}, Expiries: []event.MembershipID{keys.Device, keys.LastJoin}}
+		if request.IsRejoin() {
+			rows.Memberships, rows.Expiries = append(rows.Memberships, request.PreviousID), append(rows.Expiries, request.PreviousID)
+		} else {
+			rows.Removals = keys.Removals[:]
+		}
+		if pins = append(pins, joinPin{e.options.Store.GetRowCache().PinJoin(rows), input.Session, message}); request.IsRejoin() {
+			e.addMissingBaseline(message.RoomId, keys.Device)
+		}
+	}
+	return pins
+}
+
+// observeInput returns the device of the input's session, or nil.
+func (p *joinPrefetcher) observeInput(input *pb.SessionInput) *pb.SessionOpen {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if open := input.GetOpen(); open != nil {
+		p.sessions[input.Session] = open
+	} else if input.GetClose() != nil {
+		delete(p.sessions, input.Session)
+	}
+	return p.sessions[input.Session]
+}
+
+// retainUndecided takes handled, and releases the rows of each join that has been decided. It needs a turn.
+func (p *joinPrefetcher) retainUndecided(edge *call.Edge, handled []joinPin) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pins = slices.DeleteFunc(append(p.pins, handled...), func(pin joinPin) bool {
+		isDecided := !edge.IsJoinUndecided(pin.session, pin.message)
+		if isDecided {
+			pin.Release()
+		}
+		return isDecided
+	})
+}
+
+// addMissingBaseline gives an Expiry from before release 0.3 the parents of its leave, which are the heads of that time, as its
+// baseline. It must not run in a turn. After a failure the baseline stays empty, which admits no removed device.
+func (e *Engine) addMissingBaseline(roomID string, deviceKey event.MembershipID) {
+	expiry, _ := e.options.Store.GetRowCache().FindExpiry(deviceKey[:])
+	isOld := len(expiry.GetControlParents()) == 0 || expiry.FirstJoin != nil
+	if len(expiry.GetMembershipId()) != len(deviceKey) || !isOld || len(expiry.ObservedHeads)+len(expiry.FirstJoin.GetPrecedingEventIds()) > 0 {
+		return
+	}
+	var leave *event.Event
+	_ = e.options.Store.RunRead(func() (err error) {
+		leave, err = e.options.Store.FindLeaveEvent(store.HashRoomID(roomID), e.options.ServerName, event.MembershipID(expiry.MembershipId))
+		return err
+	})
+	_ = e.stage(func() error {
+		if leave != nil && proto.Equal(callHost{e}.FindExpiry(deviceKey[:]), expiry) {
+			expiry.ControlParents = append(expiry.ControlParents, leave.Body.ControlParents...)
+			e.getWrites().PutExpiry(expiry)
+		}
+		return nil
+	})
+}
