@@ -22,9 +22,9 @@ The boot's ID includes the host name and the offsets of the time namespace, sinc
 | Continuing from the greatest reading of a replay | This was the first plan. The jump ages each reading that the server took before it, by up to the whole lost history, so a removal that had just arrived would count as old. |
 | A timeline ID in each reading, and a table of offsets | A fork shares its parent's past, so the table needs the ancestry of each run. Loaded readings would change during a replay. |
 
-So the clock never jumps, and a replay converts each reading: its age at the record's checkpoint, plus the proven age of that checkpoint. A later checkpoint of the same boot, in the same group of records, is such a proof.
+So the clock never jumps, and a replay converts each reading: its age at the record's checkpoint, plus the proven age of that checkpoint. A later checkpoint of the same boot, in the same group of records, is such a proof, and so is the start of the run.
 
 **Cost in availability.** Ages are too low after a reboot, by the downtime and the time since the last checkpoint. An idle server writes one each hour, and at doubling intervals from 10 s after a removal.
-After a disk loss and a reboot together, a replayed reading can look as recent as the replay. A join that waited through such an outage can be refused once, and an unconfirmed stay is kept longer. No error admits anyone or deletes early.
+After a disk loss and a reboot together, a replayed reading can look as recent as the start. A join that waited through such an outage can be refused once, and an unconfirmed stay is kept longer. No error admits anyone or deletes early.
 
 **Tests.** `TestAgeNeverExceedsRealTime` draws crashes, reboots, failovers, restores, wipes and replays of any earlier state. `TestCountedTime` has the table above.

@@ -29,6 +29,8 @@ func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) 
 type Clock struct {
 	source *Source
 	offset int64
+	// firstReading is that of the start of the run.
+	firstReading Time
 }
 
 // GetTimeAt returns the reading at a time of the process's monotonic clock. at must not precede the start of the run
@@ -47,11 +49,11 @@ func (c *Clock) NewCheckpoint(now clock.Time) Checkpoint {
 func (c *Clock) Observe(checkpoint Checkpoint, now clock.Time) { c.source.Observe(checkpoint, now) }
 
 // ConvertReading returns a reading of c that is no earlier than the event which reading dates. reading was stored with
-// checkpoint, by any run. A zero reading stays zero.
+// checkpoint, by a run that preceded this one. A zero reading stays zero.
 func (c *Clock) ConvertReading(reading Time, checkpoint Checkpoint, now clock.Time) Time {
 	if reading == 0 {
 		return 0
 	}
 	age := max(0, checkpoint.reading.Sub(reading)) + c.source.getAge(checkpoint, now)
-	return max(1, c.GetTimeAt(now).Add(-age))
+	return max(1, min(c.GetTimeAt(now).Add(-age), c.firstReading))
 }

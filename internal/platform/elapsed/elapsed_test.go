@@ -34,6 +34,8 @@ type testWorld struct {
 	disk      testDisk
 	// history has each earlier state of the disk, as a backup and as a mirrored record.
 	history []testDisk
+	// earlierCount is the length of history at the start of the run.
+	earlierCount int
 }
 
 func newTestWorld() *testWorld {
@@ -62,6 +64,7 @@ func (w *testWorld) restart(m *testMachine, isReboot bool) {
 
 func (w *testWorld) startRun(m *testMachine) {
 	stored, _ := DecodeCheckpoint(w.disk.checkpoint.Encode())
+	w.earlierCount = len(w.history)
 	w.leader, w.clock = m, m.source.StartClock(stored, w.getClockTime(m))
 }
 
@@ -93,8 +96,10 @@ func TestAgeNeverExceedsRealTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newTestWorld()
 		w.recordEvent()
+		w.startRun(w.leader)
 		drawMachine := func(t *rapid.T) *testMachine { return &w.machines[rapid.IntRange(0, 2).Draw(t, "machine")] }
 		drawDisk := func(t *rapid.T) testDisk { return w.history[rapid.IntRange(0, len(w.history)-1).Draw(t, "disk")] }
+		drawRecord := func(t *rapid.T) testDisk { return w.history[rapid.IntRange(0, w.earlierCount-1).Draw(t, "record")] }
 		t.Repeat(map[string]func(*rapid.T){
 			"wait":     func(t *rapid.T) { w.now += time.Duration(rapid.IntRange(1, 1e6).Draw(t, "seconds")) * time.Second },
 			"event":    func(*rapid.T) { w.recordEvent() },
@@ -103,7 +108,7 @@ func TestAgeNeverExceedsRealTime(t *testing.T) {
 			"failover": func(t *rapid.T) { w.startRun(drawMachine(t)) },
 			"restore":  func(t *rapid.T) { w.disk = drawDisk(t); w.startRun(drawMachine(t)) },
 			"wipe":     func(t *rapid.T) { w.disk = testDisk{readings: map[time.Duration]Time{}}; w.startRun(drawMachine(t)) },
-			"replay":   func(t *rapid.T) { w.replay(drawDisk(t), drawDisk(t)) },
+			"replay":   func(t *rapid.T) { w.replay(drawRecord(t), drawRecord(t)) },
 			"": func(t *rapid.T) {
 				for eventAt := range w.disk.readings {
 					if age := w.getAge(eventAt); age < 0 || age > w.now-eventAt {

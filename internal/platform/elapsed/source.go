@@ -49,5 +49,6 @@ func (s *Source) getAge(checkpoint Checkpoint, now clock.Time) time.Duration {
 
 // StartClock returns the Clock of a run that continues from stored, the latest checkpoint of its store.
 func (s *Source) StartClock(stored Checkpoint, now clock.Time) *Clock {
-	return &Clock{source: s, offset: int64(max(stored.reading, Epoch).Add(s.getAge(stored, now))) - int64(now)}
+	firstReading := max(stored.reading, Epoch).Add(s.getAge(stored, now))
+	return &Clock{source: s, offset: int64(firstReading) - int64(now), firstReading: firstReading}
 }
