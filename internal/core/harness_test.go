@@ -427,7 +427,7 @@ func (s *testServer) join(user, roomID string) *testDevice {
 }
 
 func (d *testDevice) newJoin(isResume bool) *pb.ClientMessage {
-	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs, AgeMs: d.ageMs}
+	join := &pb.Join{RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64), IsResume: isResume, UnconfirmedMs: d.unconfirmedMs, AgeMs: d.ageMs, RosterVersion: &pb.RosterVersion{}}
 	join.IsRejoin, join.PreviousPublicKey = d.previousPublicKey != nil, d.previousPublicKey
 	d.mu.Lock()
 	defer d.mu.Unlock()
