@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -162,6 +163,8 @@ func (h callHost) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) ui
 func (h callHost) GetElapsedTime(at clock.Time) elapsed.Time {
 	return h.engine.elapsedClock.GetTimeAt(at)
 }
+
+func (h callHost) GetWallTime() time.Time { return h.engine.options.Clock.WallTime() }
 
 func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 	status := h.engine.getLogStatus()

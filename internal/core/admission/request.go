@@ -58,17 +58,22 @@ type RequestTime struct {
 	Earliest, Latest elapsed.Time
 	// DeviceTimeUs is pb.Join.DecidedAtUs.
 	DeviceTimeUs int64
+	// WallOffsetUs is the server's wall clock minus its elapsed clock. It grows by the time that a reboot has not counted.
+	WallOffsetUs int64
 }
 
-// ComputeRequestTime dates a Join that was written between writtenAt and now.
-func ComputeRequestTime(join *pb.Join, writtenAt, now elapsed.Time) RequestTime {
+// ComputeRequestTime dates a Join that was written between writtenAt and now, which is wallTime.
+func ComputeRequestTime(join *pb.Join, writtenAt, now elapsed.Time, wallTime time.Time) RequestTime {
 	if join.AgeMs == 0 && (join.IsResume || join.IsRejoin) {
 		return RequestTime{}
 	}
 	maxAge := time.Duration(join.AgeMs) * time.Millisecond
 	minAge := min(cmp.Or(time.Duration(join.MinAgeMs)*time.Millisecond, maxAge), maxAge)
 	// The device rounds the age up to a millisecond.
-	return RequestTime{Earliest: writtenAt.Add(-maxAge), Latest: boundWriteTime(writtenAt, now).Add(time.Millisecond - minAge), DeviceTimeUs: join.DecidedAtUs}
+	return RequestTime{
+		Earliest: writtenAt.Add(-maxAge), Latest: boundWriteTime(writtenAt, now).Add(time.Millisecond - minAge),
+		DeviceTimeUs: join.DecidedAtUs, WallOffsetUs: wallTime.UnixMicro() - int64(now),
+	}
 }
 
 // boundWriteTime returns an upper bound of when a message was written, from the lower bound writtenAt and its arrival. The
@@ -83,7 +88,10 @@ func DecodeRequestTime(record *pb.JoinRecord) RequestTime {
 	if times == nil {
 		return RequestTime{}
 	}
-	return RequestTime{elapsed.Time(times.EarliestRequestElapsedUs), elapsed.Time(times.LatestRequestElapsedUs), record.DecidedAtUs}
+	return RequestTime{
+		Earliest: elapsed.Time(times.EarliestRequestElapsedUs), Latest: elapsed.Time(times.LatestRequestElapsedUs),
+		DeviceTimeUs: record.DecidedAtUs, WallOffsetUs: times.AdmittedAtUnixUs - times.AdmissionElapsedUs,
+	}
 }
 
 // NewJoinRecord returns the record of r, if it is admitted at now, without its series.
@@ -91,17 +99,25 @@ func (r *Request) NewJoinRecord(now elapsed.Time) *pb.JoinRecord {
 	id := r.ID
 	record := &pb.JoinRecord{MembershipId: id[:], DecidedAtUs: r.Time.DeviceTimeUs}
 	if r.Time.Latest != 0 {
-		record.Times = &pb.JoinTimes{EarliestRequestElapsedUs: int64(r.Time.Earliest), LatestRequestElapsedUs: int64(r.Time.Latest), AdmissionElapsedUs: int64(now)}
+		record.Times = &pb.JoinTimes{
+			EarliestRequestElapsedUs: int64(r.Time.Earliest), LatestRequestElapsedUs: int64(r.Time.Latest),
+			AdmissionElapsedUs: int64(now), AdmittedAtUnixUs: int64(now) + r.Time.WallOffsetUs,
+		}
 	}
 	return record
 }
 
-// IsBefore reports whether t precedes other, a request of the same device. The device's wall clock can step, so it
-// decides only if the bounds overlap. Equal device times mean the same request, whose bounds can drift apart.
+// IsBefore reports whether t precedes other, a request of the same device. The device's wall clock can step, so it decides only if
+// a clock of the server confirms the difference that it states: the elapsed clock, or after a reboot the wall clock. Equal device
+// times mean the same request, whose bounds can drift apart.
 func (t RequestTime) IsBefore(other RequestTime) bool {
-	isOverlapping := t.Earliest <= other.Latest && other.Earliest <= t.Latest
-	if t.DeviceTimeUs != 0 && other.DeviceTimeUs != 0 && (isOverlapping || t.DeviceTimeUs == other.DeviceTimeUs) {
-		return t.DeviceTimeUs < other.DeviceTimeUs
+	const roundingMarginUs = 50_000
+	isConfirmed := func(differenceUs int64) bool {
+		return int64(t.Earliest-other.Latest)-roundingMarginUs <= differenceUs && differenceUs <= int64(t.Latest-other.Earliest)+roundingMarginUs
+	}
+	statedUs := t.DeviceTimeUs - other.DeviceTimeUs
+	if t.DeviceTimeUs != 0 && other.DeviceTimeUs != 0 && (statedUs == 0 || isConfirmed(statedUs) || isConfirmed(statedUs-(t.WallOffsetUs-other.WallOffsetUs))) {
+		return statedUs < 0
 	}
 	return t.Earliest < other.Earliest
 }

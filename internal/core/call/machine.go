@@ -2,6 +2,7 @@ package call
 
 import (
 	"errors"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
@@ -51,6 +52,8 @@ type Host interface {
 	ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64
 	// GetElapsedTime returns the reading of the elapsed clock at a time of this run.
 	GetElapsedTime(clock.Time) elapsed.Time
+	// GetWallTime returns the calendar time, which orders nothing by itself.
+	GetWallTime() time.Time
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
 	// is intact.
 	GetLogStatus() (isKnown, isIntact bool)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -109,6 +110,7 @@ func (*transcript) HasUserRemovalAfter(string, []uint64, []uint64, [][]byte) boo
 func (*transcript) GetElapsedTime(at clock.Time) elapsed.Time {
 	return elapsed.Epoch + elapsed.Time(at)
 }
+func (s *transcript) GetWallTime() time.Time     { return time.UnixMicro(int64(s.now)) }
 func (s *transcript) GetGraph() Graph            { return s }
 func (*transcript) Has(event.ID) bool            { return false }
 func (*transcript) HasTakenEffect(event.ID) bool { return false }

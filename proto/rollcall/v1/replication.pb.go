@@ -2656,8 +2656,10 @@ type JoinTimes struct {
 	EarliestRequestElapsedUs int64 `protobuf:"varint,1,opt,name=earliest_request_elapsed_us,json=earliestRequestElapsedUs,proto3" json:"earliest_request_elapsed_us,omitempty"`
 	LatestRequestElapsedUs   int64 `protobuf:"varint,2,opt,name=latest_request_elapsed_us,json=latestRequestElapsedUs,proto3" json:"latest_request_elapsed_us,omitempty"`
 	AdmissionElapsedUs       int64 `protobuf:"varint,3,opt,name=admission_elapsed_us,json=admissionElapsedUs,proto3" json:"admission_elapsed_us,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The admission on the server's wall clock. It only corroborates JoinRecord.decided_at_us.
+	AdmittedAtUnixUs int64 `protobuf:"varint,4,opt,name=admitted_at_unix_us,json=admittedAtUnixUs,proto3" json:"admitted_at_unix_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JoinTimes) Reset() {
@@ -2707,6 +2709,13 @@ func (x *JoinTimes) GetLatestRequestElapsedUs() int64 {
 func (x *JoinTimes) GetAdmissionElapsedUs() int64 {
 	if x != nil {
 		return x.AdmissionElapsedUs
+	}
+	return 0
+}
+
+func (x *JoinTimes) GetAdmittedAtUnixUs() int64 {
+	if x != nil {
+		return x.AdmittedAtUnixUs
 	}
 	return 0
 }
@@ -3179,11 +3188,12 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"first_join\x18\b \x01(\v2\x16.rollcall.v1.FirstJoinR\tfirstJoin\x12%\n" +
 	"\x0eobserved_heads\x18\t \x03(\fR\robservedHeads\x12,\n" +
-	"\x05times\x18\x14 \x01(\v2\x16.rollcall.v1.JoinTimesR\x05timesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x12decided_by_unix_us\"\xb7\x01\n" +
+	"\x05times\x18\x14 \x01(\v2\x16.rollcall.v1.JoinTimesR\x05timesJ\x04\b\x03\x10\x04J\x04\b\x06\x10\aJ\x04\b\a\x10\bR\x12decided_by_unix_us\"\xe6\x01\n" +
 	"\tJoinTimes\x12=\n" +
 	"\x1bearliest_request_elapsed_us\x18\x01 \x01(\x03R\x18earliestRequestElapsedUs\x129\n" +
 	"\x19latest_request_elapsed_us\x18\x02 \x01(\x03R\x16latestRequestElapsedUs\x120\n" +
-	"\x14admission_elapsed_us\x18\x03 \x01(\x03R\x12admissionElapsedUs\"\x8a\x02\n" +
+	"\x14admission_elapsed_us\x18\x03 \x01(\x03R\x12admissionElapsedUs\x12-\n" +
+	"\x13admitted_at_unix_us\x18\x04 \x01(\x03R\x10admittedAtUnixUs\"\x8a\x02\n" +
 	"\vLastRemoval\x120\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12+\n" +
 	"\x12decided_at_unix_us\x18\x02 \x01(\x03R\x0fdecidedAtUnixUs\x128\n" +
