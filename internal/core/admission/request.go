@@ -116,7 +116,7 @@ func (t RequestTime) IsBefore(other RequestTime) bool {
 		return int64(t.Earliest-other.Latest)-roundingMarginUs <= differenceUs && differenceUs <= int64(t.Latest-other.Earliest)+roundingMarginUs
 	}
 	statedUs := t.DeviceTimeUs - other.DeviceTimeUs
-	if t.DeviceTimeUs != 0 && other.DeviceTimeUs != 0 && (statedUs == 0 || isConfirmed(statedUs) || isConfirmed(statedUs-(t.WallOffsetUs-other.WallOffsetUs))) {
+	if t.DeviceTimeUs != 0 && other.DeviceTimeUs != 0 && (statedUs == 0 || isConfirmed(statedUs) || isConfirmed(statedUs-max(t.WallOffsetUs-other.WallOffsetUs, 0))) {
 		return statedUs < 0
 	}
 	return t.Earliest < other.Earliest
