@@ -14,7 +14,10 @@ export interface CallStatus extends Status {
 const removalNotices: Partial<Record<LeaveReason, Notice>> = {
   [LeaveReason.REPLACED]: { text: "You joined this call in another tab, so this one has left it.", canRejoin: true },
   [LeaveReason.REMOVED_FROM_ROOM]: { text: "You are no longer in this room.", canRejoin: true },
-  [LeaveReason.REMOVED_FROM_CALL]: { text: "A moderator removed you from the call.", canRejoin: true },
+  [LeaveReason.REMOVED_FROM_CALL]: {
+    text: "A moderator removed you from the call, or you hung up this device from another.",
+    canRejoin: true,
+  },
   [LeaveReason.ACCESS_REVOKED]: {
     text: "Your server's operator suspended your account or revoked this device. Contact them to get access again.",
   },

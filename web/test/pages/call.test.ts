@@ -109,7 +109,7 @@ test("a moderator removes a device, which may join again", async () => {
   await findMember(alice, "@emi:").press("Enter");
   await pressButton(alice, "Remove from call");
   await pressButton(alice, "Remove");
-  await emi.getByText("A moderator removed you from the call.").waitFor();
+  await emi.getByText("A moderator removed you from the call, or you hung up this device from another.").waitFor();
   await emi.getByText("6 of 6 senders no longer decrypt").waitFor();
   await checkLayout(emi, "removed");
   await pressButton(emi, "Join again");

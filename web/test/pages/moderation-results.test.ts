@@ -94,6 +94,6 @@ test("a user who is no moderator hangs up their other device", async (context) =
   await pressButton(laptop, "Hang up that device");
   await findMember(laptop, bobId).filter({ hasNotText: "You" }).waitFor({ state: "detached" });
   await phone.getByRole("button", { name: "Join again" }).waitFor();
-  assert.doesNotMatch(await phone.getByRole("alert").innerText(), /moderator/);
+  assert.match(await phone.getByRole("alert").innerText(), /you hung up this device from another/);
   await waitForStatus(laptop, "Connected", 1_000);
 });

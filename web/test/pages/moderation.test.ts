@@ -18,7 +18,12 @@ test("Remove, Ban and End call each need a confirmation, which a repeated Enter 
   const room = await createRoom(context);
   const [alice, bob] = [await room.addMember(0, "alice"), await room.addMember(1, "bob")];
   const cases = [
-    [findMember(alice, "@bob:"), "Remove from call", "Remove", "A moderator removed you from the call."],
+    [
+      findMember(alice, "@bob:"),
+      "Remove from call",
+      "Remove",
+      "A moderator removed you from the call, or you hung up this device from another.",
+    ],
     [findButton(alice, "Moderate"), "End call for everyone", "End call", "A moderator ended the call for everyone."],
     [findMember(alice, "@bob:"), "Ban", "Ban", /banned/],
   ] as const;

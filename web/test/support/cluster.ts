@@ -13,17 +13,21 @@ import { waitUntil } from "./wait.js";
 export const runCommand = promisify(execFile);
 export const repositoryRoot = new URL("../../..", import.meta.url).pathname;
 
-export interface ServerDescription {
-  name: string;
+export interface NodeDescription {
   url: string;
   pid: number;
   config_file: string;
+}
+
+/** Its NodeDescription is that of its first node. */
+export interface ServerDescription extends NodeDescription {
+  name: string;
   user_id: string;
   token: string;
   admin_token: string;
   call_page_url: string;
   federation_view_url: string;
-  other_nodes?: { url: string; pid: number }[];
+  other_nodes?: NodeDescription[];
 }
 
 interface ClusterDescription {
@@ -112,19 +116,30 @@ export class Cluster {
   /** Starts a killed server again, and returns when it is ready. */
   async startServer(index: number, environment: NodeJS.ProcessEnv = {}): Promise<void> {
     const server = this.getServer(index);
-    const child = spawn(join(this.binaryDirectory, "rollcall"), ["serve", "--config", server.config_file], {
-      stdio: "ignore",
-      env: { ...process.env, ...environment },
-    });
-    this.children.push(child);
-    assert.ok(child.pid);
-    server.pid = child.pid;
+    this.#spawnNode(server, environment);
     await waitUntil(`${server.name} is ready`, 30_000, () =>
       fetch(`${server.url}/readyz`).then(
         (response) => response.ok,
         () => false,
       ),
     );
+  }
+
+  /** Does not wait until the node is ready. */
+  async restartNode(node: NodeDescription): Promise<void> {
+    process.kill(node.pid, "SIGKILL");
+    await waitUntil("the node has exited", 10_000, () => !isRunning(node.pid));
+    this.#spawnNode(node, {});
+  }
+
+  #spawnNode(node: NodeDescription, environment: NodeJS.ProcessEnv): void {
+    const child = spawn(join(this.binaryDirectory, "rollcall"), ["serve", "--config", node.config_file], {
+      stdio: "ignore",
+      env: { ...process.env, ...environment },
+    });
+    this.children.push(child);
+    assert.ok(child.pid);
+    node.pid = child.pid;
   }
 
   /** Device n is the user "@go<n>" of server n mod 3. */
