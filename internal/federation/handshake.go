@@ -156,7 +156,7 @@ func (n *Network) runDialerHandshake(c *connection, hello *pb.LinkHello) error {
 		}
 		c.peerDirectoryVersion = announced.GetVersion()
 	}
-	return c.authenticate(n.options.Directory.Get(), n.options.ServerName)
+	return n.admitPeer(c, n.options.Directory.Get())
 }
 
 // runAcceptorHandshake runs the acceptor's half of that exchange, and authenticates the dialer.
@@ -175,7 +175,7 @@ func (n *Network) runAcceptorHandshake(ctx context.Context, c *connection) error
 	case hello.RelayName != "" && event.ValidateServerName(hello.RelayName) != nil:
 		refusal = fmt.Errorf("%w: relay_name %.80q is not a server name", errProtocol, hello.RelayName)
 	case !isDialerNewer:
-		refusal = c.authenticate(current, n.options.ServerName)
+		refusal = n.admitPeer(c, current)
 		if refusal == nil {
 			n.proveDuplicate(c, answer)
 		}
@@ -195,7 +195,7 @@ func (n *Network) runAcceptorHandshake(ctx context.Context, c *connection) error
 	if err := n.readDialerDirectory(ctx, c); err != nil {
 		return err
 	}
-	return c.authenticate(n.options.Directory.Get(), n.options.ServerName)
+	return n.admitPeer(c, n.options.Directory.Get())
 }
 
 func (n *Network) readDialerDirectory(ctx context.Context, c *connection) error {

@@ -21,6 +21,8 @@ type peer struct {
 	counters peerCounters
 	// directoryErr is set while the server is revoked or not listed.
 	directoryErr error
+	// releaseErr is the result of admitPeer for the latest authenticated hello.
+	releaseErr error
 
 	// requireCount asks for a link on any path.
 	requireCount int

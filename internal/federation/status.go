@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -51,8 +52,8 @@ func (p *peer) getStatus(now clock.Time) *pb.PeerStatus {
 	} else if p.requireCount > 0 {
 		status.Path, status.LastError = pb.PeerPath_PEER_PATH_DOWN, p.lastError
 	}
-	if p.directoryErr != nil {
-		status.LastError = formatReason(p.directoryErr)
+	if err := cmp.Or(p.directoryErr, p.releaseErr); err != nil {
+		status.LastError = formatReason(err)
 	}
 	return status
 }
