@@ -3,7 +3,9 @@ package core
 import (
 	"math"
 	"slices"
+	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -73,4 +75,18 @@ func (e *Engine) advanceRevocations(r *room) (isWaiting bool) {
 		}
 	}
 	return len(r.awaitingRevocation) > 0
+}
+
+// checkSplit refuses a new member while the hard limit keeps another server's events, and so possibly a lock, out of the graph.
+func (r *room) checkSplit() error {
+	if !r.control.Usage.IsAtHardLimit() || !r.control.HasMissingParents() {
+		return nil
+	}
+	for _, remote := range r.ListRemoteOrigins() {
+		if name := remote.Peer.Name; r.engine.options.Directory.IsActive(name) && r.control.HasWaitingEvents(name) {
+			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second,
+				"room %s is at its hard limit and cannot attach events of server %s, so it admits no new member until the servers that filled it are revoked", r.ID, name)
+		}
+	}
+	return nil
 }

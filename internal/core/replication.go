@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
@@ -147,7 +148,7 @@ func (h roomHistory) IsSuspended(serverName string) bool {
 	return h.room.control.Usage.IsSuspended(serverName)
 }
 func (h roomHistory) AuthorizeJoin(userID string) error {
-	return cmp.Or(h.room.authorizeJoin(userID), h.room.checkFetchedAdmission(userID))
+	return cmp.Or(h.room.authorizeJoin(userID), h.room.checkFetchedAdmission(userID), h.room.checkSplit())
 }
 
 func (h roomHistory) DeferJoin(userID string) bool {

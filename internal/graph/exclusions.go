@@ -78,6 +78,7 @@ func (t *exclusionTable) addExclusion(source store.ProofSource, added *event.Eve
 // observeAttached leaves an event to the resolved state.
 func (t *exclusionTable) observeAttached(attached *event.Event) {
 	t.setProofCount(attached, 0)
+	t.clearSuspects(attached)
 	t.scheduleReviews()
 }
 

@@ -62,7 +62,7 @@ func (s *proofSet) advanceReview() bool {
 		return false
 	}
 	t.graph.pages.Trim()
-	isCompacting := t.applied != nil && t.applied.targets.CompactRuns()
+	isCompacting := t.applied != nil && t.applied.targets.CompactRuns() || s.suspects.targets != nil && s.suspects.targets.CompactRuns()
 	switch {
 	case review.attachedCount == s.nodes.Len():
 		t.deleteSet(s)

@@ -32,6 +32,7 @@ type proofSet struct {
 	review                     proofReview
 	fetch                      proofFetch
 	search                     proofSearch
+	suspects                   suspectIndex
 	isReleased, hasStoredLinks bool
 }
 
@@ -46,8 +47,8 @@ type proofNode struct {
 	// visitEpoch is a value of proofReview.epoch. caller is the node below this one on the review's stack.
 	visitEpoch uint32
 	caller     proofIndex
-	// isAuthorized is the result of the last check.
-	isExclusion, hasEvent, hasAuth, isAuthorized, isOnStack, isStored, isDisputed bool
+	// isAuthorized and isPlausible are the result of the last check. At most one is set for an exclusion.
+	isExclusion, hasEvent, hasAuth, isAuthorized, isPlausible, isOnStack, isStored, isDisputed bool
 }
 
 func newProofSet(table *exclusionTable, source store.ProofSource) *proofSet {
@@ -65,6 +66,9 @@ func (s *proofSet) releasePages() {
 	s.nodes.Release()
 	s.byID.Release()
 	s.events.Release()
+	if s.suspects.targets != nil {
+		s.suspects.targets.ReleasePages()
+	}
 }
 
 func (s *proofSet) findNode(id event.ID, isExclusion bool) proofIndex {
@@ -180,6 +184,7 @@ func (s *proofSet) permitsNode(index proofIndex, checked *event.Event, authority
 
 // setAuthorized records the result of a check, and starts or ends an exclusion. It trims the cache.
 func (s *proofSet) setAuthorized(index proofIndex, checked *event.Event, isAuthorized bool) {
+	s.setPlausible(index, checked, !(isAuthorized && s.nodes.At(index).isExclusion) && s.isPlausible(index, checked))
 	t, node := s.table, s.nodes.At(index)
 	if isAuthorized && !node.isStored {
 		node.isStored, s.hasStoredLinks = true, true

@@ -79,6 +79,12 @@ func (g *Graph) HasMissingParents() bool {
 	return g.current.waiting.hasMissingParents()
 }
 
+// HasWaitingEvents reports whether a stored event of serverName is not attached.
+func (g *Graph) HasWaitingEvents(serverName string) bool {
+	g.acquire()
+	return g.current.waiting.getSize(serverName) > 0
+}
+
 // ListMissingParents returns up to countLimit IDs to request from serverName.
 func (g *Graph) ListMissingParents(serverName string, countLimit int) [][]byte {
 	if !g.HasMissingParents() {

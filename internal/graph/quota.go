@@ -107,18 +107,23 @@ func (u *Usage) GetHardLimit() int {
 
 // IsWithinHardLimit reports whether awaited leaves the room within GetHardLimit.
 func (u *Usage) IsWithinHardLimit(awaited *event.Event) bool {
-	if !u.IsSuspended(awaited.Stream.Origin) {
-		return true
-	}
-	excessCount := 0
+	return !u.IsSuspended(awaited.Stream.Origin) || u.countExcess(awaited.Stream.Origin, CountUnits(awaited)) <= u.GetHardLimit()
+}
+
+// IsAtHardLimit reports whether IsWithinHardLimit is false for some event.
+func (u *Usage) IsAtHardLimit() bool {
+	return u.HasSuspension() && u.countExcess("", 0)+limits.MaxEventSize/UnitSize > u.GetHardLimit()
+}
+
+// countExcess returns the units beyond getUnawaitedLimit if serverName had addedCount more.
+func (u *Usage) countExcess(serverName string, addedCount int) (excessCount int) {
 	for _, writer := range u.origins {
-		unitCount := writer.unitCount
-		if writer.name == awaited.Stream.Origin {
-			unitCount += CountUnits(awaited)
+		if writer.name == serverName {
+			writer.unitCount += addedCount
 		}
-		excessCount += max(unitCount-u.quota.getUnawaitedLimit(), 0)
+		excessCount += max(writer.unitCount-u.quota.getUnawaitedLimit(), 0)
 	}
-	return excessCount <= u.GetHardLimit()
+	return excessCount
 }
 
 // IsRefused reports whether a stream is no longer replicated.

@@ -1,6 +1,10 @@
 package room
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
 
 // Graph.levelChanges is a persistent binary trie of promotions and demotions, keyed by a hash of the user and the
 // direction. Finding a user's last change therefore does not depend on the number of other users' changes. Each
@@ -48,6 +52,9 @@ func (g *Graph) indexLevelChange(index, replaced nodeIndex, userID string) {
 		change := g.linkLevelChange(root, userID, previousLevel < nextLevel)
 		change.event, change.user, change.previousLevel, change.nextLevel = index, g.internKey(userID), previousLevel, nextLevel
 		root = g.levelChanges.Append(change) + 1
+		if nextLevel >= defaultModeratorLevel {
+			g.keys.At(change.user).wasModerator = true
+		}
 	}
 	g.nodes.At(index).lastLevelChange = root
 }
@@ -73,4 +80,14 @@ func (g *Graph) findLevelChange(index nodeIndex, userID string, isPromotion bool
 		next = change.previous
 	}
 	return noNode
+}
+
+// WasModerator reports whether userID is the creator, or has had the level of a moderator at any accepted event.
+func (g *Graph) WasModerator(userID string) bool {
+	return userID == g.creator || g.keys.At(g.findKey(userID)).wasModerator
+}
+
+// PromotesToModerator reports whether the stated effect of body gives userID the level of a moderator.
+func PromotesToModerator(body *pb.Event, userID string) bool {
+	return hasLevelIntent(body, pb.Intent_INTENT_PROMOTE, userID) && getIntendedLevel(body) >= defaultModeratorLevel
 }

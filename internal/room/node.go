@@ -54,6 +54,8 @@ type stateKey struct {
 	current nodeIndex
 	// hasSentForOtherKey is set for a member who is the sender of an accepted event of another key.
 	hasSentForOtherKey bool
+	// wasModerator is set for a member whom an accepted event, kept or not, has given defaultModeratorLevel.
+	wasModerator bool
 }
 
 // eventKind selects an auth rule and the type of the content.

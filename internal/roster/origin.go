@@ -280,7 +280,7 @@ func (o *Origin) hide(entry *Entry, reason pb.LeaveReason) {
 		entry.hiddenReason = reason
 	}
 	if entry.isShown {
-		if !entry.isUnconfirmed {
+		if !entry.IsUnconfirmed() {
 			entry.hiddenConfirmedAt = o.GetConfirmedAt()
 		}
 		o.addHidden(entry)
@@ -290,6 +290,7 @@ func (o *Origin) hide(entry *Entry, reason pb.LeaveReason) {
 
 func (o *Origin) setShown(entry *Entry, isShown bool, countChange int) {
 	entry.isShown = isShown
+	o.roster.updateSuspicion(entry)
 	o.roster.shownCount += countChange
 	o.roster.digest ^= entry.ID.GetPrefix()
 	o.roster.markDirty(entry)

@@ -33,6 +33,8 @@ type Entry struct {
 	// isDirty is set while the entry is in Roster.dirtyEntries, and isUpdated if Content changed since.
 	isDirty, isUpdated bool
 	isUnconfirmed      bool
+	// isSuspect is the last result of Roster.IsSuspect for a shown entry.
+	isSuspect bool
 	// isUnlisted is set while only devices are shown the entry. wasListed is IsListed as of the last TakeChanges.
 	isUnlisted, wasListed bool
 	hiddenReason          pb.LeaveReason
@@ -54,7 +56,7 @@ func (e *Entry) IsListed() bool { return e.isShown && !e.isUnlisted }
 func (e *Entry) WasListed() bool { return e.wasListed }
 
 // IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
-func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed }
+func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed || e.isSuspect }
 
 // GetHiddenReason returns why the entry was last hidden or removed, or UNSPECIFIED.
 func (e *Entry) GetHiddenReason() pb.LeaveReason { return e.hiddenReason }
@@ -71,6 +73,9 @@ type ExclusionRule func(*Entry) pb.LeaveReason
 
 // Roster is the call of one room.
 type Roster struct {
+	// IsSuspect is nil, or reports whether an event that cannot be checked yet may exclude an entry. That entry stays unconfirmed.
+	IsSuspect func(*Entry) bool
+
 	getExclusion ExclusionRule
 	origins      []*Origin
 	dirtyEntries []*Entry
@@ -118,12 +123,20 @@ func (r *Roster) ListPublished() iter.Seq[*Entry] {
 	}
 }
 
-// HideExcluded applies the exclusion rule to the shown entries, after the room's state changed.
+// HideExcluded applies the exclusion rule and IsSuspect to the shown entries, after the room's state changed.
 func (r *Roster) HideExcluded() {
 	for entry := range r.ListEntries() {
 		if reason := r.getExclusion(entry); entry.isShown && reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 			entry.Origin.hide(entry, reason)
 		}
+		r.updateSuspicion(entry)
+	}
+}
+
+func (r *Roster) updateSuspicion(entry *Entry) {
+	if entry.isShown && r.IsSuspect != nil && r.IsSuspect(entry) != entry.isSuspect {
+		entry.isSuspect = !entry.isSuspect
+		entry.markUpdated()
 	}
 }
 
