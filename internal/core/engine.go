@@ -11,7 +11,6 @@
 package core
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -91,6 +90,8 @@ type Options struct {
 	Preloaded preload.Rooms
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
+	// CheckQuarantine is nil, or returns why the user may not join the room or its call now. It must not block.
+	CheckQuarantine func(roomID, userID string) error
 	// KeepsVersion2 is set only by tests that need the rooms of release 0.3. The engine then creates version 2 and signs no upgrade.
 	KeepsVersion2 bool
 	// ListMarkDigests returns the keys of EdgeBatch.resume_probes that can stand for a device.
@@ -115,8 +116,6 @@ type Engine struct {
 	stopped      chan struct{}
 	pipeline     *commit.Pipeline
 	elapsedClock *elapsed.Clock
-	// stagingLock is a semaphore for the store's staged decisions.
-	stagingLock chan struct{}
 
 	// The fields below, and everything reachable from them, belong to the event loop.
 	err error
@@ -177,7 +176,6 @@ func New(options Options) (*Engine, error) {
 		options:      options,
 		elapsedClock: options.ElapsedClock,
 		stopped:      make(chan struct{}),
-		stagingLock:  make(chan struct{}, 1),
 		now:          options.Clock.Now(),
 		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, MajorityStartedAt: options.MajorityStartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
 		rooms:        make(map[string]*room),
@@ -229,10 +227,6 @@ func New(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
 	_ = e.stage(func() error { e.startResync(); e.stepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
-	if err := e.applyStagedDecisions(); err != nil {
-		e.Close()
-		return nil, fmt.Errorf("complete an interrupted replay: %w", cmp.Or(options.Store.GetError(), err))
-	}
 	return e, nil
 }
 

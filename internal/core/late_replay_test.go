@@ -3,9 +3,7 @@ package core
 import (
 	"context"
 	"fmt"
-	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/wire"
@@ -65,15 +63,12 @@ func TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule(t *testing.T) {
 					a.restart()
 					time.Sleep(5 * time.Second)
 				}
-				synctest.Wait() // The loop reads observeLogRecord.
-				var logged []*pb.AccessRule
-				a.observeLogRecord = func(payload []byte) { logged = append(logged, must(decodeRecord(payload)).AccessRules...) }
 				revision := f.clock.WallTime().Add(time.Hour).UnixMilli()
-				must(0, a.engine.Recommit(ctx, [][]byte{encodeAccessRecord(test.isDenied, revision, 0), encodeAccessRecord(!test.isDenied, revision+1, revision)}))
+				a.replayLate(encodeAccessRecord(test.isDenied, revision, 0), encodeAccessRecord(!test.isDenied, revision+1, revision))
 				// The log has the lost rules now, so a later replay must not apply them either.
 				isExpected := func(rule *pb.AccessRule) bool { return rule.IsDenied == test.isDenied && rule.Revision > revision+1 }
-				if stored := must(a.engine.options.Store.ListAccessRules()); !isExpected(stored[0]) || !slices.ContainsFunc(logged, isExpected) {
-					t.Errorf("stored %v and logged %v, expected is_denied %t with a revision above %d in both", stored, logged, test.isDenied, revision+1)
+				if stored := must(a.engine.options.Store.ListAccessRules()); !isExpected(stored[0]) {
+					t.Errorf("stored %v, expected is_denied %t with a revision above %d", stored, test.isDenied, revision+1)
 				}
 			})
 		})

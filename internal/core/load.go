@@ -132,7 +132,7 @@ func (r *room) isAwaitingControlEvents() bool {
 }
 
 func (r *room) hasPendingReplay() bool {
-	return r.catchUp != nil && (r.control.HasPendingReplay() || r.replay != nil && r.replay.isOpen)
+	return r.catchUp != nil && r.control.HasPendingReplay()
 }
 
 // advanceRoomCatchUp reports whether the room still waits.
@@ -141,7 +141,6 @@ func (e *Engine) advanceRoomCatchUp(r *room) bool {
 		return false
 	}
 	elapsed := e.now.Sub(r.catchUp.startedAt)
-	e.advanceRoomReplay(r)
 	if r.hasPendingReplay() || (elapsed < limits.RecoveryTimeout && r.control.IsProving()) ||
 		(r.catchUp.awaitsPeers && r.IsCatchingUp(elapsed)) {
 		return true

@@ -191,11 +191,10 @@ func (e *Engine) getLogStatus() recovery.LogStatus {
 	return e.recovery.GetLogStatus(e.now, mirroredLogStatuses[e.options.Mirror.GetLogStatus()])
 }
 
-// recordLostEvent precedes the storing of an own event that the disk lacked. A late replay shows no need for a silent
-// mirror: the mirror package judges its own records, and a node that returns has all that its server had committed.
+// recordLostEvent precedes the storing of an own event that the disk lacked. The mirror package judges the records that it replays.
 func (e *Engine) recordLostEvent(createdAt time.Time, source eventSource) {
 	e.stepRecovery(recovery.LostEvent{})
-	if source != fromMirror || !e.recovery.HasDecidedMemberships() {
+	if source != fromMirror {
 		e.options.Mirror.RecordLostEvent(createdAt)
 	}
 }

@@ -17,7 +17,7 @@ type replayedRecord struct {
 	events []*event.Event
 }
 
-// Replay applies records of this server's log from a mirror, in order. It is idempotent.
+// Replay applies records of this server's log, in order. It is idempotent, and must precede MarkRecovered.
 func (e *Engine) Replay(payloads ...[]byte) error {
 	records, err := e.decodeRecords(payloads)
 	if err != nil {
@@ -35,46 +35,6 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 		}
 	}
 	return nil
-}
-
-// Recommit replays records that only another node of this server has, and appends them to the log. It returns when
-// they are durable.
-func (e *Engine) Recommit(ctx context.Context, payloads [][]byte) error {
-	records, err := e.decodeRecords(payloads)
-	if err != nil {
-		return err
-	}
-	for index := range records {
-		records[index].ProtoReflect().SetUnknown(nil) // The end of a snapshot is valid only in its own segment.
-	}
-	return e.await(ctx, func() error {
-		if err := e.requireReady(); err != nil {
-			return err
-		}
-		for ; len(records) > 0; records = records[1:] {
-			if err := e.runTurn(func() error { return e.applyRecord(records[0]) }); err != nil {
-				return err
-			}
-			e.omitDeletedEvents(records[0])
-			// replayFetchMarkers has logged those that apply.
-			records[0].FetchMarkers = nil
-			e.getWrites() // The pipeline applies a record only with a batch.
-			proto.Merge(e.getLogRecord(proto.Size(records[0].LogRecord)), records[0].LogRecord)
-			e.applyWrites()
-		}
-		return e.err
-	})
-}
-
-// omitDeletedEvents keeps erased and expired stays from returning to the log. record must have just been applied.
-func (e *Engine) omitDeletedEvents(record replayedRecord) {
-	record.Events = nil
-	for _, replayed := range record.events {
-		writer := e.ensureOrigin(e.rooms[replayed.RoomID], replayed.Stream.Origin)
-		if !writer.Streams.FindDeletion(replayed.Stream).Contains(replayed.Body.Sequence) {
-			record.Events = append(record.Events, replayed.Signed)
-		}
-	}
 }
 
 // decodeRecord checks no signature, because the record was sealed under this server's secret.
@@ -116,7 +76,7 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 		if err != nil {
 			return err
 		}
-		e.applyReplayedEvent(r, replayed)
+		e.applyEvent(r, replayed, fromMirror)
 	}
 	for _, rule := range record.AccessRules {
 		e.requestHooks.ApplyAccessRule(rule)
@@ -136,11 +96,4 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 	e.deleteReplayedJoinTimes(record.events)
 	e.applyWrites()
 	return e.err
-}
-
-func (e *Engine) applyReplayedEvent(r *room, replayed *event.Event) {
-	isNew := e.applyEvent(r, replayed, fromMirror)
-	if isNew && e.recovery.HasReplayed() {
-		e.replication.AskFormerServers(r.Room)
-	}
 }

@@ -144,9 +144,10 @@ func TestSlowLateReplayAdmitsNobody(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {
 		a, roomID := f.servers["a"], f.shareRoom("a")
 		records := a.loseUnbanAndBan(roomID)
+		a.restartForReplay()
 		release := a.suspendGraph(roomID)
-		a.replayLate(records...)
-		time.Sleep(2 * maxReplayDeferral)
+		must(0, a.engine.Replay(records...))
+		time.Sleep(10 * time.Second)
 		results := make(chan error, 1)
 		go func() { results <- a.joinRoom("u", roomID) }()
 		time.Sleep(time.Second)

@@ -29,8 +29,6 @@ type room struct {
 
 	// catchUp is nil unless a load or a replay may have left a ban unapplied.
 	catchUp *roomCatchUp
-	// replay is nil unless catchUp waits for ReplayDecisions.
-	replay *roomReplay
 	// heal is nil unless a backlog of control events is arriving.
 	heal *roomHeal
 	// fetchedAdmissions has the users whom a part of an incomplete backlog invites or unbans, and "" if one unlocks the room.
@@ -84,9 +82,6 @@ func (e *Engine) markAllDirty() {
 // getExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
 // its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
 func (r *room) getExclusion(entry *roster.Entry) pb.LeaveReason {
-	if r.isExclusionDeferred(entry) {
-		return r.getState().GetRemovalReason(entry.UserID, entry.ID)
-	}
 	if r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		if r.deferDroppedJoin(entry) {
 			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED

@@ -10,7 +10,7 @@ import (
 
 // joinRoom makes a local user a member of the room. It returns nil if the user already is one.
 func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
-	if err := r.checkIdle(); err != nil {
+	if err := cmp.Or(r.checkIdle(), e.checkQuarantine(r.ID, userID)); err != nil {
 		return nil, err
 	}
 	if r.hasPendingReplay() {
@@ -31,6 +31,13 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	e.calls.EndExcludedMembershipsOf(userID)
 	committed, err := e.commitEvent(r, event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 	return committed, r.explainRefusedJoin(userID, err)
+}
+
+func (e *Engine) checkQuarantine(roomID, userID string) error {
+	if e.options.CheckQuarantine == nil {
+		return nil
+	}
+	return e.options.CheckQuarantine(roomID, userID)
 }
 
 // checkRoomCount scans the user's rooms only if their number is unknown or may be at the limit.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -12,10 +13,12 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Detach makes the store of a stopped node that of a server with one node. It applies the whole log, since the other nodes
-// may have committed it. They may also have committed more, even if this node last knew itself as the leader, so the
-// server then restores the rest from its mirrors. The mirrors may lack it too, so without acceptsLoss Detach refuses
-// a store that fails checkComplete.
+// Detach makes the store of a stopped node that of a server with one node. It applies the log up to its commit index. The other
+// nodes may have committed the rest or replaced it, so the server's own records in it are quarantined. Those that it held as a
+// mirror are kept, since their owners had committed them.
+//
+// The others may also have committed more, even if this node last knew itself as the leader, so the server then restores the
+// rest from its mirrors. The mirrors may lack it too, so without acceptsLoss Detach refuses a store that fails checkComplete.
 func Detach(target *store.Store, acceptsLoss bool) error {
 	state, group, err := readState(target)
 	if err != nil {
@@ -27,6 +30,7 @@ func Detach(target *store.Store, acceptsLoss bool) error {
 	var unapplied []*raftpb.Entry
 	if log := (&raftLog{store: target, state: state}); log.hasEntry(group.Applied) {
 		unapplied, err = log.Entries(group.Applied.Index+1, state.LastIndex+1, math.MaxUint64)
+		err = cmp.Or(log.readError, err)
 	}
 	if err == nil && !acceptsLoss {
 		err = checkComplete(target, state, group, unapplied)
@@ -36,10 +40,15 @@ func Detach(target *store.Store, acceptsLoss bool) error {
 	}
 	batch := target.NewBatch()
 	for _, entry := range unapplied {
-		if hasWrites(entry) {
-			if err := batch.AddEntry(entry.GetData()); err != nil {
-				return err
-			}
+		switch {
+		case !hasWrites(entry):
+		case entry.GetIndex() <= state.CommitIndex:
+			err = batch.AddEntry(entry.GetData())
+		default:
+			err = batch.QuarantineEntry(entry.GetData())
+		}
+		if err != nil {
+			return err
 		}
 	}
 	batch.DeleteNodeState()

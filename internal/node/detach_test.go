@@ -112,7 +112,8 @@ func TestDetachRefusesOneOfTwoNodesWithACopyMark(t *testing.T) {
 }
 
 // The other nodes may have committed the entries beyond the commit index, and acknowledged their records to a client or a peer.
-func TestDetachKeepsTheRecordsBeyondTheCommitIndex(t *testing.T) {
+// They may also have replaced them.
+func TestDetachKeepsHeldRecordsAndQuarantinesOwnOnes(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, _ []*machine) {
 		view := leader.getLeadership().Store
 		own, superseded, current := store.LogSegment{}, store.LogSegment{}, store.LogSegment{Incarnation: event.Incarnation{1}}
@@ -125,6 +126,7 @@ func TestDetachKeepsTheRecordsBeyondTheCommitIndex(t *testing.T) {
 			batch := view.NewBatch()
 			if own.RecordCount == 0 {
 				batch.AppendLogRecords(store.OwnLog, &own, []byte("own"))
+				batch.SetRoomActive("uncommitted", true)
 			} else {
 				batch.DeleteLogSegment("peer", superseded.Incarnation)
 				batch.DeleteLog("released")
@@ -143,10 +145,13 @@ func TestDetachKeepsTheRecordsBeyondTheCommitIndex(t *testing.T) {
 		records, _, readError := opened.ReadLogRecords("peer", current.Incarnation, 0, 3, 1<<10)
 		deleted, _, deletedError := opened.ReadLogRecords("peer", superseded.Incarnation, 0, 1, 1<<10)
 		purgeRequest, purgeError := opened.FindPurgeRequest()
-		requireNoError(g.t, errors.Join(listError, readError, deletedError, purgeError, opened.Close()))
+		isQuarantined, quarantineError := opened.HasRecords(store.QuarantinedRecords)
+		if rows := g.listRows(opened); len(rows) > 0 || !isQuarantined {
+			g.t.Errorf("the rows are %q and isQuarantined is %t, expected no row and a quarantined record", rows, isQuarantined)
+		}
+		requireNoError(g.t, errors.Join(listError, readError, deletedError, purgeError, quarantineError, opened.Close()))
 		expected := map[string]store.LogSummary{
-			store.OwnLog: {Segments: []store.LogSegment{own}},
-			"peer":       {Segments: []store.LogSegment{current}, IsComplete: true, DirectoryVersion: 7},
+			"peer": {Segments: []store.LogSegment{current}, IsComplete: true, DirectoryVersion: 7},
 		}
 		if !reflect.DeepEqual(logs, expected) {
 			g.t.Errorf("ListLogs returned %v, expected %v", logs, expected)

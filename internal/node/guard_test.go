@@ -122,10 +122,13 @@ func TestFailedHandOverLeadsToElection(t *testing.T) {
 
 func (m *machine) requireOrphanedRecord() {
 	m.group.t.Helper()
-	run, err := m.store.ReadOrphanedRun()
-	requireNoError(m.group.t, err)
-	if len(run.GetRecords()) != 1 {
-		m.group.t.Errorf("%s has kept %d records for a replay, expected 1", m.name, len(run.GetRecords()))
+	recordCount := 0
+	for run, err := range m.store.ListRuns(store.CommittedOrphans, nil) {
+		requireNoError(m.group.t, err)
+		recordCount += len(run.Records)
+	}
+	if recordCount != 1 {
+		m.group.t.Errorf("%s has kept %d records for a replay, expected 1", m.name, recordCount)
 	}
 }
 

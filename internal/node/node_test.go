@@ -251,6 +251,7 @@ func TestGroupWithoutAnyDatabaseNeedsRestore(t *testing.T) {
 func TestDetachedNodeFoundsNewGroup(t *testing.T) {
 	runWithGroup(t, 3, func(g *testGroup, leader *machine, followers []*machine) {
 		leader.commitRows("a")
+		g.requireRows([]string{"a"}, g.machines...) // The followers learn of the commit.
 		for _, m := range g.machines {
 			m.cutPower()
 		}

@@ -1,15 +1,15 @@
 package node
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-// An election without a majority of verified disks can choose a leader that lacks committed entries. A node that
-// knows them to be committed keeps their records of the mirrored log before it drops them, and the server replays
-// those. Without that proof of a rollback it keeps nothing, because a request that was never committed must not take
-// effect after later ones.
+// An election without a majority of verified disks can choose a leader that lacks committed entries. A node that has proof
+// of that keeps the log records of those entries before it drops them, and package mirror returns them to the leader. The
+// entries above its commit index may have failed and been overtaken by later requests, so it keeps their records apart.
 
 // runCommitSyncs makes the commit index durable while no further entry does, so that the proof survives a power loss.
 func (n *Node) runCommitSyncs() {
@@ -29,17 +29,16 @@ func (n *Node) runCommitSyncs() {
 // keepUnappliedEntries adds to batch the records of the entries that are not applied.
 func (n *Node) keepUnappliedEntries(batch *store.Batch) error {
 	entries, err := n.log.Entries(n.group.Applied.Index+1, n.log.state.LastIndex+1, math.MaxUint64)
-	if err != nil {
-		return err
-	}
 	for _, entry := range entries {
-		if hasWrites(entry) {
-			if err := batch.PutOrphanedEntry(entry.GetData()); err != nil {
-				return err
-			}
+		set := store.CommittedOrphans
+		if entry.GetIndex() > n.log.state.CommitIndex {
+			set = store.UncommittedOrphans
+		}
+		if hasWrites(entry) && err == nil {
+			err = batch.PutOrphanedEntry(entry.GetData(), set)
 		}
 	}
-	return nil
+	return cmp.Or(n.log.readError, err)
 }
 
 // HasAppliedTermOf reports whether the store has an entry of the term of leader. Until then the orphaned records may lack
@@ -52,8 +51,9 @@ func (n *Node) HasAppliedTermOf(leader *Leader) bool {
 // election may have lost them. Each one skips terms, and half of minTermGap allows for those that its voters did not
 // know. Otherwise a compaction has removed the records.
 func (n *Node) keepOrphanedRecords() error {
-	if n.hasGroupState() && !n.log.state.HasOutrankedBranch && n.raft.BasicStatus().GetTerm() < n.group.Applied.Term+minTermGap/2 {
+	isRollbackProven := !n.hasGroupState() || n.log.state.HasOutrankedBranch
+	if !isRollbackProven && n.raft.BasicStatus().GetTerm() < n.group.Applied.Term+minTermGap/2 {
 		return nil
 	}
-	return n.staged.SaveOrphanedRecords()
+	return n.staged.SaveOrphanedRecords(isRollbackProven)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/edgelink"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -130,8 +131,7 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 		return err
 	})
 	group.Go(func() error { return s.serveTerms(ctx, local, opened) })
-	group.Go(func() error { s.returnOrphanedRecords(ctx, opened); return nil })
-	group.Go(func() error { s.serveOrphanedRuns(ctx); return nil })
+	group.Go(func() error { s.returnOrphans(ctx, opened); return nil })
 	group.Go(func() error {
 		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeLeases, s.describeLeases)
 		return nil
@@ -167,6 +167,13 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node, opened *store
 			return nil // Node.Run has the cause.
 		}
 		err := s.executeRun(leader.Context, &run{store: leader.Leadership.Store, leadership: leader.Leadership, preloaded: preloaded}, startedAt)
+		// The next run needs no election. Like a new leader's, it continues from a run that had recovered.
+		for errors.Is(err, mirror.ErrLateRecords) && leader.Context.Err() == nil {
+			s.Logger.Warn("serving stops for a replay", "cause", err)
+			s.setRun(nil, errReplaying)
+			leader.Leadership.IsIntact = true
+			err = s.executeRun(leader.Context, &run{store: leader.Leadership.Store, leadership: leader.Leadership}, s.Clock.Now())
+		}
 		s.setRun(nil, errNoLeader)
 		if failure := leader.Leadership.Store.Close(); failure != nil {
 			return failure

@@ -187,6 +187,11 @@ func (s adminService) GetErasure(ctx context.Context, request *pb.GetErasureRequ
 		staleMirrors = append(staleMirrors, current.mirror.ListStaleMirrors()...)
 		slices.Sort(staleMirrors)
 		response.StaleMirrors = slices.Compact(staleMirrors)
+		// A quarantined record may have a stay of the user.
+		if index := slices.Index(response.ConfirmedServers, s.Config.ServerName); index >= 0 && current.checkQuarantine() != nil {
+			response.ConfirmedServers = slices.Delete(response.ConfirmedServers, index, index+1)
+			response.UnconfirmedServers = append(response.UnconfirmedServers, s.Config.ServerName)
+		}
 	}
 	return response, err
 }

@@ -6,9 +6,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"iter"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -51,6 +51,10 @@ type run struct {
 	registry   *prometheus.Registry
 	// links maps a peer's name to its federation.Link, for key messages.
 	links sync.Map
+	// quarantine is nil until recovery has ended. lostRecordChanges is read until ended is closed.
+	quarantine        atomic.Pointer[pb.GetQuarantineResponse]
+	lostRecordChanges chan lostRecordChange
+	ended             <-chan struct{}
 }
 
 // startError is a failure to start a run.
@@ -142,6 +146,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
+	r.lostRecordChanges, r.ended = make(chan lostRecordChange), ctx.Done()
 	startNetwork := func() {
 		group.Go(func() error {
 			listener, err := s.listenForPeers()
@@ -164,7 +169,6 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		return startError{error: err}
 	}
 	defer r.engine.Close()
-	s.continueLeases(r)
 	serveEdges := s.connectEdges(r)
 	close(r.loaded)
 	s.setRun(r, nil)
@@ -182,7 +186,9 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	group.Go(func() error { return s.runRetention(ctx, r) })
 	if r.leadership == nil {
 		// A detached node may still have some.
-		group.Go(func() error { s.returnOrphanedRecords(ctx, r.store); return nil })
+		group.Go(func() error { s.returnOrphans(ctx, r.store); return nil })
+	} else {
+		group.Go(func() error { s.receiveOrphans(ctx, r); return nil })
 	}
 	group.Go(func() error {
 		err := r.mirror.Run(ctx)
@@ -192,12 +198,19 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		return err
 	})
 	group.Go(func() error {
-		if r.mirror.WaitRecovered(ctx) == nil {
-			r.engine.MarkRecovered()
-			if r.leadership != nil {
-				r.leadership.MarkVerified()
-			}
+		if r.mirror.WaitRecovered(ctx) != nil {
+			return nil //nolint:nilerr // Mirror.Run has the cause.
 		}
+		if err := r.loadQuarantine(); err != nil {
+			return err
+		}
+		r.engine.MarkRecovered()
+		if r.leadership != nil {
+			r.leadership.MarkVerified()
+		}
+		return r.runLostRecordChanges(ctx)
+	})
+	group.Go(func() error {
 		select {
 		case <-r.store.Failed():
 			r.engine.Fail(r.store.GetError())
@@ -250,7 +263,6 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Replay:           func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
 		SendErasureProbe: func(peer string, onConfirmed func()) error { return r.engine.SendErasureProbe(peer, onConfirmed) },
 		AddDepth:         requests.AddLogDepth,
-		ReplayDecisions:  func(payloads iter.Seq2[[][]byte, error]) error { return r.engine.ReplayDecisions(payloads) },
 		Clock:            s.Clock,
 		Logger:           s.Logger,
 		Registerer:       r.registry,
@@ -289,6 +301,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		GetPublishedRoom:  getPublishedRoom,
 		Preloaded:         r.preloaded,
 		RequireLink:       r.network.Require,
+		CheckQuarantine:   r.checkQuarantinedJoin,
 		ListMarkDigests:   s.gateway.ListMarkDigests,
 		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
@@ -298,14 +311,28 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		Logger:  s.Logger,
 		Metrics: core.NewMetrics(r.registry),
 	})
+	if err != nil {
+		return err
+	}
+	if err = s.continueEarlierRun(r); err != nil {
+		r.engine.Close()
+		r.engine = nil
+	}
 	return err
 }
 
-// continueLeases gives a run that must restore its log the leases of the previous run of this process, if there was one.
-func (s *server) continueLeases(r *run) {
-	if needsRestore, err := r.store.NeedsRestore(); err == nil && needsRestore {
-		_ = r.engine.ContinueLeases(s.edge.DescribeLeases(limits.LeaseDelay)) // A failure of the store or the engine ends the run.
+// continueEarlierRun replays the records that an earlier run has staged. A run that does so, or must restore its log, takes
+// the leases of the previous run of this process, if there was one.
+func (s *server) continueEarlierRun(r *run) error {
+	hasReplayed, err := r.mirror.ReplayStaged()
+	if err != nil {
+		return err
 	}
+	needsRestore, err := r.store.NeedsRestore()
+	if err != nil || !needsRestore && !hasReplayed {
+		return err
+	}
+	return r.engine.ContinueLeases(s.edge.DescribeLeases(limits.LeaseDelay))
 }
 
 // awaitEngine reports false if the load has failed.

@@ -251,7 +251,7 @@ func (s *server) supervise(ctx context.Context) error {
 		if startErr, ok := errors.AsType[startError](err); ok && (isFirst && !isDiskFull(err) || startErr.isPermanent) {
 			return err
 		}
-		if errors.Is(err, mirror.ErrOldDisk) {
+		if errors.Is(err, mirror.ErrOldDisk) || errors.Is(err, mirror.ErrLateRecords) {
 			s.Logger.Warn("serving stops until the log is restored", "cause", err)
 			s.setRun(nil, nil)
 			continue

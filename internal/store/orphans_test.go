@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // The orphaned records may have stays that the last purge was to remove from the files.
@@ -15,7 +14,7 @@ func TestDeletionOfOrphanedRecordsRepeatsAPurge(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
 	deleteRun := func() []byte {
 		batch := s.NewBatch()
-		batch.DeleteOrphanedRun(&pb.MirrorRun{Incarnation: make([]byte, 16), Records: [][]byte{{1}}})
+		batch.RepeatPurge()
 		applyErr := s.Apply(batch)
 		request, err := s.FindPurgeRequest()
 		if err := errors.Join(applyErr, err); err != nil {

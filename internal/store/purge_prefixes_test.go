@@ -42,7 +42,8 @@ func hasTableWithValue(t *testing.T, s *Store, value []byte) bool {
 // In a large store a prefix has tables of its own, which the compaction of another prefix does not rewrite.
 func TestPurgeRewritesTheTablesOfEveryRowOfAStay(t *testing.T) {
 	for _, prefix := range []string{
-		nodeEntryPrefix, orphanPrefix, stagedRecordPrefix, arrivalTimePrefix, futureDatePrefix, string(prefixEvent), string(prefixLive), string(prefixLeave),
+		nodeEntryPrefix, string(CommittedOrphans), string(UncommittedOrphans), string(FetchedRecords), string(ReturnedRecords), string(QuarantinedRecords),
+		arrivalTimePrefix, futureDatePrefix, string(prefixEvent), string(prefixLive), string(prefixLeave),
 		string(logRecordPrefix), string(prefixJoinRecord), string(prefixTombstone), string(prefixExpiry),
 	} {
 		t.Run(prefix, func(t *testing.T) {

@@ -81,7 +81,7 @@ type Import struct {
 	store     *Store
 	directory *temporaryDirectory
 	paths     []string
-	// recordCounts has the length of each segment of the own log, by incarnation.
+	// recordCounts has the length of each log segment, by the key of its summary.
 	recordCounts map[string]uint64
 }
 

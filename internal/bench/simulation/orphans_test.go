@@ -98,27 +98,6 @@ func (f *nodeFixture) commitOnTwoNodes(snapshotIndex int) {
 	time.Sleep(time.Second)
 }
 
-// P1: the only remaining copy of a mirrored ban is beyond the commit index of a follower that has proof of a rollback.
-func TestAcknowledgedBanBeyondTheCommitIndexOfALateNodeIsReplayed(t *testing.T) {
-	simulateNodes(t, func(f *nodeFixture) {
-		rolledBack, holder, userID := f.nodes[0], f.nodes[1], f.formatUserID(serverA, "banned")
-		f.commitOnTwoNodes(0)
-		response, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
-		f.requireNoError(err)
-		if !response.GetReceipt().GetIsMirrored() {
-			f.Fatal("the ban is not mirrored")
-		}
-		holder.CutPower()
-		rolledBack.CutPower()
-		f.Servers[serverB].CutPower()
-		f.Servers[serverC].CutPower()
-		f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
-		f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
-		f.requireNoError(holder.Start())
-		f.waitUntil(10*time.Second, f.verifyBan(serverA, creatorName, userID))
-	})
-}
-
 // P1: a compaction splits the late node's records over two segments, whose IDs are random.
 func TestStayAfterACompactionOnALateNodeIsReplayed(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {

@@ -164,6 +164,9 @@ func TestLateMirrorIsReplayedAfterACompaction(t *testing.T) {
 				f.start("a")
 			}
 			f.start("b")
+			if !isRestarted {
+				f.restartForReplay("a")
+			}
 			time.Sleep(2 * time.Second)
 			f.waitRecovered("a")
 			f.requireReplayed("a", "ban")

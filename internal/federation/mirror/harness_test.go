@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -71,11 +70,9 @@ type testServer struct {
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
 	isSyncSlow atomic.Bool
 
-	mutex    sync.Mutex
-	replayed []string
-	// transactionSizes has the number of payloads in each call of Options.ReplayDecisions.
-	transactionSizes []int
-	requiredCount    map[string]int
+	mutex         sync.Mutex
+	replayed      []string
+	requiredCount map[string]int
 }
 
 func runFederation(t *testing.T, serverCount int, test func(f *testFederation)) {
@@ -160,19 +157,6 @@ func (f *testFederation) startServer(s *testServer) {
 			s.depths.Store(string(payload), depth)
 			return payload
 		},
-		ReplayDecisions: func(records iter.Seq2[[][]byte, error]) error {
-			payloadCount := 0
-			for payloads, err := range records {
-				if err != nil {
-					return err
-				}
-				payloadCount += len(payloads)
-			}
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.transactionSizes = append(s.transactionSizes, payloadCount)
-			return nil
-		},
 		Replay: func(payloads ...[]byte) error {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
@@ -182,6 +166,8 @@ func (f *testFederation) startServer(s *testServer) {
 			return nil
 		},
 	})
+	requireNoError(f.t, err)
+	_, err = s.ReplayStaged()
 	requireNoError(f.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -2,17 +2,25 @@ package mirror
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"iter"
+	"maps"
+	"math"
 	"slices"
+
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// After recovery the server answers requests, and any prefix of the missing records may end between a decision and its
-// reversal. So fetched records are staged, and replayed only once a peer has served all that it has. A new run
-// discards them and fetches them again.
+// Any prefix of the missing records may end between a decision and its reversal, so Options.Replay is never called while the
+// server serves. After recovery, fetched records are only staged. The run ends once a peer has served all that it has, and
+// the next one replays them before it handles a link or a request.
 
 // stagingTimeout is how long staged records wait for the next chunk before they are discarded.
 const stagingTimeout = 2 * chunkTimeout
+
+// ErrLateRecords ends a run that has staged records for the next one to replay.
+var ErrLateRecords = errors.New("records that the database lacks have returned, and only a start replays them")
 
 // countFetched returns how many records of a segment are stored or staged. The caller must hold r.mutex.
 func (r *recovery) countFetched(header segmentHeader) uint64 {
@@ -26,7 +34,7 @@ func (r *recovery) countFetched(header segmentHeader) uint64 {
 
 func (r *recovery) stageRun(run verifiedRun) error {
 	incarnation, batch := run.header.incarnation, r.options.Store.NewBatch()
-	batch.StageRun(incarnation, run.firstIndex, run.records)
+	batch.PutRun(store.FetchedRecords, &pb.MirrorRun{Incarnation: incarnation[:], FirstIndex: run.firstIndex, Records: run.records})
 	r.mutex.Lock()
 	r.staged[incarnation] = missingRange{run.header, r.log.getEarlier(run.header).RecordCount, run.getEndIndex()}
 	isEvidence := run.getEndIndex() > r.log.superseded[incarnation]
@@ -38,10 +46,10 @@ func (r *recovery) stageRun(run verifiedRun) error {
 	return r.options.Store.Apply(batch)
 }
 
-// listReplayable returns, in replay order, the staged records of the peers that have served all that they have. It
+// countReplayable returns where the staged records of each segment end, for the peers that have served all that they have. It
 // returns nothing while another peer is serving more. The caller must hold r.mutex.
-func (r *recovery) listReplayable() (ranges []missingRange) {
-	listedCounts := recordCounts{}
+func (r *recovery) countReplayable() recordCounts {
+	counts := recordCounts{}
 	for name, s := range r.sessions {
 		timeout := fetchTimeout
 		if s.source.hasServedRecords {
@@ -53,103 +61,131 @@ func (r *recovery) listReplayable() (ranges []missingRange) {
 		if hasMore && r.isServing(name, timeout) && r.options.Clock.Now().Sub(r.progressedAt) < timeout {
 			return nil
 		}
-		if !hasMore || s.source.isFaulty && s.source.hasServedRecords {
-			for _, listed := range s.source.segments {
-				listedCounts[listed.header.incarnation] = max(listedCounts[listed.header.incarnation], listed.recordCount)
+		if hasMore && (!s.source.isFaulty || !s.source.hasServedRecords) {
+			continue
+		}
+		for _, listed := range s.source.segments {
+			if count := min(r.countFetched(listed.header), listed.recordCount); count > r.log.getEarlier(listed.header).RecordCount {
+				counts[listed.header.incarnation] = max(counts[listed.header.incarnation], count)
 			}
 		}
 	}
-	for incarnation, staged := range r.staged {
-		staged.firstIndex, staged.endIndex = r.log.getEarlier(staged.header).RecordCount, min(r.countFetched(staged.header), listedCounts[incarnation])
-		if staged.firstIndex < staged.endIndex {
-			ranges = append(ranges, staged)
-		}
-	}
-	slices.SortFunc(ranges, func(a, b missingRange) int { return a.header.compare(b.header) })
-	return ranges
+	return counts
 }
 
-// advanceLateReplay replays the staged records that are complete, and deletes them once none is awaited.
-func (r *recovery) advanceLateReplay() error {
+// advanceStaging returns ErrLateRecords once staged records are complete, and discards them after stagingTimeout.
+func (r *recovery) advanceStaging() error {
 	if len(r.staged) == 0 {
 		return nil
 	}
-	r.earlierLock <- struct{}{}
-	defer func() { <-r.earlierLock }()
 	r.mutex.Lock()
-	ranges := r.listReplayable()
+	counts := r.countReplayable()
 	r.mutex.Unlock()
-	if len(ranges) > 0 {
-		if err := r.replayStaged(ranges); err != nil {
-			return err
-		}
-	}
-	hasRemainder := false
-	r.mutex.Lock()
-	for _, staged := range r.staged {
-		hasRemainder = hasRemainder || r.log.getEarlier(staged.header).RecordCount < staged.endIndex
-	}
-	r.mutex.Unlock()
-	if len(ranges) > 0 {
-		if err := cmp.Or(r.deleteSuperseded(), r.options.Store.Sync()); err != nil {
-			return err
-		}
-	}
-	if hasRemainder && len(ranges) == 0 && r.options.Clock.Now().Sub(r.progressedAt) < stagingTimeout {
+	if len(counts) == 0 && r.options.Clock.Now().Sub(r.progressedAt) < stagingTimeout {
 		return nil
 	}
-	clear(r.staged)
-	return r.deleteStaged(hasRemainder)
-}
-
-// deleteStaged needs a purge for records that are not in the log, because no erasure has covered them.
-func (m *Mirror) deleteStaged(needsPurge bool) error {
-	batch := m.options.Store.NewBatch()
-	batch.DeleteStagedRuns()
-	if needsPurge {
-		batch.RequestPurge()
-	}
-	return m.options.Store.Apply(batch)
-}
-
-func (r *recovery) replayStaged(ranges []missingRange) error {
-	err := r.options.ReplayDecisions(func(yield func([][]byte, error) bool) {
-		for run, err := range r.readStaged(ranges) {
-			if !yield(r.listEffectivePayloads(run), err) {
-				return
-			}
+	batch := r.options.Store.NewBatch()
+	for incarnation, staged := range r.staged {
+		if counts[incarnation] < staged.endIndex {
+			batch.DeleteRun(store.FetchedRecords, incarnation[:], counts[incarnation], math.MaxUint64)
+			batch.RequestPurge() // No erasure has covered these records.
 		}
-	})
-	if err != nil {
-		return fmt.Errorf("replay the decisions of the staged records: %w", err)
 	}
-	for run, err := range r.readStaged(ranges) {
+	clear(r.staged)
+	if len(counts) == 0 {
+		return r.options.Store.Apply(batch)
+	}
+	batch.CompleteSet(store.FetchedRecords)
+	return cmp.Or(r.options.Store.Apply(batch), r.options.Store.Sync(), ErrLateRecords)
+}
+
+// ReplayStaged replays the complete sets of records that earlier runs have staged, and deletes the incomplete ones. It must
+// precede Run and the first link. The run that staged a record has judged it as evidence, so this one waits for no mirror
+// on its account.
+func (m *Mirror) ReplayStaged() (hasReplayed bool, _ error) {
+	if err := cmp.Or(m.options.Store.CompleteInterruptedReplay(m.options.Replay), m.adoptReturnedCopies()); err != nil {
+		return false, err
+	}
+	for _, set := range []store.RecordSet{store.FetchedRecords, store.ReturnedRecords} {
+		hasRecords, readError := m.options.Store.HasRecords(set)
+		isComplete, err := m.options.Store.IsSetComplete(set)
+		if err = cmp.Or(readError, err); err == nil && isComplete {
+			hasReplayed, err = true, m.replaySet(set)
+		}
+		if err == nil && (hasRecords || isComplete) {
+			batch := m.options.Store.NewBatch()
+			batch.DeleteSet(set)
+			if !isComplete {
+				batch.RequestPurge() // No erasure has covered these records.
+			}
+			err = cmp.Or(m.options.Store.Apply(batch), m.options.Store.Sync())
+		}
+		if err != nil {
+			return false, fmt.Errorf("replay the staged records: %w", err)
+		}
+	}
+	return hasReplayed, nil
+}
+
+func (m *Mirror) replaySet(set store.RecordSet) error {
+	for staged, err := range m.options.Store.ListRuns(set, m.compareRuns) {
+		if err != nil {
+			return err
+		}
+		header, storedCount := m.findSegment(staged)
+		// An interrupted start has stored a prefix. After a gap, which only a compaction leaves, the records are fetched again.
+		if storedCount < staged.FirstIndex || storedCount >= staged.FirstIndex+uint64(len(staged.Records)) {
+			continue
+		}
+		run, err := m.openRun(header, storedCount, staged.Records[storedCount-staged.FirstIndex:])
 		if err == nil {
-			err = cmp.Or(r.replayRun(run), r.options.Store.Sync())
+			err = m.replayRun(run, func(*store.Batch) {})
 		}
 		if err != nil {
 			return err
 		}
-	}
-	r.options.Logger.Warn("replayed records from a mirror that answered late")
-	return nil
-}
-
-// readStaged yields the records of ranges in order, and ends after an error.
-func (r *recovery) readStaged(ranges []missingRange) iter.Seq2[verifiedRun, error] {
-	return func(yield func(verifiedRun, error) bool) {
-		for _, next := range ranges {
-			for index := next.firstIndex; index < next.endIndex; {
-				records, readError := r.options.Store.ReadStagedRun(next.header.incarnation, index)
-				run, err := r.openRun(next.header, index, records[:min(uint64(len(records)), next.endIndex-index)])
-				if len(records) == 0 {
-					err = fmt.Errorf("record %d of segment %x is not staged", index, next.header.incarnation)
-				}
-				if err = cmp.Or(readError, err); !yield(run, err) || err != nil {
-					return
-				}
-				index = run.getEndIndex()
+		// No inventory will show these records as lost, and each peer that has them may have deleted events.
+		m.mutex.Lock()
+		for _, name := range listPeers(m.options.Directory.Get(), m.options.ServerName) {
+			if !slices.ContainsFunc(m.lostSegments[name], func(lost listedSegment) bool { return lost.header == header }) {
+				m.lostSegments[name] = append(m.lostSegments[name], listedSegment{header: header})
 			}
 		}
+		m.mutex.Unlock()
 	}
+	m.options.Logger.Warn("replayed records that returned late")
+	return m.deleteSuperseded()
+}
+
+// adoptReturnedCopies extends the held logs by the records of store.ReturnedCopies that continue them.
+func (m *Mirror) adoptReturnedCopies() error {
+	owners, err := m.options.Store.ListOwners(store.ReturnedCopies)
+	for _, owner := range owners {
+		set, held := store.ReturnedCopies.GetSet(owner), cmp.Or(m.held[owner], newHeldLog(store.LogSummary{}))
+		for run, err := range m.options.Store.ListRuns(set, nil) {
+			if err != nil {
+				return err
+			}
+			heldCount := held.countRecords(run)
+			if heldCount < run.FirstIndex || heldCount >= run.FirstIndex+uint64(len(run.Records)) {
+				continue
+			}
+			batch := m.options.Store.NewBatch()
+			extended, err := extendSegments(batch, owner, held, []*pb.MirrorRun{{Incarnation: run.Incarnation, FirstIndex: heldCount, Records: run.Records[heldCount-run.FirstIndex:]}})
+			if err = cmp.Or(err, m.options.Store.Apply(batch)); err != nil {
+				return err
+			}
+			m.mutex.Lock()
+			for incarnation, segment := range extended {
+				held.size += segment.Size - held.segments[incarnation].Size
+			}
+			maps.Copy(held.segments, extended)
+			m.held[owner] = held
+			m.mutex.Unlock()
+		}
+		batch := m.options.Store.NewBatch()
+		batch.DeleteSet(set)
+		err = cmp.Or(err, m.options.Store.Apply(batch))
+	}
+	return err
 }

@@ -1,15 +1,27 @@
 package mirror
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
+
+// restartForReplay requires that the run of name ends with ErrLateRecords and has replayed nothing since its recovery. It starts the next.
+func (f *testFederation) restartForReplay(name string) {
+	f.t.Helper()
+	replayedCount := len(f.listReplayed(name))
+	if err := f.servers[name].waitForRunError(time.Minute); !errors.Is(err, ErrLateRecords) || len(f.listReplayed(name)) != replayedCount {
+		f.t.Fatalf("Run returned %v after %d late payloads, expected ErrLateRecords and none", err, len(f.listReplayed(name))-replayedCount)
+	}
+	f.restart(name)
+}
 
 // The lost records take two chunks, and the fault follows the first.
 func TestLateReplayAppliesNothingBeforeItsLastRecord(t *testing.T) {
@@ -46,14 +58,12 @@ func TestLateReplayAppliesNothingBeforeItsLastRecord(t *testing.T) {
 				}
 				f.crash("b")
 				f.start("b")
-				time.Sleep(5 * time.Second)
+				f.restartForReplay("a")
 				replayed := f.listReplayed("a")
-				hasStaged, err := a.store.HasStagedRuns()
+				hasStaged, err := a.store.HasRecords(store.FetchedRecords)
 				requireNoError(f.t, err)
-				a.mutex.Lock()
-				defer a.mutex.Unlock()
-				if !slices.Equal(a.transactionSizes, []int{len(lost)}) || !slices.Equal(replayed[max(0, len(replayed)-len(lost)):], lost) || hasStaged {
-					f.t.Errorf("transactions %v, %d payloads, hasStaged %t, expected one transaction of %d and nothing staged", a.transactionSizes, len(replayed), hasStaged, len(lost))
+				if !slices.Equal(replayed, lost) || hasStaged {
+					f.t.Errorf("the start replayed %d payloads, and hasStaged is %t, expected %d and nothing staged", len(replayed), hasStaged, len(lost))
 				}
 			})
 		})
@@ -76,7 +86,7 @@ func TestLostRecordIsReplayedWithADepthFromBeforeTheRestore(t *testing.T) {
 		f.waitRecovered("a")
 		restoredDepth := a.GetDepth()
 		f.start("b")
-		time.Sleep(5 * time.Second)
+		f.restartForReplay("a")
 		if actual, _ := a.depths.Load("lost"); actual != expected || GetRestoreEpoch(expected) >= GetRestoreEpoch(restoredDepth) {
 			f.t.Errorf("the lost record has depth %v, expected %d, in an earlier epoch than %d", actual, expected, restoredDepth)
 		}
@@ -111,6 +121,7 @@ func TestLateMirrorIsStaleUntilItsRecordsAreReplayedAndFiltered(t *testing.T) {
 		expectStale("after the loss of the link", "b")
 		isServing.Store(true)
 		f.start("b")
+		f.restartForReplay("a")
 		expectStale("after a replay without deleted events")
 		batch := a.store.NewBatch()
 		batch.SetLogNeedsCompaction(true)

@@ -17,7 +17,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -69,12 +68,9 @@ type Options struct {
 	// Require keeps a link to peer up until release is called.
 	Require func(peer string) (release func())
 	// Replay applies recovered payloads to the store, idempotently and without Append. It is called
-	// from one goroutine, in log order, and also after recovery when a mirror answers late. Empty
-	// payloads are skipped. An error ends Run.
+	// serially and in log order, by ReplayStaged and then until recovery ends. Empty payloads are skipped.
+	// An error ends Run.
 	Replay func(payloads ...[]byte) error
-	// ReplayDecisions precedes the calls of Replay that follow recovery, from the same goroutine. It is given all
-	// their payloads, and applies atomically what must not take effect in part. An error ends Run.
-	ReplayDecisions func(payloads iter.Seq2[[][]byte, error]) error
 	// AddDepth, if set, converts each payload that is read from a segment of depth, for a replay or a compaction.
 	AddDepth func(payload []byte, depth uint64) []byte
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
@@ -158,8 +154,6 @@ type Mirror struct {
 	// hasLostRecords is set if the store or an inventory shows that the disk has lost records. hasSeenCompleteCopy
 	// is set once a mirror has sent the inventory of a complete copy.
 	hasLostRecords, hasSeenCompleteCopy bool
-	// orphanDepths has the depth of each segment whose header OpenMissingRecords has read.
-	orphanDepths map[event.Incarnation]uint64
 	// spaceError is the result of CheckCompaction.
 	spaceError error
 	// fetchFailureCounts counts, by peer, the fetches that failed. Peers with fewer failures are asked first.
@@ -196,7 +190,6 @@ func New(options Options) (*Mirror, error) {
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
 		purgeSignal:  newSignal(),
-		orphanDepths: map[event.Incarnation]uint64{},
 		lostSegments: map[string][]listedSegment{},
 		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
@@ -244,7 +237,7 @@ func (m *Mirror) load() (err error) {
 }
 
 // Run mirrors and recovers until ctx ends, and then returns nil. It returns an error if the store or
-// Replay fails, ErrNoMirror or ErrOldDisk.
+// Replay fails, ErrNoMirror, ErrOldDisk or ErrLateRecords.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runPurgeConfirmations, m.runPurgeRecords, m.runRecovery, m.runRecoveryTimeout} {

@@ -35,23 +35,13 @@ func TestOrphanedRunsAreListedInReplayOrder(t *testing.T) {
 	staged, err := opened.StageImport(bufio.NewReader(&emptyTransfer))
 	requireNoError(t, err)
 	defer staged.Discard()
-	requireNoError(t, staged.SaveOrphanedRecords())
+	requireNoError(t, staged.SaveOrphanedRecords(true))
 
 	var actual []string
-	listRuns := func(maxCount int) {
-		for run, err := range opened.ListOrphanedRuns(NewRunComparator("a", []byte("secret"))) {
-			requireNoError(t, err)
-			actual = append(actual, fmt.Sprintf("%d/%d", run.Incarnation[0], run.FirstIndex))
-			batch := opened.NewBatch()
-			batch.DeleteOrphanedRun(run)
-			requireNoError(t, opened.Apply(batch))
-			if len(actual) == maxCount {
-				return
-			}
-		}
+	for orphan, err := range ListOrphans(opened, "a", []byte("secret")) {
+		requireNoError(t, err)
+		actual = append(actual, fmt.Sprintf("%d/%d", orphan.Run.Incarnation[0], orphan.Run.FirstIndex))
 	}
-	listRuns(3) // The second segment has lost its header afterwards.
-	listRuns(0)
 	if expected := []string{"3/0", "3/2", "2/0", "2/2", "1/0", "1/2", "0/0", "0/2"}; !slices.Equal(actual, expected) {
 		t.Errorf("the runs are %v, expected %v", actual, expected)
 	}

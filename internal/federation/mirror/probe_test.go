@@ -97,7 +97,7 @@ func TestChunkMayOvertakeAProbe(t *testing.T) {
 			return true
 		})
 		f.start("b")
-		time.Sleep(2 * time.Second)
+		f.restartForReplay("a")
 		f.requireReplayed("a", payloads...)
 	})
 }

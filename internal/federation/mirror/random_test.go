@@ -58,7 +58,7 @@ func (o *randomOperator) stopOwner() {
 
 // isOwnerServing starts a new run where a server would.
 func (o *randomOperator) isOwnerServing() bool {
-	if err := o.servers["a"].waitForRunError(time.Millisecond); errors.Is(err, ErrOldDisk) {
+	if err := o.servers["a"].waitForRunError(time.Millisecond); errors.Is(err, ErrOldDisk) || errors.Is(err, ErrLateRecords) {
 		o.stopOwner()
 		o.start("a")
 	} else {

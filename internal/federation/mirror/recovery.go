@@ -139,19 +139,12 @@ type recovery struct {
 	// progressedAt is when a fetch last brought a new record, or else when fetching became possible.
 	progressedAt  clock.Time
 	replayedCount uint64
-	// staged has the records of each segment that await a late replay.
+	// staged has the records of each segment that store.FetchedRecords has.
 	staged map[event.Incarnation]missingRange
 }
 
 func (m *Mirror) runRecovery(ctx context.Context) error {
 	r := &recovery{Mirror: m, staged: map[event.Incarnation]missingRange{}}
-	hasStaged, err := m.options.Store.HasStagedRuns()
-	if hasStaged {
-		err = m.deleteStaged(true)
-	}
-	if err != nil {
-		return err
-	}
 	for {
 		if err := m.recoverySignal.wait(ctx); err != nil {
 			return err
@@ -176,9 +169,6 @@ func (r *recovery) advance() error {
 			return err
 		}
 	}
-	if err := r.advanceLateReplay(); err != nil {
-		return err
-	}
 	r.mutex.Lock()
 	// A link's handshake installs the peer's directory if that is newer, and it may choose other mirrors.
 	r.followDirectory()
@@ -197,7 +187,7 @@ func (r *recovery) advance() error {
 		return r.finish()
 	}
 	if r.isRecovered() {
-		return r.checkLateEvidence()
+		return cmp.Or(r.checkLateEvidence(), r.advanceStaging())
 	}
 	return nil
 }

@@ -77,8 +77,9 @@ func TestLateMirrorIsReplayedAndForkIsKept(t *testing.T) {
 		f.commitMirrored("a", "4")
 		f.requireReplayed("a")
 		f.start("b")
-		time.Sleep(time.Second)
+		f.restartForReplay("a")
 		f.requireReplayed("a", "2", "3")
+		time.Sleep(time.Second)
 
 		f.wipe("a", "b")
 		f.start("b")

@@ -38,7 +38,7 @@ func (r *recovery) replayResult(s *session, result *pb.MirrorFetchResult) error 
 	isLastChunk := s.source.fetchedAt == 0
 	r.mutex.Unlock()
 
-	accept := r.replayRun
+	accept := r.replayFetchedRun
 	if r.isRecovered() {
 		accept = r.stageRun
 	}
@@ -104,46 +104,53 @@ func (m *Mirror) openRun(header segmentHeader, firstIndex uint64, records [][]by
 }
 
 // listEffectivePayloads returns those payloads of run that must be replayed.
-func (r *recovery) listEffectivePayloads(run verifiedRun) (payloads [][]byte) {
-	r.mutex.Lock()
-	supersededCount := r.log.superseded[run.header.incarnation]
-	r.mutex.Unlock()
+func (m *Mirror) listEffectivePayloads(run verifiedRun) (payloads [][]byte) {
+	m.mutex.Lock()
+	supersededCount := m.log.superseded[run.header.incarnation]
+	m.mutex.Unlock()
 	for offset, payload := range run.payloads {
 		// Record 0 is the header, and a snapshot has been replayed in place of the superseded records.
 		if index := run.firstIndex + uint64(offset); index >= max(1, supersededCount) && len(payload) > 0 && decodeSnapshotEnd(run.header, payload) == nil {
-			payloads = append(payloads, r.options.AddDepth(payload, run.header.depth))
+			payloads = append(payloads, m.options.AddDepth(payload, run.header.depth))
 		}
 	}
 	return payloads
 }
 
+func (r *recovery) replayFetchedRun(run verifiedRun) error {
+	if err := r.replayRun(run, r.recordEvidence); err != nil {
+		return err
+	}
+	r.replayedCount += uint64(len(run.records))
+	r.progressedAt = r.options.Clock.Now()
+	return nil
+}
+
 // replayRun replays the records of run and only then stores them, so that after a crash the log never has a record
 // that was not replayed. run must continue the stored records.
-func (r *recovery) replayRun(run verifiedRun) error {
-	r.mutex.Lock()
-	segment, supersededCount := ownSegment{header: run.header, stored: r.log.getEarlier(run.header)}, r.log.superseded[run.header.incarnation]
-	r.mutex.Unlock()
-	if err := r.options.Replay(r.listEffectivePayloads(run)...); err != nil {
+func (m *Mirror) replayRun(run verifiedRun, recordEvidence func(*store.Batch)) error {
+	m.mutex.Lock()
+	segment, supersededCount := ownSegment{header: run.header, stored: m.log.getEarlier(run.header)}, m.log.superseded[run.header.incarnation]
+	m.mutex.Unlock()
+	if err := m.options.Replay(m.listEffectivePayloads(run)...); err != nil {
 		return fmt.Errorf("replay segment %x from record %d: %w", segment.stored.Incarnation, segment.stored.RecordCount, err)
 	}
-	batch := r.options.Store.NewBatch()
+	batch := m.options.Store.NewBatch()
 	batch.AppendLogRecords(store.OwnLog, &segment.stored, run.records...)
 	if supersededCount > 0 {
 		batch.SetLogNeedsCompaction(true) // The superseded records may have deleted events.
 	}
 	// A new record shows that the disk is old, and storing it destroys that evidence.
 	if segment.stored.RecordCount > supersededCount {
-		r.recordEvidence(batch)
+		recordEvidence(batch)
 	}
-	if err := r.options.Store.Apply(batch); err != nil {
+	if err := m.options.Store.Apply(batch); err != nil {
 		return err
 	}
-	r.replayedCount += uint64(len(run.records))
-	r.metrics.recoveredRecords.Add(float64(len(run.records)))
-	r.progressedAt = r.options.Clock.Now()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.log.recordSnapshotEnd(&segment, run.payloads[len(run.payloads)-1])
-	r.log.insertEarlier(&segment)
+	m.metrics.recoveredRecords.Add(float64(len(run.records)))
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.log.recordSnapshotEnd(&segment, run.payloads[len(run.payloads)-1])
+	m.log.insertEarlier(&segment)
 	return nil
 }

@@ -99,8 +99,8 @@ func TestAcceptLossEndsTheWaitForTheNamedMirror(t *testing.T) {
 		f.requireReplayed("a", "1", "2")
 		f.crash("c")
 		f.start("b")
-		time.Sleep(time.Second)
-		f.requireReplayed("a", "1", "2", "ban")
+		f.restartForReplay("a")
+		f.requireReplayed("a", "ban")
 		f.commitMirrored("a", "3")
 	})
 }

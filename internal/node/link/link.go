@@ -39,16 +39,14 @@ const (
 	// PurposeAPI passes HTTP requests on to the leader.
 	PurposeAPI Purpose = "rollcall-node-api/1"
 	// PurposeOrphans passes records of the mirrored log to a leader that was elected without them.
-	PurposeOrphans Purpose = "rollcall-node-orphans/1"
-	// PurposeOrphanedDecisions passes all those records at once beforehand, so that no prefix of them takes effect.
-	PurposeOrphanedDecisions Purpose = "rollcall-node-orphaned-decisions/1"
+	PurposeOrphans Purpose = "rollcall-node-orphans/2"
 	// PurposeLeases passes an edge's replica of the leases to a new leader.
 	PurposeLeases Purpose = "rollcall-node-leases/1"
 	// PurposeKeepAlives passes the same between nodes that have no leader, also from one that was cut off.
 	PurposeKeepAlives Purpose = "rollcall-node-keep-alives/1"
 )
 
-var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeOrphanedDecisions, PurposeLeases, PurposeKeepAlives, purposeSpare}
+var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, PurposeKeepAlives, purposeSpare}
 
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.

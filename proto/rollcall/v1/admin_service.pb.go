@@ -129,6 +129,55 @@ func (PeerPath) EnumDescriptor() ([]byte, []int) {
 	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{1}
 }
 
+type QuarantineAction int32
+
+const (
+	QuarantineAction_QUARANTINE_ACTION_UNSPECIFIED QuarantineAction = 0
+	QuarantineAction_QUARANTINE_ACTION_APPLY       QuarantineAction = 1
+	QuarantineAction_QUARANTINE_ACTION_DISCARD     QuarantineAction = 2
+)
+
+// Enum value maps for QuarantineAction.
+var (
+	QuarantineAction_name = map[int32]string{
+		0: "QUARANTINE_ACTION_UNSPECIFIED",
+		1: "QUARANTINE_ACTION_APPLY",
+		2: "QUARANTINE_ACTION_DISCARD",
+	}
+	QuarantineAction_value = map[string]int32{
+		"QUARANTINE_ACTION_UNSPECIFIED": 0,
+		"QUARANTINE_ACTION_APPLY":       1,
+		"QUARANTINE_ACTION_DISCARD":     2,
+	}
+)
+
+func (x QuarantineAction) Enum() *QuarantineAction {
+	p := new(QuarantineAction)
+	*p = x
+	return p
+}
+
+func (x QuarantineAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (QuarantineAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_admin_service_proto_enumTypes[2].Descriptor()
+}
+
+func (QuarantineAction) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_admin_service_proto_enumTypes[2]
+}
+
+func (x QuarantineAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use QuarantineAction.Descriptor instead.
+func (QuarantineAction) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{2}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2167,6 +2216,202 @@ func (x *AcceptLossResponse) GetRemainingWait() string {
 	return ""
 }
 
+type GetQuarantineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetQuarantineRequest) Reset() {
+	*x = GetQuarantineRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetQuarantineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetQuarantineRequest) ProtoMessage() {}
+
+func (x *GetQuarantineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetQuarantineRequest.ProtoReflect.Descriptor instead.
+func (*GetQuarantineRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{36}
+}
+
+type GetQuarantineResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log records in quarantine. It is zero if there is nothing to resolve.
+	RecordCount uint32 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// Their events and access rules in the order of the log, as text for the operator. At most 1,000 are listed.
+	Writes []string `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
+	// The rooms and the users whose joins are refused, sorted.
+	RoomIds       []string `protobuf:"bytes,3,rep,name=room_ids,json=roomIds,proto3" json:"room_ids,omitempty"`
+	UserIds       []string `protobuf:"bytes,4,rep,name=user_ids,json=userIds,proto3" json:"user_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetQuarantineResponse) Reset() {
+	*x = GetQuarantineResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetQuarantineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetQuarantineResponse) ProtoMessage() {}
+
+func (x *GetQuarantineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetQuarantineResponse.ProtoReflect.Descriptor instead.
+func (*GetQuarantineResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *GetQuarantineResponse) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *GetQuarantineResponse) GetWrites() []string {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *GetQuarantineResponse) GetRoomIds() []string {
+	if x != nil {
+		return x.RoomIds
+	}
+	return nil
+}
+
+func (x *GetQuarantineResponse) GetUserIds() []string {
+	if x != nil {
+		return x.UserIds
+	}
+	return nil
+}
+
+type ResolveQuarantineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Action        QuarantineAction       `protobuf:"varint,1,opt,name=action,proto3,enum=rollcall.v1.QuarantineAction" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveQuarantineRequest) Reset() {
+	*x = ResolveQuarantineRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveQuarantineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveQuarantineRequest) ProtoMessage() {}
+
+func (x *ResolveQuarantineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveQuarantineRequest.ProtoReflect.Descriptor instead.
+func (*ResolveQuarantineRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ResolveQuarantineRequest) GetAction() QuarantineAction {
+	if x != nil {
+		return x.Action
+	}
+	return QuarantineAction_QUARANTINE_ACTION_UNSPECIFIED
+}
+
+type ResolveQuarantineResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log records that were applied or discarded.
+	RecordCount   uint32 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolveQuarantineResponse) Reset() {
+	*x = ResolveQuarantineResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolveQuarantineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolveQuarantineResponse) ProtoMessage() {}
+
+func (x *ResolveQuarantineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolveQuarantineResponse.ProtoReflect.Descriptor instead.
+func (*ResolveQuarantineResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ResolveQuarantineResponse) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's nodes.address.
@@ -2187,7 +2432,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2444,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2457,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -2272,7 +2517,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2529,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2542,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{41}
 }
 
 type ListNodesResponse struct {
@@ -2312,7 +2557,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2569,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2582,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListNodesResponse) GetIsLeader() bool {
@@ -2363,7 +2608,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2620,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2633,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{39}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveNodeRequest) GetAddress() string {
@@ -2406,7 +2651,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2663,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2676,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{40}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{44}
 }
 
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
@@ -2579,7 +2824,17 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fserver_names\x18\x01 \x03(\tR\vserverNames\x122\n" +
 	"\x15allows_empty_database\x18\x02 \x01(\bR\x13allowsEmptyDatabase\";\n" +
 	"\x12AcceptLossResponse\x12%\n" +
-	"\x0eremaining_wait\x18\x01 \x01(\tR\rremainingWait\"\xdd\x01\n" +
+	"\x0eremaining_wait\x18\x01 \x01(\tR\rremainingWait\"\x16\n" +
+	"\x14GetQuarantineRequest\"\x88\x01\n" +
+	"\x15GetQuarantineResponse\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\x12\x16\n" +
+	"\x06writes\x18\x02 \x03(\tR\x06writes\x12\x19\n" +
+	"\broom_ids\x18\x03 \x03(\tR\aroomIds\x12\x19\n" +
+	"\buser_ids\x18\x04 \x03(\tR\auserIds\"Q\n" +
+	"\x18ResolveQuarantineRequest\x125\n" +
+	"\x06action\x18\x01 \x01(\x0e2\x1d.rollcall.v1.QuarantineActionR\x06action\">\n" +
+	"\x19ResolveQuarantineResponse\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\"\xdd\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
@@ -2606,8 +2861,11 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x0ePEER_PATH_IDLE\x10\x01\x12\x12\n" +
 	"\x0ePEER_PATH_DOWN\x10\x02\x12\x14\n" +
 	"\x10PEER_PATH_DIRECT\x10\x03\x12\x15\n" +
-	"\x11PEER_PATH_RELAYED\x10\x042\xfc\n" +
-	"\n" +
+	"\x11PEER_PATH_RELAYED\x10\x04*q\n" +
+	"\x10QuarantineAction\x12!\n" +
+	"\x1dQUARANTINE_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17QUARANTINE_ACTION_APPLY\x10\x01\x12\x1d\n" +
+	"\x19QUARANTINE_ACTION_DISCARD\x10\x022\xb8\f\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
@@ -2625,7 +2883,9 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fDiagnosePeer\x12 .rollcall.v1.DiagnosePeerRequest\x1a!.rollcall.v1.DiagnosePeerResponse\x12U\n" +
 	"\fCreateBackup\x12 .rollcall.v1.CreateBackupRequest\x1a!.rollcall.v1.CreateBackupResponse0\x01\x12M\n" +
 	"\n" +
-	"AcceptLoss\x12\x1e.rollcall.v1.AcceptLossRequest\x1a\x1f.rollcall.v1.AcceptLossResponse\x12J\n" +
+	"AcceptLoss\x12\x1e.rollcall.v1.AcceptLossRequest\x1a\x1f.rollcall.v1.AcceptLossResponse\x12V\n" +
+	"\rGetQuarantine\x12!.rollcall.v1.GetQuarantineRequest\x1a\".rollcall.v1.GetQuarantineResponse\x12b\n" +
+	"\x11ResolveQuarantine\x12%.rollcall.v1.ResolveQuarantineRequest\x1a&.rollcall.v1.ResolveQuarantineResponse\x12J\n" +
 	"\tListNodes\x12\x1d.rollcall.v1.ListNodesRequest\x1a\x1e.rollcall.v1.ListNodesResponse\x12M\n" +
 	"\n" +
 	"RemoveNode\x12\x1e.rollcall.v1.RemoveNodeRequest\x1a\x1f.rollcall.v1.RemoveNodeResponseB\xac\x01\n" +
@@ -2643,117 +2903,127 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_admin_service_proto_rawDescData
 }
 
-var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
-	(HealthLevel)(0),                 // 0: rollcall.v1.HealthLevel
-	(PeerPath)(0),                    // 1: rollcall.v1.PeerPath
-	(*GetStatusRequest)(nil),         // 2: rollcall.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 3: rollcall.v1.GetStatusResponse
-	(*HealthCheck)(nil),              // 4: rollcall.v1.HealthCheck
-	(*PeerStatus)(nil),               // 5: rollcall.v1.PeerStatus
-	(*MirrorStatus)(nil),             // 6: rollcall.v1.MirrorStatus
-	(*ListCallsRequest)(nil),         // 7: rollcall.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),        // 8: rollcall.v1.ListCallsResponse
-	(*CallStatus)(nil),               // 9: rollcall.v1.CallStatus
-	(*WatchRostersRequest)(nil),      // 10: rollcall.v1.WatchRostersRequest
-	(*WatchRostersResponse)(nil),     // 11: rollcall.v1.WatchRostersResponse
-	(*RosterChange)(nil),             // 12: rollcall.v1.RosterChange
-	(*SetAccessRequest)(nil),         // 13: rollcall.v1.SetAccessRequest
-	(*SetAccessResponse)(nil),        // 14: rollcall.v1.SetAccessResponse
-	(*ListDenialsRequest)(nil),       // 15: rollcall.v1.ListDenialsRequest
-	(*ListDenialsResponse)(nil),      // 16: rollcall.v1.ListDenialsResponse
-	(*AccessDenial)(nil),             // 17: rollcall.v1.AccessDenial
-	(*ListRoomsRequest)(nil),         // 18: rollcall.v1.ListRoomsRequest
-	(*ListRoomsResponse)(nil),        // 19: rollcall.v1.ListRoomsResponse
-	(*StoredRoom)(nil),               // 20: rollcall.v1.StoredRoom
-	(*ListUserEventsRequest)(nil),    // 21: rollcall.v1.ListUserEventsRequest
-	(*ListUserEventsResponse)(nil),   // 22: rollcall.v1.ListUserEventsResponse
-	(*EraseUserRequest)(nil),         // 23: rollcall.v1.EraseUserRequest
-	(*EraseUserResponse)(nil),        // 24: rollcall.v1.EraseUserResponse
-	(*GetErasureRequest)(nil),        // 25: rollcall.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),       // 26: rollcall.v1.GetErasureResponse
-	(*GetDirectoryRequest)(nil),      // 27: rollcall.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil),     // 28: rollcall.v1.GetDirectoryResponse
-	(*PublishDirectoryRequest)(nil),  // 29: rollcall.v1.PublishDirectoryRequest
-	(*PublishDirectoryResponse)(nil), // 30: rollcall.v1.PublishDirectoryResponse
-	(*DiagnosePeerRequest)(nil),      // 31: rollcall.v1.DiagnosePeerRequest
-	(*DiagnosePeerResponse)(nil),     // 32: rollcall.v1.DiagnosePeerResponse
-	(*DiagnosisStep)(nil),            // 33: rollcall.v1.DiagnosisStep
-	(*CreateBackupRequest)(nil),      // 34: rollcall.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),     // 35: rollcall.v1.CreateBackupResponse
-	(*AcceptLossRequest)(nil),        // 36: rollcall.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),       // 37: rollcall.v1.AcceptLossResponse
-	(*NodeStatus)(nil),               // 38: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),         // 39: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 40: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),        // 41: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),       // 42: rollcall.v1.RemoveNodeResponse
-	(*RosterDigest)(nil),             // 43: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                 // 44: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                  // 45: rollcall.v1.Receipt
-	(*SignedEvent)(nil),              // 46: rollcall.v1.SignedEvent
-	(*ListEventsRequest)(nil),        // 47: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),       // 48: rollcall.v1.ListEventsResponse
+	(HealthLevel)(0),                  // 0: rollcall.v1.HealthLevel
+	(PeerPath)(0),                     // 1: rollcall.v1.PeerPath
+	(QuarantineAction)(0),             // 2: rollcall.v1.QuarantineAction
+	(*GetStatusRequest)(nil),          // 3: rollcall.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 4: rollcall.v1.GetStatusResponse
+	(*HealthCheck)(nil),               // 5: rollcall.v1.HealthCheck
+	(*PeerStatus)(nil),                // 6: rollcall.v1.PeerStatus
+	(*MirrorStatus)(nil),              // 7: rollcall.v1.MirrorStatus
+	(*ListCallsRequest)(nil),          // 8: rollcall.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),         // 9: rollcall.v1.ListCallsResponse
+	(*CallStatus)(nil),                // 10: rollcall.v1.CallStatus
+	(*WatchRostersRequest)(nil),       // 11: rollcall.v1.WatchRostersRequest
+	(*WatchRostersResponse)(nil),      // 12: rollcall.v1.WatchRostersResponse
+	(*RosterChange)(nil),              // 13: rollcall.v1.RosterChange
+	(*SetAccessRequest)(nil),          // 14: rollcall.v1.SetAccessRequest
+	(*SetAccessResponse)(nil),         // 15: rollcall.v1.SetAccessResponse
+	(*ListDenialsRequest)(nil),        // 16: rollcall.v1.ListDenialsRequest
+	(*ListDenialsResponse)(nil),       // 17: rollcall.v1.ListDenialsResponse
+	(*AccessDenial)(nil),              // 18: rollcall.v1.AccessDenial
+	(*ListRoomsRequest)(nil),          // 19: rollcall.v1.ListRoomsRequest
+	(*ListRoomsResponse)(nil),         // 20: rollcall.v1.ListRoomsResponse
+	(*StoredRoom)(nil),                // 21: rollcall.v1.StoredRoom
+	(*ListUserEventsRequest)(nil),     // 22: rollcall.v1.ListUserEventsRequest
+	(*ListUserEventsResponse)(nil),    // 23: rollcall.v1.ListUserEventsResponse
+	(*EraseUserRequest)(nil),          // 24: rollcall.v1.EraseUserRequest
+	(*EraseUserResponse)(nil),         // 25: rollcall.v1.EraseUserResponse
+	(*GetErasureRequest)(nil),         // 26: rollcall.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),        // 27: rollcall.v1.GetErasureResponse
+	(*GetDirectoryRequest)(nil),       // 28: rollcall.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil),      // 29: rollcall.v1.GetDirectoryResponse
+	(*PublishDirectoryRequest)(nil),   // 30: rollcall.v1.PublishDirectoryRequest
+	(*PublishDirectoryResponse)(nil),  // 31: rollcall.v1.PublishDirectoryResponse
+	(*DiagnosePeerRequest)(nil),       // 32: rollcall.v1.DiagnosePeerRequest
+	(*DiagnosePeerResponse)(nil),      // 33: rollcall.v1.DiagnosePeerResponse
+	(*DiagnosisStep)(nil),             // 34: rollcall.v1.DiagnosisStep
+	(*CreateBackupRequest)(nil),       // 35: rollcall.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),      // 36: rollcall.v1.CreateBackupResponse
+	(*AcceptLossRequest)(nil),         // 37: rollcall.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),        // 38: rollcall.v1.AcceptLossResponse
+	(*GetQuarantineRequest)(nil),      // 39: rollcall.v1.GetQuarantineRequest
+	(*GetQuarantineResponse)(nil),     // 40: rollcall.v1.GetQuarantineResponse
+	(*ResolveQuarantineRequest)(nil),  // 41: rollcall.v1.ResolveQuarantineRequest
+	(*ResolveQuarantineResponse)(nil), // 42: rollcall.v1.ResolveQuarantineResponse
+	(*NodeStatus)(nil),                // 43: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),          // 44: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),         // 45: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),         // 46: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 47: rollcall.v1.RemoveNodeResponse
+	(*RosterDigest)(nil),              // 48: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                  // 49: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                   // 50: rollcall.v1.Receipt
+	(*SignedEvent)(nil),               // 51: rollcall.v1.SignedEvent
+	(*ListEventsRequest)(nil),         // 52: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),        // 53: rollcall.v1.ListEventsResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
-	5,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
-	6,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
-	4,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
-	38, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	6,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
+	7,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
+	5,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
+	43, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
 	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
 	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
-	9,  // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	43, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
-	12, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
-	12, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
-	44, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	45, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
-	17, // 12: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
-	20, // 13: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
-	46, // 14: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
-	45, // 15: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	33, // 16: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	38, // 17: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	2,  // 18: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	7,  // 19: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	10, // 20: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	47, // 21: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	13, // 22: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	15, // 23: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	18, // 24: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
-	21, // 25: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
-	23, // 26: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
-	25, // 27: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
-	27, // 28: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	29, // 29: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	31, // 30: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	34, // 31: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	36, // 32: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
-	39, // 33: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	41, // 34: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	3,  // 35: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	8,  // 36: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	11, // 37: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	48, // 38: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	14, // 39: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	16, // 40: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	19, // 41: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	22, // 42: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	24, // 43: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	26, // 44: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	28, // 45: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	30, // 46: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	32, // 47: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	35, // 48: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	37, // 49: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
-	40, // 50: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	42, // 51: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	35, // [35:52] is the sub-list for method output_type
-	18, // [18:35] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
+	48, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	13, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
+	13, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
+	49, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	50, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	18, // 12: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
+	21, // 13: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
+	51, // 14: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
+	50, // 15: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	34, // 16: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	2,  // 17: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
+	43, // 18: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	3,  // 19: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	8,  // 20: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	11, // 21: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	52, // 22: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	14, // 23: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	16, // 24: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	19, // 25: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	22, // 26: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	24, // 27: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	26, // 28: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	28, // 29: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	30, // 30: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	32, // 31: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	35, // 32: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	37, // 33: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	39, // 34: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
+	41, // 35: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
+	44, // 36: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	46, // 37: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	4,  // 38: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	9,  // 39: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	12, // 40: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	53, // 41: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	15, // 42: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	17, // 43: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	20, // 44: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	23, // 45: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	25, // 46: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	27, // 47: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	29, // 48: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	31, // 49: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	33, // 50: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	36, // 51: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	38, // 52: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	40, // 53: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
+	42, // 54: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
+	45, // 55: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	47, // 56: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	38, // [38:57] is the sub-list for method output_type
+	19, // [19:38] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -2770,8 +3040,8 @@ func file_rollcall_v1_admin_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   41,
+			NumEnums:      3,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -71,6 +71,12 @@ const (
 	AdminServiceCreateBackupProcedure = "/rollcall.v1.AdminService/CreateBackup"
 	// AdminServiceAcceptLossProcedure is the fully-qualified name of the AdminService's AcceptLoss RPC.
 	AdminServiceAcceptLossProcedure = "/rollcall.v1.AdminService/AcceptLoss"
+	// AdminServiceGetQuarantineProcedure is the fully-qualified name of the AdminService's
+	// GetQuarantine RPC.
+	AdminServiceGetQuarantineProcedure = "/rollcall.v1.AdminService/GetQuarantine"
+	// AdminServiceResolveQuarantineProcedure is the fully-qualified name of the AdminService's
+	// ResolveQuarantine RPC.
+	AdminServiceResolveQuarantineProcedure = "/rollcall.v1.AdminService/ResolveQuarantine"
 	// AdminServiceListNodesProcedure is the fully-qualified name of the AdminService's ListNodes RPC.
 	AdminServiceListNodesProcedure = "/rollcall.v1.AdminService/ListNodes"
 	// AdminServiceRemoveNodeProcedure is the fully-qualified name of the AdminService's RemoveNode RPC.
@@ -107,6 +113,10 @@ type AdminServiceClient interface {
 	CreateBackup(context.Context, *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.CreateBackupResponse], error)
 	// AcceptLoss lets a restore end without the records that only the named servers may hold.
 	AcceptLoss(context.Context, *v1.AcceptLossRequest) (*v1.AcceptLossResponse, error)
+	// GetQuarantine describes the writes that a node had stored, and that are not known to be committed.
+	GetQuarantine(context.Context, *v1.GetQuarantineRequest) (*v1.GetQuarantineResponse, error)
+	// ResolveQuarantine applies or discards all of those writes. To apply them, the server stops serving for one replay.
+	ResolveQuarantine(context.Context, *v1.ResolveQuarantineRequest) (*v1.ResolveQuarantineResponse, error)
 	// ListNodes is answered by the node that receives it. The leader answers the other methods.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// RemoveNode removes a stopped node from the server.
@@ -214,6 +224,18 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("AcceptLoss")),
 			connect.WithClientOptions(opts...),
 		),
+		getQuarantine: connect.NewClient[v1.GetQuarantineRequest, v1.GetQuarantineResponse](
+			httpClient,
+			baseURL+AdminServiceGetQuarantineProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetQuarantine")),
+			connect.WithClientOptions(opts...),
+		),
+		resolveQuarantine: connect.NewClient[v1.ResolveQuarantineRequest, v1.ResolveQuarantineResponse](
+			httpClient,
+			baseURL+AdminServiceResolveQuarantineProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("ResolveQuarantine")),
+			connect.WithClientOptions(opts...),
+		),
 		listNodes: connect.NewClient[v1.ListNodesRequest, v1.ListNodesResponse](
 			httpClient,
 			baseURL+AdminServiceListNodesProcedure,
@@ -231,23 +253,25 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	getStatus        *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	listCalls        *connect.Client[v1.ListCallsRequest, v1.ListCallsResponse]
-	watchRosters     *connect.Client[v1.WatchRostersRequest, v1.WatchRostersResponse]
-	listRoomEvents   *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
-	setAccess        *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
-	listDenials      *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
-	listRooms        *connect.Client[v1.ListRoomsRequest, v1.ListRoomsResponse]
-	listUserEvents   *connect.Client[v1.ListUserEventsRequest, v1.ListUserEventsResponse]
-	eraseUser        *connect.Client[v1.EraseUserRequest, v1.EraseUserResponse]
-	getErasure       *connect.Client[v1.GetErasureRequest, v1.GetErasureResponse]
-	getDirectory     *connect.Client[v1.GetDirectoryRequest, v1.GetDirectoryResponse]
-	publishDirectory *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
-	diagnosePeer     *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
-	createBackup     *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
-	acceptLoss       *connect.Client[v1.AcceptLossRequest, v1.AcceptLossResponse]
-	listNodes        *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
-	removeNode       *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	listCalls         *connect.Client[v1.ListCallsRequest, v1.ListCallsResponse]
+	watchRosters      *connect.Client[v1.WatchRostersRequest, v1.WatchRostersResponse]
+	listRoomEvents    *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	setAccess         *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
+	listDenials       *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
+	listRooms         *connect.Client[v1.ListRoomsRequest, v1.ListRoomsResponse]
+	listUserEvents    *connect.Client[v1.ListUserEventsRequest, v1.ListUserEventsResponse]
+	eraseUser         *connect.Client[v1.EraseUserRequest, v1.EraseUserResponse]
+	getErasure        *connect.Client[v1.GetErasureRequest, v1.GetErasureResponse]
+	getDirectory      *connect.Client[v1.GetDirectoryRequest, v1.GetDirectoryResponse]
+	publishDirectory  *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
+	diagnosePeer      *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
+	createBackup      *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
+	acceptLoss        *connect.Client[v1.AcceptLossRequest, v1.AcceptLossResponse]
+	getQuarantine     *connect.Client[v1.GetQuarantineRequest, v1.GetQuarantineResponse]
+	resolveQuarantine *connect.Client[v1.ResolveQuarantineRequest, v1.ResolveQuarantineResponse]
+	listNodes         *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
+	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 }
 
 // GetStatus calls rollcall.v1.AdminService.GetStatus.
@@ -377,6 +401,24 @@ func (c *adminServiceClient) AcceptLoss(ctx context.Context, req *v1.AcceptLossR
 	return nil, err
 }
 
+// GetQuarantine calls rollcall.v1.AdminService.GetQuarantine.
+func (c *adminServiceClient) GetQuarantine(ctx context.Context, req *v1.GetQuarantineRequest) (*v1.GetQuarantineResponse, error) {
+	response, err := c.getQuarantine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ResolveQuarantine calls rollcall.v1.AdminService.ResolveQuarantine.
+func (c *adminServiceClient) ResolveQuarantine(ctx context.Context, req *v1.ResolveQuarantineRequest) (*v1.ResolveQuarantineResponse, error) {
+	response, err := c.resolveQuarantine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListNodes calls rollcall.v1.AdminService.ListNodes.
 func (c *adminServiceClient) ListNodes(ctx context.Context, req *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
 	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
@@ -425,6 +467,10 @@ type AdminServiceHandler interface {
 	CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.CreateBackupResponse]) error
 	// AcceptLoss lets a restore end without the records that only the named servers may hold.
 	AcceptLoss(context.Context, *v1.AcceptLossRequest) (*v1.AcceptLossResponse, error)
+	// GetQuarantine describes the writes that a node had stored, and that are not known to be committed.
+	GetQuarantine(context.Context, *v1.GetQuarantineRequest) (*v1.GetQuarantineResponse, error)
+	// ResolveQuarantine applies or discards all of those writes. To apply them, the server stops serving for one replay.
+	ResolveQuarantine(context.Context, *v1.ResolveQuarantineRequest) (*v1.ResolveQuarantineResponse, error)
 	// ListNodes is answered by the node that receives it. The leader answers the other methods.
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// RemoveNode removes a stopped node from the server.
@@ -528,6 +574,18 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("AcceptLoss")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceGetQuarantineHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetQuarantineProcedure,
+		svc.GetQuarantine,
+		connect.WithSchema(adminServiceMethods.ByName("GetQuarantine")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceResolveQuarantineHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceResolveQuarantineProcedure,
+		svc.ResolveQuarantine,
+		connect.WithSchema(adminServiceMethods.ByName("ResolveQuarantine")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminServiceListNodesHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListNodesProcedure,
 		svc.ListNodes,
@@ -572,6 +630,10 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceCreateBackupHandler.ServeHTTP(w, r)
 		case AdminServiceAcceptLossProcedure:
 			adminServiceAcceptLossHandler.ServeHTTP(w, r)
+		case AdminServiceGetQuarantineProcedure:
+			adminServiceGetQuarantineHandler.ServeHTTP(w, r)
+		case AdminServiceResolveQuarantineProcedure:
+			adminServiceResolveQuarantineHandler.ServeHTTP(w, r)
 		case AdminServiceListNodesProcedure:
 			adminServiceListNodesHandler.ServeHTTP(w, r)
 		case AdminServiceRemoveNodeProcedure:
@@ -643,6 +705,14 @@ func (UnimplementedAdminServiceHandler) CreateBackup(context.Context, *v1.Create
 
 func (UnimplementedAdminServiceHandler) AcceptLoss(context.Context, *v1.AcceptLossRequest) (*v1.AcceptLossResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.AcceptLoss is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetQuarantine(context.Context, *v1.GetQuarantineRequest) (*v1.GetQuarantineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.GetQuarantine is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) ResolveQuarantine(context.Context, *v1.ResolveQuarantineRequest) (*v1.ResolveQuarantineResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ResolveQuarantine is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
