@@ -24,11 +24,21 @@ const (
 // ErrNeedsJob means that the room is for StartLoad.
 var ErrNeedsJob = errors.New("the room is too large for an inline load")
 
+// At most maxLargeLoadCount calls of LoadInline at a time read more than maxSmallLoadSize bytes.
+const maxSmallLoadSize, maxLargeLoadCount = 128 << 10, 4
+
 // LoadInline returns a room's graph and its other rows, or a nil graph if the store has none of its events. It needs no
 // turn, and the caller must call Open. A room with a backlog or stored proofs fails with ErrNeedsJob too, because their
 // size does not bound the time of their replay.
+// The Room has no ControlEvents and no GraphSnapshot, and concurrent calls hold a bounded size of them.
 func (p *Pool) LoadInline(reader store.RoomReader, roomID string) (*Graph, store.Room, error) {
-	stored, err := reader.ReadRoom(store.HashRoomID(roomID), p.tuning.MaxInlineLoadSize)
+	hash := store.HashRoomID(roomID)
+	stored, err := reader.ReadRoom(hash, min(p.tuning.MaxInlineLoadSize, maxSmallLoadSize))
+	if errors.Is(err, store.ErrRoomTooLarge) && p.tuning.MaxInlineLoadSize > maxSmallLoadSize {
+		p.largeLoadSlots <- struct{}{}
+		defer func() { <-p.largeLoadSlots }()
+		stored, err = reader.ReadRoom(hash, p.tuning.MaxInlineLoadSize)
+	}
 	if errors.Is(err, store.ErrRoomTooLarge) || stored.HasProofLinks || stored.HasBacklog {
 		return nil, store.Room{}, ErrNeedsJob
 	}
@@ -36,6 +46,7 @@ func (p *Pool) LoadInline(reader store.RoomReader, roomID string) (*Graph, store
 		return nil, store.Room{}, err
 	}
 	g, err := p.buildGraph(roomID, func(g *Graph) { g.loadStoredRoom(stored) })
+	stored.ControlEvents, stored.GraphSnapshot = nil, nil
 	return g, stored, err
 }
 

@@ -77,9 +77,11 @@ type Options struct {
 
 // Pool has what the graphs of one server share. Its methods need a turn, unless they state otherwise.
 type Pool struct {
-	options Options
-	tuning  *Tuning
-	pages   *paged.Cache
+	// largeLoadSlots has an element for each running LoadInline of a large room.
+	largeLoadSlots chan struct{}
+	options        Options
+	tuning         *Tuning
+	pages          *paged.Cache
 
 	// ctx ends at Close.
 	ctx    context.Context
@@ -109,7 +111,7 @@ type Pool struct {
 
 // NewPool returns a Pool whose owner must call Close before it closes the store.
 func NewPool(options Options) *Pool {
-	p := &Pool{options: options, tuning: options.Tuning, closedCharges: make(map[store.RoomHash][]waitingOrigin)}
+	p := &Pool{largeLoadSlots: make(chan struct{}, maxLargeLoadCount), options: options, tuning: options.Tuning, closedCharges: make(map[store.RoomHash][]waitingOrigin)}
 	for kind, counts := range slotCounts {
 		p.ordinarySlots[kind], p.oversizedSlots[kind] = semaphore.NewWeighted(counts.ordinary), semaphore.NewWeighted(counts.oversized)
 	}

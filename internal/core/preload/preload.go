@@ -23,8 +23,7 @@ const (
 
 // Room is a result of graph.Pool.LoadInline.
 type Room struct {
-	Graph *graph.Graph
-	// Stored has no ControlEvents and no GraphSnapshot.
+	Graph  *graph.Graph
 	Stored store.Room
 }
 
@@ -136,7 +135,6 @@ func (l *Loader) loadRooms(ctx context.Context, isDelayed bool) {
 		roomID := l.activeIDs[hash]
 		control, stored, _ := l.rooms.Pool.LoadInline(reader, roomID)
 		if control != nil {
-			stored.ControlEvents, stored.GraphSnapshot = nil, nil
 			l.rooms.ByID[roomID] = Room{control, stored}
 		}
 	}
