@@ -9,7 +9,6 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -81,7 +80,7 @@ type Authenticator struct {
 }
 
 // New returns an Authenticator. It starts no goroutine, and does not contact the OIDC provider
-// before the first token that needs it, or MonitorProvider.
+// before the first token that needs it, or MonitorProvider. It accepts no such token before CheckAccountOwners.
 func New(options Options) *Authenticator {
 	if options.Clock == nil {
 		options.Clock = clock.System{}
@@ -93,7 +92,7 @@ func New(options Options) *Authenticator {
 	if options.OIDC.Issuer != "" {
 		a.provider = newProvider(options.OIDC, options.Clock, options.Logger)
 		if options.DataDirectory != "" {
-			a.keyFile = filepath.Join(options.DataDirectory, keyFileName)
+			a.keyFile = getKeyFile(options.DataDirectory)
 			a.provider.loadKeys(a.keyFile)
 		}
 	}

@@ -38,6 +38,12 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if settings.UserClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
 		return Identity{}, refuseToken(`the token's "email_verified" claim is not true`)
 	}
+	if err := cmp.Or(checkTokenType(header, claims), a.provider.waitForOwnerCheck(ctx)); err != nil {
+		return Identity{}, err
+	}
+	if settings.Namespace != "" {
+		name = settings.Namespace + "/" + name
+	}
 	return claims.newIdentity(event.MapUserID(name, a.serverName), lastKey)
 }
 
@@ -65,6 +71,8 @@ func (a *Authenticator) MonitorProvider(ctx context.Context) {
 type ProviderStatus struct {
 	// KeyCount is the number of keys in use. They are from the last fetch that succeeded.
 	KeyCount int
+	// Refusals names each signing key of that fetch that is not in use, and the cause.
+	Refusals []string
 	// Failure is from the last fetch. Before the first one it is nil, and the keys are those that were saved.
 	Failure error
 }
@@ -72,5 +80,5 @@ type ProviderStatus struct {
 // GetProviderStatus returns the outcome of the latest fetches. It must not be called without an OIDC provider.
 func (a *Authenticator) GetProviderStatus() ProviderStatus {
 	cache := a.provider.cache.Load()
-	return ProviderStatus{KeyCount: len(cache.keys), Failure: cache.failure}
+	return ProviderStatus{KeyCount: len(cache.keys), Refusals: cache.refusals, Failure: cache.failure}
 }

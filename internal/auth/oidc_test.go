@@ -78,7 +78,14 @@ func (p *testProvider) runLocked(action func()) {
 
 func (p *testProvider) newAuthenticator(userClaim string) *Authenticator {
 	settings := config.OIDC{Issuer: p.Issuer(), Audience: p.ClientID, UserClaim: userClaim}
-	return New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), OIDC: settings, Clock: &p.clock})
+	return p.newCheckedAuthenticator(settings, "")
+}
+
+func (p *testProvider) newCheckedAuthenticator(settings config.OIDC, dataDirectory string) *Authenticator {
+	a := New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), OIDC: settings, DataDirectory: dataDirectory, Clock: &p.clock})
+	_, err := a.CheckAccountOwners(nil, true)
+	checkNoError(p.t, err)
+	return a
 }
 
 // logIn runs the authorization code flow and returns the ID token.
@@ -144,6 +151,10 @@ func TestProviderClaims(t *testing.T) {
 		{"another issuer", "iss", p.Issuer() + "/other", unauthenticated},
 		{"expired", "exp", time.Now().Add(-time.Hour).Unix(), expired},
 		{"issuer's clock ahead", "nbf", time.Now().Add(10 * time.Minute).Unix(), accepted},
+		{"logout token", "events", map[string]any{"http://schemas.openid.net/event/backchannel-logout": struct{}{}}, unauthenticated},
+		{"an application's list of events", "events", []string{"hearing"}, accepted},
+		{"refresh token", "typ", "Refresh", unauthenticated},
+		{"access token", "typ", "Bearer", accepted},
 	} {
 		checkToken(t, a, c.name, p.signToken(p.Keypair, map[string]any{c.claim: c.value}), c.expected)
 	}
@@ -255,5 +266,20 @@ func TestOnlyUsedClaimsNeedTheirStandardType(t *testing.T) {
 		if (err == nil) != (test.expectedCause == "") || err != nil && !strings.Contains(err.Error(), test.expectedCause) {
 			t.Errorf("%s = %v: error = %v, expected %q", test.claim, test.value, err, test.expectedCause)
 		}
+	}
+}
+
+func TestOnlyIDAndAccessTokensAreCredentials(t *testing.T) {
+	p := startProvider(t)
+	a := p.newAuthenticator("sub")
+	for mediaType, expected := range map[string]pb.ErrorCode{
+		"JWT": accepted, "at+jwt": accepted, "application/AT+JWT": accepted,
+		"logout+jwt": unauthenticated, "application/secevent+JWT": unauthenticated, "token-introspection+jwt": unauthenticated,
+	} {
+		token := golangjwt.NewWithClaims(golangjwt.SigningMethodRS256, golangjwt.MapClaims{"iss": p.Issuer(), "aud": p.ClientID, "sub": "alice", "exp": time.Now().Add(time.Hour).Unix()})
+		token.Header["typ"] = mediaType
+		signed, err := token.SignedString(p.Keypair.PrivateKey)
+		checkNoError(t, err)
+		checkToken(t, a, mediaType, signed, expected)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -41,12 +40,12 @@ func (document keyDocumentTransport) RoundTrip(request *http.Request) (*http.Res
 }
 
 func TestKeysSurviveARestartDuringAnOutage(t *testing.T) {
-	p, dataDirectory := startProvider(t), filepath.Join(t.TempDir(), "data")
+	p, dataDirectory := startProvider(t), t.TempDir()
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	checkRun := func(name, issuer, token string, expected pb.ErrorCode) {
-		settings := config.OIDC{Issuer: issuer, Audience: p.ClientID, UserClaim: "sub"}
-		authenticator := New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), OIDC: settings, DataDirectory: dataDirectory, Clock: &p.clock})
+		settings := config.OIDC{Issuer: issuer, Audience: p.ClientID, UserClaim: "sub", SameUsersAs: p.Issuer()}
+		authenticator := p.newCheckedAuthenticator(settings, dataDirectory)
 		checkToken(t, authenticator, name, token, expected)
 		authenticator.MonitorProvider(ended)
 	}

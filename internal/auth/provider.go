@@ -19,6 +19,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -50,14 +51,21 @@ type provider struct {
 	cache   atomic.Pointer[keyCache]
 	// fetchCount counts the fetches that have begun to send requests.
 	fetchCount atomic.Uint64
-	// fetched has a value if a fetch has succeeded since saveKeys last read cache.
-	fetched chan struct{}
+	// unsaved has a value if cache or owners may have changed since saveKeys last read them.
+	unsaved chan struct{}
+
+	// savedOwners is from the file of saved keys.
+	savedOwners []*pb.AccountOwner
+	// owners is set, and then ownersChecked is closed, when CheckAccountOwners first accepts the provider.
+	owners        atomic.Pointer[[]*pb.AccountOwner]
+	ownersChecked chan struct{}
 }
 
 // keyCache is the provider's keys and the outcome of the last fetch. It is immutable.
 type keyCache struct {
-	// keys and fetchedAt are from the last fetch that succeeded.
+	// keys, refusals and fetchedAt are from the last fetch that succeeded.
 	keys      []jose.JSONWebKey
+	refusals  []string
 	fetchedAt clock.Time
 	// fetchNumber, attemptedAt and failure are from the last fetch.
 	fetchNumber uint64
@@ -66,7 +74,9 @@ type keyCache struct {
 }
 
 func newProvider(settings config.OIDC, clock clock.Clock, logger *slog.Logger) *provider {
-	p := &provider{settings: settings, clock: clock, logger: logger, fetched: make(chan struct{}, 1), client: &http.Client{
+	p := &provider{settings: settings, clock: clock, logger: logger, unsaved: make(chan struct{}, 1), ownersChecked: make(chan struct{}), client: &http.Client{
+		// Fetches are 30 s apart, so an idle connection would only hold goroutines.
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: tcp.Dial, ForceAttemptHTTP2: true, DisableKeepAlives: true, TLSHandshakeTimeout: fetchTimeout},
 		CheckRedirect: func(request *http.Request, previous []*http.Request) error {
 			if len(previous) > 5 {
 				return errors.New("more than 5 redirects")
@@ -127,25 +137,23 @@ func (p *provider) refreshKeys(previous *keyCache) *keyCache {
 	_ = p.clock.Sleep(ctx, previous.attemptedAt.Add(minFetchInterval).Sub(p.clock.Now())) // fetchKeys reports an ended ctx.
 	next := *previous
 	next.fetchNumber = p.fetchCount.Add(1)
-	keys, err := p.fetchKeys(ctx)
+	encodedKeys, err := p.fetchKeys(ctx)
 
 	next.attemptedAt, next.failure = p.clock.Now(), err
 	if err == nil {
-		next.keys, next.fetchedAt = keys, next.attemptedAt
+		next.keys, next.refusals = decodeKeySet(encodedKeys)
+		next.fetchedAt = next.attemptedAt
 	} else if previous.failure == nil {
 		p.logger.Warn("cannot fetch the keys of the OIDC provider", "issuer", p.settings.Issuer, "error", err)
 	}
 	p.cache.Store(&next)
 	if err == nil {
-		select {
-		case p.fetched <- struct{}{}:
-		default:
-		}
+		p.requestSave()
 	}
 	return &next
 }
 
-func (p *provider) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
+func (p *provider) fetchKeys(ctx context.Context) ([]json.RawMessage, error) {
 	var discovery struct {
 		Issuer  string `json:"issuer"`
 		KeysURL string `json:"jwks_uri"`
@@ -166,16 +174,7 @@ func (p *provider) fetchKeys(ctx context.Context) ([]jose.JSONWebKey, error) {
 	if keySet.Keys == nil {
 		return nil, fmt.Errorf(`jwks_uri: GET %s: the document has no "keys" member`, discovery.KeysURL)
 	}
-	var keys []jose.JSONWebKey
-	for _, encoded := range keySet.Keys {
-		// RFC 7517, section 5: a key of an unknown type does not invalidate the set.
-		var key jose.JSONWebKey
-		err := key.UnmarshalJSON(encoded)
-		if err == nil && key.IsPublic() && (key.Use == "" || key.Use == "sig") {
-			keys = append(keys, key)
-		}
-	}
-	return keys, nil
+	return keySet.Keys, nil
 }
 
 func (p *provider) fetchDocument(ctx context.Context, url string, target any) error {
@@ -186,7 +185,6 @@ func (p *provider) fetchDocument(ctx context.Context, url string, target any) er
 	if err != nil {
 		return err
 	}
-	request.Close = true // Fetches are minutes apart, so an idle connection would only hold goroutines.
 	response, err := p.client.Do(request)
 	if err != nil {
 		return err

@@ -4,12 +4,16 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"connectrpc.com/connect"
 
+	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -33,6 +37,10 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	status, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
 	stream, err := admin.CreateBackup(ctx, &pb.CreateBackupRequest{})
 	if err != nil {
 		return err
@@ -45,7 +53,7 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		err = atomicfile.CreateFrom(c.File, archive, 0o600)
 	}
 	if err == nil {
-		console.printNotice("Saved %d bytes. A restore also needs the configuration and key files, which the archive omits, and a directory file.", archive.size)
+		console.printNotice("Saved %d bytes of server %s. A restore also needs the configuration and key files, which the archive omits, and a directory file.", archive.size, status.ServerName)
 	}
 	return err
 }
@@ -76,7 +84,7 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(console *Console) error {
-	loaded, err := config.Load(c.Config)
+	loaded, secrets, err := c.loadServerFiles()
 	if err != nil {
 		return err
 	}
@@ -89,9 +97,29 @@ func (c *restoreCommand) Run(console *Console) error {
 		defer file.Close()
 		archive = file
 	}
-	if err := store.Restore(store.Options{Directory: loaded.DataDirectory}, bufio.NewReader(archive)); err != nil {
+	check := func(restored *store.Store) error { return checkArchiveOwner(restored, loaded, secrets) }
+	if err := store.Restore(store.Options{Directory: loaded.DataDirectory}, bufio.NewReader(archive), check); err != nil {
 		return err
 	}
-	console.printLine("Restored %s. When the server starts, it fetches newer events from its mirrors and peers, and is ready once its mirrors have answered.", loaded.DataDirectory)
+	console.printLine("Restored server %s in %s. When the server starts, it fetches newer events from its mirrors and peers, and is ready once its mirrors have answered.", loaded.ServerName, loaded.DataDirectory)
+	return nil
+}
+
+// checkArchiveOwner refuses the unpacked archive of another server.
+func checkArchiveOwner(restored *store.Store, loaded config.Config, secrets *config.Secrets) error {
+	namePath := filepath.Join(loaded.DataDirectory, store.ServerNameFileName)
+	name, nameError := os.ReadFile(namePath)
+	if nameError == nil && string(name) != loaded.ServerName {
+		return fmt.Errorf("the archive is of server %.200q, but server_name is %q", name, loaded.ServerName)
+	}
+	owners, err := mirror.ReadAccountOwners(restored, loaded.ServerName, secrets.StorageSecret)
+	switch {
+	case err != nil:
+		return fmt.Errorf("server %s: %w", loaded.ServerName, err)
+	case nameError == nil:
+		return os.Remove(namePath)
+	case len(owners) == 0 && loaded.OIDC.Issuer != "": // Release 0.3 logged no owner.
+		return auth.MarkOwnerUnknown(loaded.DataDirectory)
+	}
 	return nil
 }

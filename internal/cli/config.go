@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/gateway"
 )
@@ -29,7 +30,7 @@ func (c *configCheckCommand) Run(console *Console) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices)); err != nil {
+	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices), auth.CheckSavedOwners(loaded.DataDirectory, loaded.OIDC)); err != nil {
 		return err
 	}
 	if entries, err := os.ReadDir(loaded.DataDirectory); err != nil || len(entries) == 0 {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"os/signal"
 	"slices"
@@ -24,6 +25,8 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	}
 	// Certificate renewal hooks send SIGHUP to mean "reload", which the server does by itself.
 	signal.Ignore(syscall.SIGHUP)
+	logger := loaded.Log.NewLogger(console.Stderr)
+	slog.SetDefault(logger) // Libraries write to the default of package log.
 	group, ctx := errgroup.WithContext(ctx)
 	var runtimeOptions governor.Options
 	if os.Getenv("GOGC") == "" {
@@ -33,8 +36,8 @@ func (c *serveCommand) Run(ctx context.Context, console *Console) error {
 	group.Go(func() error { governor.Run(ctx, runtimeOptions); return nil })
 	group.Go(func() error {
 		return server.Run(context.WithoutCancel(ctx), server.Options{
-			Config: loaded, Secrets: secrets, Version: console.getVersion(), Terminate: ctx.Done(), Logger: loaded.Log.NewLogger(console.Stderr),
-			ReadCPUUsage: new(cpu.Meter).ReadUsage,
+			Config: loaded, Secrets: secrets, Version: console.getVersion(), Terminate: ctx.Done(), Logger: logger,
+			ReadCPUUsage: new(cpu.Meter).ReadUsage, GetLogDropCount: console.log.GetDropCount,
 		})
 	})
 	return group.Wait()

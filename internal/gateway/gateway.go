@@ -39,6 +39,8 @@ type Options struct {
 	MarkSecret []byte
 	// Budget paces the handshakes of new connections.
 	Budget Budget
+	// HasLocalSocket also serves the API to this machine, under Config.GetLocalSocketName.
+	HasLocalSocket bool
 	// Nodes is nil for a server of one node.
 	Nodes Nodes
 	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
@@ -140,6 +142,9 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		g.nodeTransport = NewNodeTransport(func(_ context.Context, address string) (net.Conn, error) { return g.options.Nodes.Dial(ctx, address) })
 		defer g.nodeTransport.CloseIdleConnections()
 		g.tasks.Go(func() { g.serveForwardedRequests(ctx, server.Handler) })
+	}
+	if g.options.HasLocalSocket {
+		g.tasks.Go(func() { g.serveLocalCommands(ctx, server.Handler) })
 	}
 	serve := server.Serve
 	if g.certificate != nil {

@@ -121,7 +121,7 @@ func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest,
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
 	// A read-only directory_file lacks the later versions, which may list the mirrors or revoke a server.
 	installed := s.Directory.Get()
-	attachments := []store.Attachment{{Name: directory.FallbackFileName, Content: installed.EncodeFile()}}
+	attachments := []store.Attachment{{Name: directory.FallbackFileName, Content: installed.EncodeFile()}, {Name: store.ServerNameFileName, Content: []byte(s.Config.ServerName)}}
 	for _, retained := range installed.ListRetained() {
 		attachments = append(attachments, store.Attachment{Name: retained.GetRetainedFileName(), Content: retained.EncodeFile()})
 	}

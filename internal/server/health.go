@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/platform/redact"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -28,6 +29,10 @@ const (
 // healthState is what the checks cannot read from a component.
 type healthState struct {
 	authenticator *auth.Authenticator
+	// isOwnerLogged is set once the log lists the configured OIDC provider as an owner of accounts.
+	isOwnerLogged atomic.Bool
+	// addresses is nil unless the server uses the operating system's network.
+	addresses *addressFile
 	// isDuplicate is set once this process has stopped serving because it is the old copy of a server.
 	isDuplicate atomic.Bool
 }
@@ -66,15 +71,17 @@ func newHealthCheck(name string, failure error, successDetail string) *pb.Health
 }
 
 func checkProvider(status auth.ProviderStatus) *pb.HealthCheck {
-	const name = "identity_provider"
-	switch {
-	case status.Failure != nil:
-		return newHealthCheck(name, fmt.Errorf("the OIDC provider's keys cannot be fetched, and %d earlier keys are in use: %w", status.KeyCount, status.Failure), "")
-	case status.KeyCount == 0:
-		return newHealthCheck(name, errors.New("the OIDC provider has not served a usable signing key, so its users cannot connect"), "")
-	default:
-		return newHealthCheck(name, nil, fmt.Sprintf("%d signing keys", status.KeyCount))
+	var failure error
+	if status.Failure != nil {
+		failure = fmt.Errorf("the OIDC provider's keys cannot be fetched, and %d earlier keys are in use: %s", status.KeyCount, redact.RemoveSecrets(status.Failure.Error()))
+	} else if status.KeyCount == 0 {
+		failure = errors.New("the OIDC provider has not served a usable signing key, so its users cannot connect")
 	}
+	check := newHealthCheck("identity_provider", failure, fmt.Sprintf("%d signing keys", status.KeyCount))
+	for _, refusal := range status.Refusals {
+		check.Level, check.Detail = max(check.Level, pb.HealthLevel_HEALTH_LEVEL_WARNING), check.Detail+"; refused "+refusal
+	}
+	return check
 }
 
 // checkQuotas takes a subjectFormat with one verb, for the peer's name.
@@ -140,9 +147,16 @@ func (s *server) monitorHealth(ctx context.Context) {
 	defer providerMonitor.Wait()
 	providerMonitor.Go(func() { s.health.authenticator.MonitorProvider(ctx) })
 	logLevels := map[pb.HealthLevel]slog.Level{pb.HealthLevel_HEALTH_LEVEL_WARNING: slog.LevelWarn, pb.HealthLevel_HEALTH_LEVEL_FAILED: slog.LevelError}
-	loggedLevels := map[string]slog.Level{}
+	loggedLevels, reportedDropCount := map[string]slog.Level{}, uint64(0)
 	for s.Clock.Sleep(ctx, healthInterval) == nil {
 		s.Directory.RetrySave()
+		if s.health.addresses != nil {
+			s.health.addresses.saveChanges()
+		}
+		if dropCount := s.GetLogDropCount(); dropCount > reportedDropCount {
+			s.Logger.Warn("log lines were dropped, because their reader was slow or gone", "total_count", dropCount)
+			reportedDropCount = dropCount
+		}
 		current, _ := s.peekRun() // The checks cover a server without a run.
 		for _, check := range s.runHealthChecks(current) {
 			if level := logLevels[check.Level]; level != loggedLevels[check.Name] {

@@ -139,6 +139,7 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	group.Go(func() error { s.exchangeKeepAlives(ctx, local); return nil })
 	group.Go(func() error { s.predialPeers(ctx, func() bool { return local.GetStatus().IsLeaderSilent }); return nil })
 	group.Go(func() error { s.observeCheckpoints(ctx, opened); return nil })
+	group.Go(func() error { return s.watchAccountOwners(ctx, opened) })
 	group.Go(func() error { s.probeCore(ctx); return nil })
 	group.Go(func() error { s.watchSigningKey(ctx); return nil })
 	return group.Wait()

@@ -96,6 +96,9 @@ func (s *server) serveStore(ctx context.Context) error {
 		return startError{error: err, isPermanent: errors.Is(err, store.ErrUnsupportedFormat)}
 	}
 	defer opened.Close() // Its error repeats the failure that ended the run.
+	if err := s.checkAccountOwners(opened); err != nil {
+		return err
+	}
 	s.saveDirectoryCopy()
 	if s.nodes != nil {
 		if isCopy, err := opened.DetectNodeCopy(); err != nil {
@@ -138,6 +141,11 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	}
 	if err := s.prepareStore(r); err != nil {
 		return startError{error: err}
+	}
+	if r.leadership != nil {
+		if err := s.checkAccountOwners(r.store); err != nil {
+			return err
+		}
 	}
 	incarnation := core.NewIncarnation()
 	if err := s.createNetwork(r, incarnation); err != nil {
@@ -201,7 +209,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		if r.mirror.WaitRecovered(ctx) != nil {
 			return nil //nolint:nilerr // Mirror.Run has the cause.
 		}
-		if err := r.loadQuarantine(); err != nil {
+		if err := cmp.Or(s.checkAccountOwners(r.store), r.loadQuarantine()); err != nil {
 			return err
 		}
 		r.engine.MarkRecovered()
@@ -250,6 +258,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 	r.mirror, err = mirror.New(mirror.Options{
 		ServerName:       s.Config.ServerName,
 		Secret:           s.Secrets.StorageSecret,
+		GetAccountOwners: s.health.authenticator.GetAccountOwners,
 		Incarnation:      incarnation,
 		Quota:            cmp.Or(s.MirrorQuota, uint64(s.Config.Limits.MirrorQuotaMiB)<<20),
 		Store:            r.store,

@@ -56,7 +56,9 @@ type Options struct {
 	Terminate <-chan struct{}
 	// ReadCPUUsage keeps a reserve of CPU time for running calls. It is nil if the server shares its process.
 	ReadCPUUsage func() cpu.Usage
-	Logger       *slog.Logger
+	// GetLogDropCount returns the number of lines that Logger has dropped. It is nil if Logger drops none.
+	GetLogDropCount func() uint64
+	Logger          *slog.Logger
 
 	Clock clock.Clock
 	// Boot relates Clock to the machine's uptime. With a Clock and without a Boot, the elapsed clock counts no downtime.
@@ -103,7 +105,9 @@ func Run(ctx context.Context, options Options) error {
 	s.secrets.Store(options.Secrets)
 	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond, ReadCPUUsage: s.ReadCPUUsage}
 	// The monitor waits for the operating system's poller, which another network does not use.
-	if s.Listen == nil {
+	hasSystemNetwork := s.Listen == nil
+	if hasSystemNetwork {
+		s.health.addresses = loadAddressFile(s.Config.DataDirectory)
 		monitor, err := admission.NewBacklogMonitor()
 		if err != nil {
 			return err
@@ -123,6 +127,9 @@ func Run(ctx context.Context, options Options) error {
 	packets := budget.New(budgetOptions)
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s}, nodeCollector{s})
+	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "rollcall_log_dropped_lines_total", Help: "Log lines that were dropped because their reader was slow or gone.",
+	}, func() float64 { return float64(s.GetLogDropCount()) }))
 	var nodes gateway.Nodes
 	if s.nodes != nil {
 		nodes = gatewayNodes{s}
@@ -133,20 +140,21 @@ func Run(ctx context.Context, options Options) error {
 	})
 	s.health.authenticator = authenticator
 	s.gateway, err = gateway.New(gateway.Options{
-		Config:        s.Config,
-		Backend:       s,
-		Rooms:         roomService{s},
-		Admin:         adminService{s},
-		Authenticator: authenticator,
-		MarkSecret:    s.Secrets.StorageSecret,
-		Budget:        packets,
-		Nodes:         nodes,
-		CheckReady:    s.checkReady,
-		Gatherer:      prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
-		Pages:         pages.NewHandler(pages.Options{HasWildcardDomain: s.Config.Devices.HasWildcardDomain}),
-		Clock:         s.Clock,
-		Logger:        s.Logger,
-		Registerer:    registry,
+		Config:         s.Config,
+		HasLocalSocket: hasSystemNetwork,
+		Backend:        s,
+		Rooms:          roomService{s},
+		Admin:          adminService{s},
+		Authenticator:  authenticator,
+		MarkSecret:     s.Secrets.StorageSecret,
+		Budget:         packets,
+		Nodes:          nodes,
+		CheckReady:     s.checkReady,
+		Gatherer:       prometheus.Gatherers{registry, prometheus.GathererFunc(s.gatherRunMetrics)},
+		Pages:          pages.NewHandler(pages.Options{HasWildcardDomain: s.Config.Devices.HasWildcardDomain}),
+		Clock:          s.Clock,
+		Logger:         s.Logger,
+		Registerer:     registry,
 
 		ReportResumeProbe:     s.edge.ReportResumeProbe,
 		ReportMarkedHandshake: s.edge.ReportMarkedHandshake,
@@ -212,6 +220,9 @@ func Run(ctx context.Context, options Options) error {
 func (s *server) applyDefaults() error {
 	if s.Logger == nil {
 		s.Logger = slog.New(slog.DiscardHandler)
+	}
+	if s.GetLogDropCount == nil {
+		s.GetLogDropCount = func() uint64 { return 0 }
 	}
 	if s.Clock == nil {
 		s.Clock, s.Boot = newSystemClock(s.Config.Debug), elapsed.ReadBoot()

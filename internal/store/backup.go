@@ -32,6 +32,9 @@ const (
 // ErrBackupStalled is the result of a backup that a purge has aborted.
 var ErrBackupStalled = fmt.Errorf("the backup was aborted, because its output blocked for %v while deleted data had to be purged", backupStallTimeout)
 
+// ServerNameFileName is the Attachment with the name of the server. The archives of release 0.3 lack it.
+const ServerNameFileName = "BACKUP-SERVER-NAME"
+
 // Attachment is a file of a backup that is not part of the database. Restore puts it in the store's directory.
 type Attachment struct {
 	Name    string
@@ -158,8 +161,8 @@ func hashHeader(checksum hash.Hash, header *tar.Header) {
 
 // Restore unpacks an archive of Backup into options.Directory, which must be missing or empty. A
 // failure leaves it empty. After a crash Open refuses the directory, and Restore accepts it again.
-// It works in place, because the directory may be a mount point.
-func Restore(options Options, input io.Reader) error {
+// It works in place, because the directory may be a mount point. Each of checks can refuse the unpacked store.
+func Restore(options Options, input io.Reader, checks ...func(*Store) error) error {
 	options = options.withDefaults()
 	fileSystem, directory := options.FS, options.Directory
 	if err := makeDirectory(fileSystem, directory); err != nil {
@@ -176,7 +179,7 @@ func Restore(options Options, input io.Reader) error {
 	if err := errors.Join(writeFile(fileSystem, marker, strings.NewReader("")), removeContents(options)); err != nil {
 		return err
 	}
-	restoreError := unpackAndCheck(options, input)
+	restoreError := unpackAndCheck(options, input, checks)
 	if restoreError != nil {
 		restoreError = fmt.Errorf("restore the backup: %w", restoreError)
 		if err := removeContents(options); err != nil {
@@ -207,7 +210,7 @@ func removeContents(options Options) error {
 
 // unpackAndCheck also checks that this build can open the result, and marks it as NeedsRestore, since
 // it lacks the bans and leaves that followed the backup.
-func unpackAndCheck(options Options, input io.Reader) error {
+func unpackAndCheck(options Options, input io.Reader, checks []func(*Store) error) error {
 	if err := unpackArchive(options.FS, options.Directory, tar.NewReader(input)); err != nil {
 		return err
 	}
@@ -220,6 +223,11 @@ func unpackAndCheck(options Options, input io.Reader) error {
 	restored, err := openStore(options)
 	if err != nil {
 		return err
+	}
+	for _, check := range checks {
+		if err := check(restored); err != nil {
+			return errors.Join(err, restored.Close())
+		}
 	}
 	batch := restored.NewBatch()
 	batch.RequireRestore()

@@ -42,6 +42,11 @@ func (m *Mirror) Compact(ctx context.Context, prologue [][]byte, filter func(pay
 	if err != nil || len(inputs) == 0 {
 		return err
 	}
+	owners, err := ReadAccountOwners(m.options.Store, m.options.ServerName, m.options.Secret)
+	if err != nil {
+		return err
+	}
+	prologue = append(encodeAccountOwners(owners), prologue...)
 	visitPayloads := func(visit func(payload []byte) error) error {
 		for _, payload := range prologue {
 			if err := visit(payload); err != nil {
@@ -188,7 +193,7 @@ func (m *Mirror) visitSegment(ctx context.Context, input ownSegment, filter func
 		for _, record := range runs[0].GetRecords() {
 			payload, err := opener.open(index, record)
 			index++
-			if err == nil && decodeSnapshotEnd(input.header, payload) != nil {
+			if err == nil && (decodeSnapshotEnd(input.header, payload) != nil || index == 2 && decodeAccountOwners(payload) != nil) {
 				continue
 			}
 			if err == nil {

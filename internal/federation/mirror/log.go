@@ -57,7 +57,7 @@ func (m *Mirror) loadOwnLog(summary store.LogSummary) error {
 		}
 		header, err := m.openHeader(stored.Incarnation, record)
 		if err != nil {
-			return fmt.Errorf("the database does not belong to this server name and key file: %w", err)
+			return fmt.Errorf("%w: %w", ErrOtherServer, err)
 		}
 		segment := &ownSegment{header: header, stored: stored}
 		if err := m.loadSnapshotEnd(segment); err != nil {
@@ -135,6 +135,9 @@ func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
 		}
 		encoded, _ := proto.Marshal(header) // only an invalid string can fail, and header has none
 		log.appendRecord(batch, encoded)
+		for _, record := range encodeAccountOwners(m.options.GetAccountOwners()) {
+			log.appendRecord(batch, record)
+		}
 		log.currentHeader, log.depthGap = newSegmentHeader(log.current.Incarnation, header), 0
 	}
 	if len(payload) > maxProbeSize {

@@ -71,6 +71,8 @@ type Options struct {
 	// serially and in log order, by ReplayStaged and then until recovery ends. Empty payloads are skipped.
 	// An error ends Run.
 	Replay func(payloads ...[]byte) error
+	// GetAccountOwners returns what each new segment adds to the result of ReadAccountOwners. It may be nil.
+	GetAccountOwners func() []*pb.AccountOwner
 	// AddDepth, if set, converts each payload that is read from a segment of depth, for a replay or a compaction.
 	AddDepth func(payload []byte, depth uint64) []byte
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
@@ -181,6 +183,9 @@ func New(options Options) (*Mirror, error) {
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.GetAccountOwners == nil {
+		options.GetAccountOwners = func() []*pb.AccountOwner { return nil }
 	}
 	if options.AddDepth == nil {
 		options.AddDepth = func(payload []byte, _ uint64) []byte { return payload }

@@ -320,6 +320,113 @@ func (x *MirrorSnapshotEnd) GetSuperseded() []*MirrorSegment {
 	return nil
 }
 
+// MirrorAccountOwners is record 1 of a segment, unless it would be empty. It decodes as an empty LogRecord.
+type MirrorAccountOwners struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Owners        []*AccountOwner `protobuf:"bytes,1001,rep,name=owners,proto3" json:"owners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorAccountOwners) Reset() {
+	*x = MirrorAccountOwners{}
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorAccountOwners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorAccountOwners) ProtoMessage() {}
+
+func (x *MirrorAccountOwners) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorAccountOwners.ProtoReflect.Descriptor instead.
+func (*MirrorAccountOwners) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *MirrorAccountOwners) GetOwners() []*AccountOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+// AccountOwner is an OIDC provider whose users have had the accounts of one namespace of the server.
+type AccountOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Issuer        string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	UserClaim     string                 `protobuf:"bytes,3,opt,name=user_claim,json=userClaim,proto3" json:"user_claim,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountOwner) Reset() {
+	*x = AccountOwner{}
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountOwner) ProtoMessage() {}
+
+func (x *AccountOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountOwner.ProtoReflect.Descriptor instead.
+func (*AccountOwner) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AccountOwner) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *AccountOwner) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *AccountOwner) GetUserClaim() string {
+	if x != nil {
+		return x.UserClaim
+	}
+	return ""
+}
+
 // MirrorInventory says what its writer durably holds of the reader's log. Both ends send one when a
 // link comes up, and again when is_complete changes.
 type MirrorInventory struct {
@@ -338,7 +445,7 @@ type MirrorInventory struct {
 
 func (x *MirrorInventory) Reset() {
 	*x = MirrorInventory{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +457,7 @@ func (x *MirrorInventory) String() string {
 func (*MirrorInventory) ProtoMessage() {}
 
 func (x *MirrorInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[3]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +470,7 @@ func (x *MirrorInventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorInventory.ProtoReflect.Descriptor instead.
 func (*MirrorInventory) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MirrorInventory) GetSegments() []*MirrorSegment {
@@ -406,7 +513,7 @@ type MirrorSegment struct {
 
 func (x *MirrorSegment) Reset() {
 	*x = MirrorSegment{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +525,7 @@ func (x *MirrorSegment) String() string {
 func (*MirrorSegment) ProtoMessage() {}
 
 func (x *MirrorSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[4]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +538,7 @@ func (x *MirrorSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorSegment.ProtoReflect.Descriptor instead.
 func (*MirrorSegment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MirrorSegment) GetIncarnation() []byte {
@@ -467,7 +574,7 @@ type MirrorRun struct {
 
 func (x *MirrorRun) Reset() {
 	*x = MirrorRun{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +586,7 @@ func (x *MirrorRun) String() string {
 func (*MirrorRun) ProtoMessage() {}
 
 func (x *MirrorRun) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[5]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +599,7 @@ func (x *MirrorRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRun.ProtoReflect.Descriptor instead.
 func (*MirrorRun) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MirrorRun) GetIncarnation() []byte {
@@ -533,7 +640,7 @@ type MirrorPush struct {
 
 func (x *MirrorPush) Reset() {
 	*x = MirrorPush{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +652,7 @@ func (x *MirrorPush) String() string {
 func (*MirrorPush) ProtoMessage() {}
 
 func (x *MirrorPush) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +665,7 @@ func (x *MirrorPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPush.ProtoReflect.Descriptor instead.
 func (*MirrorPush) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MirrorPush) GetRuns() []*MirrorRun {
@@ -604,7 +711,7 @@ type MirrorAcknowledgement struct {
 
 func (x *MirrorAcknowledgement) Reset() {
 	*x = MirrorAcknowledgement{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +723,7 @@ func (x *MirrorAcknowledgement) String() string {
 func (*MirrorAcknowledgement) ProtoMessage() {}
 
 func (x *MirrorAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +736,7 @@ func (x *MirrorAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorAcknowledgement.ProtoReflect.Descriptor instead.
 func (*MirrorAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MirrorAcknowledgement) GetPushCount() uint64 {
@@ -672,7 +779,7 @@ type MirrorFetch struct {
 
 func (x *MirrorFetch) Reset() {
 	*x = MirrorFetch{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +791,7 @@ func (x *MirrorFetch) String() string {
 func (*MirrorFetch) ProtoMessage() {}
 
 func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +804,7 @@ func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorFetch.ProtoReflect.Descriptor instead.
 func (*MirrorFetch) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MirrorFetch) GetRanges() []*MirrorRange {
@@ -726,7 +833,7 @@ type MirrorRange struct {
 
 func (x *MirrorRange) Reset() {
 	*x = MirrorRange{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +845,7 @@ func (x *MirrorRange) String() string {
 func (*MirrorRange) ProtoMessage() {}
 
 func (x *MirrorRange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +858,7 @@ func (x *MirrorRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRange.ProtoReflect.Descriptor instead.
 func (*MirrorRange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MirrorRange) GetIncarnation() []byte {
@@ -784,7 +891,7 @@ type MirrorFetchResult struct {
 
 func (x *MirrorFetchResult) Reset() {
 	*x = MirrorFetchResult{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +903,7 @@ func (x *MirrorFetchResult) String() string {
 func (*MirrorFetchResult) ProtoMessage() {}
 
 func (x *MirrorFetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +916,7 @@ func (x *MirrorFetchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorFetchResult.ProtoReflect.Descriptor instead.
 func (*MirrorFetchResult) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MirrorFetchResult) GetRuns() []*MirrorRun {
@@ -829,7 +936,7 @@ type MirrorRelease struct {
 
 func (x *MirrorRelease) Reset() {
 	*x = MirrorRelease{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +948,7 @@ func (x *MirrorRelease) String() string {
 func (*MirrorRelease) ProtoMessage() {}
 
 func (x *MirrorRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +961,7 @@ func (x *MirrorRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRelease.ProtoReflect.Descriptor instead.
 func (*MirrorRelease) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 var File_rollcall_v1_mirror_proto protoreflect.FileDescriptor
@@ -882,7 +989,14 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\x11MirrorSnapshotEnd\x12;\n" +
 	"\n" +
 	"superseded\x18\xe8\a \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\n" +
-	"superseded\"\xc0\x01\n" +
+	"superseded\"I\n" +
+	"\x13MirrorAccountOwners\x122\n" +
+	"\x06owners\x18\xe9\a \x03(\v2\x19.rollcall.v1.AccountOwnerR\x06owners\"c\n" +
+	"\fAccountOwner\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1d\n" +
+	"\n" +
+	"user_claim\x18\x03 \x01(\tR\tuserClaim\"\xc0\x01\n" +
 	"\x0fMirrorInventory\x126\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\bsegments\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
@@ -936,38 +1050,41 @@ func file_rollcall_v1_mirror_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_mirror_proto_rawDescData
 }
 
-var file_rollcall_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_rollcall_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_rollcall_v1_mirror_proto_goTypes = []any{
 	(*MirrorMessage)(nil),         // 0: rollcall.v1.MirrorMessage
 	(*MirrorSegmentHeader)(nil),   // 1: rollcall.v1.MirrorSegmentHeader
 	(*MirrorSnapshotEnd)(nil),     // 2: rollcall.v1.MirrorSnapshotEnd
-	(*MirrorInventory)(nil),       // 3: rollcall.v1.MirrorInventory
-	(*MirrorSegment)(nil),         // 4: rollcall.v1.MirrorSegment
-	(*MirrorRun)(nil),             // 5: rollcall.v1.MirrorRun
-	(*MirrorPush)(nil),            // 6: rollcall.v1.MirrorPush
-	(*MirrorAcknowledgement)(nil), // 7: rollcall.v1.MirrorAcknowledgement
-	(*MirrorFetch)(nil),           // 8: rollcall.v1.MirrorFetch
-	(*MirrorRange)(nil),           // 9: rollcall.v1.MirrorRange
-	(*MirrorFetchResult)(nil),     // 10: rollcall.v1.MirrorFetchResult
-	(*MirrorRelease)(nil),         // 11: rollcall.v1.MirrorRelease
+	(*MirrorAccountOwners)(nil),   // 3: rollcall.v1.MirrorAccountOwners
+	(*AccountOwner)(nil),          // 4: rollcall.v1.AccountOwner
+	(*MirrorInventory)(nil),       // 5: rollcall.v1.MirrorInventory
+	(*MirrorSegment)(nil),         // 6: rollcall.v1.MirrorSegment
+	(*MirrorRun)(nil),             // 7: rollcall.v1.MirrorRun
+	(*MirrorPush)(nil),            // 8: rollcall.v1.MirrorPush
+	(*MirrorAcknowledgement)(nil), // 9: rollcall.v1.MirrorAcknowledgement
+	(*MirrorFetch)(nil),           // 10: rollcall.v1.MirrorFetch
+	(*MirrorRange)(nil),           // 11: rollcall.v1.MirrorRange
+	(*MirrorFetchResult)(nil),     // 12: rollcall.v1.MirrorFetchResult
+	(*MirrorRelease)(nil),         // 13: rollcall.v1.MirrorRelease
 }
 var file_rollcall_v1_mirror_proto_depIdxs = []int32{
-	3,  // 0: rollcall.v1.MirrorMessage.inventory:type_name -> rollcall.v1.MirrorInventory
-	6,  // 1: rollcall.v1.MirrorMessage.push:type_name -> rollcall.v1.MirrorPush
-	7,  // 2: rollcall.v1.MirrorMessage.acknowledgement:type_name -> rollcall.v1.MirrorAcknowledgement
-	8,  // 3: rollcall.v1.MirrorMessage.fetch:type_name -> rollcall.v1.MirrorFetch
-	10, // 4: rollcall.v1.MirrorMessage.fetch_result:type_name -> rollcall.v1.MirrorFetchResult
-	11, // 5: rollcall.v1.MirrorMessage.release:type_name -> rollcall.v1.MirrorRelease
-	4,  // 6: rollcall.v1.MirrorSnapshotEnd.superseded:type_name -> rollcall.v1.MirrorSegment
-	4,  // 7: rollcall.v1.MirrorInventory.segments:type_name -> rollcall.v1.MirrorSegment
-	5,  // 8: rollcall.v1.MirrorPush.runs:type_name -> rollcall.v1.MirrorRun
-	9,  // 9: rollcall.v1.MirrorFetch.ranges:type_name -> rollcall.v1.MirrorRange
-	5,  // 10: rollcall.v1.MirrorFetchResult.runs:type_name -> rollcall.v1.MirrorRun
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5,  // 0: rollcall.v1.MirrorMessage.inventory:type_name -> rollcall.v1.MirrorInventory
+	8,  // 1: rollcall.v1.MirrorMessage.push:type_name -> rollcall.v1.MirrorPush
+	9,  // 2: rollcall.v1.MirrorMessage.acknowledgement:type_name -> rollcall.v1.MirrorAcknowledgement
+	10, // 3: rollcall.v1.MirrorMessage.fetch:type_name -> rollcall.v1.MirrorFetch
+	12, // 4: rollcall.v1.MirrorMessage.fetch_result:type_name -> rollcall.v1.MirrorFetchResult
+	13, // 5: rollcall.v1.MirrorMessage.release:type_name -> rollcall.v1.MirrorRelease
+	6,  // 6: rollcall.v1.MirrorSnapshotEnd.superseded:type_name -> rollcall.v1.MirrorSegment
+	4,  // 7: rollcall.v1.MirrorAccountOwners.owners:type_name -> rollcall.v1.AccountOwner
+	6,  // 8: rollcall.v1.MirrorInventory.segments:type_name -> rollcall.v1.MirrorSegment
+	7,  // 9: rollcall.v1.MirrorPush.runs:type_name -> rollcall.v1.MirrorRun
+	11, // 10: rollcall.v1.MirrorFetch.ranges:type_name -> rollcall.v1.MirrorRange
+	7,  // 11: rollcall.v1.MirrorFetchResult.runs:type_name -> rollcall.v1.MirrorRun
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_mirror_proto_init() }
@@ -991,7 +1108,7 @@ func file_rollcall_v1_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_mirror_proto_rawDesc), len(file_rollcall_v1_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

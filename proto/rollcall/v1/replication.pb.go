@@ -3126,7 +3126,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xfa\x04\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x82\x05\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
@@ -3141,7 +3141,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\rfetch_markers\x18\f \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\x12:\n" +
 	"\fwrite_values\x18\r \x03(\v2\x17.rollcall.v1.WriteValueR\vwriteValues\x12C\n" +
 	"\x0freadable_ranges\x18\x14 \x03(\v2\x1a.rollcall.v1.ReadableRangeR\x0ereadableRanges\x12-\n" +
-	"\x12elapsed_checkpoint\x18\x1e \x01(\fR\x11elapsedCheckpointJ\x06\b\xe8\a\x10\xe9\a\":\n" +
+	"\x12elapsed_checkpoint\x18\x1e \x01(\fR\x11elapsedCheckpointJ\x06\b\xe8\a\x10\xe9\aJ\x06\b\xe9\a\x10\xea\a\":\n" +
 	"\n" +
 	"WriteValue\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +

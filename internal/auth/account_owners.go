@@ -1,0 +1,118 @@
+package auth
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/config"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Only the issuer and the claim together identify a user (OpenID Connect Core, section 5.7), but a user ID has only the
+// claim. So the server lists the providers that own the accounts of each namespace, oldest first, and accepts no token of
+// a provider before it has checked that list. journal/account-owners.md has the design.
+
+const (
+	// unknownIssuer owns the accounts of a backup that does not state their provider.
+	unknownIssuer = "unknown"
+	// ownerCheckTimeout is how long a token waits for CheckAccountOwners.
+	ownerCheckTimeout = 2 * time.Second
+)
+
+// formatOwner returns the value of oidc.same_users_as that names owner.
+func formatOwner(owner *pb.AccountOwner) string {
+	if owner.UserClaim == "sub" || owner.UserClaim == "" {
+		return owner.Issuer
+	}
+	return owner.Issuer + "#" + owner.UserClaim
+}
+
+// addOwner returns owners with the provider of settings, or an error if that provider's users could get the accounts
+// of other people. A statement names the newest owner, so one that stays in the file permits no later change.
+func addOwner(owners []*pb.AccountOwner, settings config.OIDC) (_ []*pb.AccountOwner, isListed bool, _ error) {
+	own := &pb.AccountOwner{Namespace: settings.Namespace, Issuer: settings.Issuer, UserClaim: settings.UserClaim}
+	var previous *pb.AccountOwner
+	for _, owner := range owners {
+		if proto.Equal(owner, own) {
+			return owners, true, nil
+		}
+		// Without a namespace, a claim can spell the user ID of any.
+		if owner.Namespace == own.Namespace || own.Namespace == "" && (previous == nil || previous.Namespace != "") {
+			previous = owner
+		}
+	}
+	switch {
+	case previous == nil || previous.Namespace == own.Namespace && settings.SameUsersAs == formatOwner(previous):
+		return append(slices.Clip(owners), own), false, nil
+	case previous.Namespace != own.Namespace:
+		return nil, false, fmt.Errorf("oidc.namespace is empty, so users of oidc.issuer could get the accounts of the namespace %q; set it", previous.Namespace)
+	}
+	cause := fmt.Sprintf("this server's accounts belong to %q", formatOwner(previous))
+	if previous.Issuer == unknownIssuer {
+		cause = "the restored backup does not state the provider of its accounts"
+	}
+	return nil, false, fmt.Errorf("oidc.issuer and oidc.user_claim are %q and %q, but %s.\n"+
+		"If each value of the claim still means the same person, add same_users_as = '%s' under [oidc].\n"+
+		"Otherwise set an unused namespace under [oidc], which gives these users new accounts", own.Issuer, own.UserClaim, cause, formatOwner(previous))
+}
+
+// CheckSavedOwners is CheckAccountOwners for a database that cannot be opened, by the copy in dataDirectory.
+func CheckSavedOwners(dataDirectory string, settings config.OIDC) error {
+	saved, _ := readKeys(getKeyFile(dataDirectory), settings) // The server logs the error, and checks its own log.
+	if settings.Issuer == "" || len(saved.Owners) > 0 && saved.Owners[0].Issuer == unknownIssuer {
+		return nil // The mirrors may state the provider.
+	}
+	_, _, err := addOwner(saved.Owners, settings)
+	return err
+}
+
+// MarkOwnerUnknown records in dataDirectory that its accounts may be those of any provider.
+func MarkOwnerUnknown(dataDirectory string) error {
+	return writeKeys(getKeyFile(dataDirectory), savedKeys{Owners: []*pb.AccountOwner{{Issuer: unknownIssuer}}})
+}
+
+// CheckAccountOwners lets the provider's tokens pass, or returns why the server must stop. logged has the owners in the
+// server's log. Unless isComplete is set, an unlisted provider is neither accepted nor refused. The answer is final once
+// isLogged is set. It must not be called without an OIDC provider.
+func (a *Authenticator) CheckAccountOwners(logged []*pb.AccountOwner, isComplete bool) (isLogged bool, _ error) {
+	p, known := a.provider, logged
+	if len(logged) == 0 {
+		known = p.savedOwners
+	}
+	owners, isListed, err := addOwner(known, p.settings)
+	if !isListed && !isComplete {
+		return false, nil
+	}
+	if err == nil && p.owners.Swap(&owners) == nil {
+		close(p.ownersChecked)
+		p.requestSave()
+	}
+	return isListed && len(logged) > 0, err
+}
+
+// GetAccountOwners returns the list that CheckAccountOwners has accepted, which includes the configured provider, or nil.
+func (a *Authenticator) GetAccountOwners() []*pb.AccountOwner {
+	if a.provider == nil || a.provider.owners.Load() == nil {
+		return nil
+	}
+	return *a.provider.owners.Load()
+}
+
+func (p *provider) waitForOwnerCheck(ctx context.Context) error {
+	if p.owners.Load() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, ownerCheckTimeout)
+	defer cancel()
+	select {
+	case <-p.ownersChecked:
+		return nil
+	case <-ctx.Done():
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minFetchInterval, "the server is not ready: it has not recovered the list of its OIDC providers")
+	}
+}
