@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A heal of a room of version 2 dropped earlier joins and bans
 
 **Found** as the rest of [the bug of the heal](known-K5.md). A model tester also showed it on three upgraded servers: the room's first moderation fell into the cut, so the room still had version 2 at the heal.

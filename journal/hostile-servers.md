@@ -1,3 +1,5 @@
+The first two sections are superseded by [failing closed](unproved-bans.md).
+
 # What a hostile server can still do to a room
 
 The threat model lists three attacks, which were compared with the requirements. Each needs a malicious server of the directory, so no ordinary account can make one. Revoking that server

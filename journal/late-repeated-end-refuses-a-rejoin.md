@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A late repetition refused the rejoin of a later membership
 
 **Found by** a model tester, on real servers, in 8 of 8 rooms of version 2. A heal undid an end of the call, or a removal, while its server was down. A device joined, and its lease fired. After the repetition, its rejoin was refused (P6).

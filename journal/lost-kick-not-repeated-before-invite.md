@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A lost kick was not repeated if an invite had followed it
 
 **Found by** a model tester, on real servers, in a room of version 2. A heal undid a kick and the invite after it, and the kicked device stayed in the call (R11).

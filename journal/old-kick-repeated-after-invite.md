@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A restart repeated an old kick, and ejected a member who had been invited back
 
 **Found by** a model tester, on real servers, in 3 of 3 runs, in a room of version 2. A newcomer had joined concurrently with a lock and stayed. It invited a kicked guest, and a later restart of the kick's server kicked that guest again.

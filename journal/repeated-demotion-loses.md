@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # An acknowledged level lost to a concurrent promotion if it equalled the local value
 
 **Found by** a model tester, on real servers, in every run. One server promoted a user during a cut, or before a disk loss. The creator then set that user to 0 on a server that lacked the promotion, and the user

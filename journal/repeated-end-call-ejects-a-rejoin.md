@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # The repetition of an end of a call ended later rejoins
 
 **Found by** a model tester, on real servers, in 24 of 24 rooms of version 2. A heal lost an earlier end of the call, and its server repeated it. A device that had joined after that end, and had rejoined automatically, ended with `CALL_ENDED`.

@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # The repetition of an end of a call refused a later join
 
 **Found by** a model developer, who read the code after [a related fix](repeated-end-call-ejects-a-rejoin.md). It is shown in the core's tests only.

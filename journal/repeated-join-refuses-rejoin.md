@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A repeated room join forbade a device's automatic rejoin
 
 **Found by** a model tester, on real servers, in 2 of 2 runs, in a room of version 2. A device's lease fired, a heal made its server [repeat its user's join](heal-of-a-version-2-room.md), and the rejoin failed as `REMOVED_FROM_ROOM`.

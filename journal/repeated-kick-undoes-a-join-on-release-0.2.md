@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A repeated kick undoes a later join on a server of release 0.2
 
 **Found by** a model tester, on real servers, in 12 of 12 rooms of version 2. It is [open](../test/known-issues/repeated-kick-ejects-a-release-user).

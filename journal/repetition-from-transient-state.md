@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # Servers repeated revoked events, and forgot to repeat a lock
 
 **Found by** a model tester, as three cases on real servers, in rooms with a history of version 2.

@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A repetition overrode a later acknowledged decision
 
 **Found by** a model tester, as three cases on real servers, in rooms of version 2.

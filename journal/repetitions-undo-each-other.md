@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # Two servers' repetitions undid each other without end
 
 **Found by** `TestRandomForksOfVersion2KeepTheLastDecisions`, in 1 of 1,000 seeds. It needs no fault: a lock and a ban on two servers within one round trip suffice, in a room of version 2 whose history makes a merge undo both.

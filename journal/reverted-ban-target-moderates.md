@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A user whose ban awaited its repetition was served as a member
 
 **Found by** a model tester, on real servers, in a room of version 2. A heal undid a ban while the ban's server was down for 13 s.

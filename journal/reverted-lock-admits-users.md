@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A lock had no effect during a join storm, or while its server was down
 
 **Found by** a model tester, on real servers, in rooms of version 2. At 33 joins a second on another server, all 564 uninvited joins from over 10 s after a lock were admitted, and its server signed it 898 times.

@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # An unban that a merge had undone was not repeated
 
 **Found by** `TestRandomForksOfVersion2KeepTheLastDecisions`, in 2 of 1,000 seeds. Neither was run on real servers.

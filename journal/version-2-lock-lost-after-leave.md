@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # In a room of version 2, a lock was lost if its sender then left
 
 **Found by** a model tester, on real servers, in 2 of 2 runs. The creator locked a room and left it during a short cut, while an invited user joined elsewhere. The room was public for good, and nothing was logged.

@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](room-version-2-migration.md).
+
 # A restarted server created rooms of version 2
 
 **Found by** a model tester, in a federation that never ran release 0.2.
