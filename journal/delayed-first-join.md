@@ -1,5 +1,7 @@
 # A delayed first join undid a kick, and restarted an ended call
 
+Superseded by [the order of joins on the elapsed clock](join-order.md).
+
 **Found by** a model tester, on real servers.
 
 **How it showed.** A device began to join while its network was stalled for 8 s. After 2 s a moderator kicked its user, or ended the call. The `Join` was then admitted.

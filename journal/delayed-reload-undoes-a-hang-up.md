@@ -8,6 +8,6 @@
 
 **Fix.** That record refuses every join that states an earlier decision. An automatic rejoin states the same decision as its membership's record, so it passes. A rejoin without `decided_at_us` is treated as before.
 
-**Cost.** One point read for each rejoin. [A step of a wall clock](../test/known-issues/clock-step-admits-a-delayed-join) affects such a rejoin as it does a first join.
+**Cost.** One point read for each rejoin. A step of a wall clock affects such a rejoin as it does a first join.
 
 **Test.** `TestRejoinOfAReloadFollowsOnlyAnEarlierJoinOfAnotherTab` in `simulation`.

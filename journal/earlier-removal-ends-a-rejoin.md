@@ -14,6 +14,6 @@ No promise may depend on wall clocks, and a device that outlasts a removal is wo
 **Rejected.** Dates alone: a moderator's lagging clock would admit the rejoin of a member whom it knew. Positions alone: an end during the cut, after the lease had fired, would forbid no rejoin.
 Ancestry of the user's room join: he may have been in the room for long. The clock offset at the heal: the clock may have been corrected since the removal.
 
-**Still open.** The rejoin [is ended](../test/known-issues/unordered-removal-ends-a-rejoin). No message crosses the cut, so the events of both orders [differ only in their dates](rejoin-invariant.md#what-needs-a-clock).
+**Still open.** The rejoin is ended. No message crosses the cut, so the events of both orders [differ only in their dates](rejoin-invariant.md#what-needs-a-clock).
 
 **Test.** `TestRemovalDuringACutEndsTheRejoinsOfAnEarlierJoin` in `internal/core`. Its unknown join under a lagging clock failed with the undone fix.

@@ -9,6 +9,6 @@
 **Fix.** A new leader [holds a new join](call-end-misses-a-join-of-an-outage.md) until the room's other servers have stated and sent their control events, as the load of an idle room does. Resumes do not wait.
 
 **Cost.** Such a join waits for the setup of the links, or 2 s if one of the room's servers is unreachable. The wait ends 7 s after the previous leader's last write, for P8.
-A server that is silent for that long counts as cut off, and [its reversed kick](../test/known-issues/reversed-kick-ends-a-rejoin) can end the join.
+A server that is silent for that long counts as cut off, and its reversed kick can end the join.
 
 **Tests.** `TestBanThatIsLiftedDuringAFailoverEndsNoLaterJoin` and `TestUnreachablePeerDelaysAJoinInAFailoverBriefly`.

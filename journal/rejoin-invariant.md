@@ -25,8 +25,8 @@ If the server has lost all 8 decisions and has an older one, the rejoin fails as
 Server A is cut off from B throughout. On A, a moderator decides D. On B, the user joins, the lease fires, and later the device rejoins. In run 1, D precedes the join. In run 2, it falls between the expiry and the rejoin.
 No message crosses the cut, so A, B and the device each have the same inputs in the same order in both runs, and differ only in what their clocks read. Without those readings B answers the same in both. Run 2 forbids the rejoin, so run 1 loses it.
 
-- [An end of the call](../test/known-issues/unordered-removal-ends-a-rejoin): D is that end. In the test A also restarts, which leaves only D's wall time. A clock that lagged at D and was corrected while A was down gives run 2 the bytes of run 1.
-- [A reversed kick](../test/known-issues/reversed-kick-ends-a-rejoin): D is the kick and the invite. The user's leave and join on B have the same parents in both runs.
+- An end of the call: D is that end. In the test A also restarts, which leaves only D's wall time. A clock that lagged at D and was corrected while A was down gives run 2 the bytes of run 1.
+- A reversed kick: D is the kick and the invite. The user's leave and join on B have the same parents in both runs.
 
 A could state D's age on its monotonic clock at the heal. That was rejected, and not built:
 

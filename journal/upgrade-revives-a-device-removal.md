@@ -1,5 +1,7 @@
 # An upgrade made an earlier removal of a device refuse its rejoin
 
+Superseded by [the order of joins on the elapsed clock](join-order.md).
+
 **Found by** a model tester, as a regression of [the rejoin invariant](rejoin-invariant.md).
 
 **How it showed.** A moderator on an upgraded server removed a device whose home server ran release 0.2. The user joined again by hand, the lease fired, and the home server was upgraded. The rejoin was refused as `REMOVED_FROM_CALL`.
@@ -18,5 +20,5 @@ Only the order of the two leaves excludes that, and no index has it. It also mis
 
 ## Records of a development build
 
-Builds such as 9e9b469 recorded the entry's parents and a digest of the ends of the call, but not the heads at the expiry. An end that the membership had outlasted is outside that baseline, and [refuses the rejoin](../test/known-issues/upgrade-revives-a-call-end).
+Builds such as 9e9b469 recorded the entry's parents and a digest of the ends of the call, but not the heads at the expiry. An end that the membership had outlasted is outside that baseline, and refuses the rejoin.
 An unchanged digest could admit it. But those builds also took the digest for a membership that had not resumed after a disk loss, when it can include an end that followed a lost leave. The two records have the same fields, so the refusal stays.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/requests"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -53,9 +54,10 @@ func (f *testFederation) runRemovalSchedule(schedule removalSchedule, targetID s
 	}
 }
 
-func TestRemovalDuringACutEndsTheRejoinsOfAnEarlierJoin(t *testing.T) {
+func TestRemovalDuringACutEndsEveryRejoin(t *testing.T) {
 	schedules := map[string]removalSchedule{
 		"unknown join under a lagging clock": {joinStep: "before the removal", moderatorOffset: -time.Hour, isEnded: true},
+		"later join":                         {joinStep: "after the removal", isEnded: true},
 		"earlier join":                       {joinStep: "before the removal", isEnded: true},
 		"known join under a lagging clock":   {joinStep: "before the cut", moderatorOffset: -time.Hour, isEnded: true},
 	}
@@ -68,4 +70,31 @@ func TestRemovalDuringACutEndsTheRejoinsOfAnEarlierJoin(t *testing.T) {
 			})
 		}
 	}
+}
+
+// No clock orders a rejoin. The kick and the invite precede the first join, on the other side of a cut. The user's later member events replace them.
+func TestReversedKickDuringACutEndsARejoin(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom(abc...)
+		must(0, b.joinRoom("other", roomID))
+		time.Sleep(time.Second)
+		a.isolate()
+		a.applyMemberAction("owner", roomID, "@u:b", requests.ActionLeave)
+		a.applyMemberAction("owner", roomID, "@u:b", requests.ActionInvite)
+		time.Sleep(10 * time.Second)
+		b.leaveRoom("u", roomID)
+		time.Sleep(time.Second)
+		device := b.join("u", roomID)
+		device.expireLease()
+		device = device.rejoinAfterEnd()
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, []string{"b"}, "@u:b")
+		f.connect("a", "b")
+		f.connect("a", "c")
+		time.Sleep(15 * time.Second)
+		device.expectEndReason(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM)
+		b.join("u", roomID)
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc, "@u:b")
+	})
 }

@@ -40,7 +40,8 @@ func (e *Engine) Replay(payloads ...[]byte) error {
 // decodeRecord checks no signature, because the record was sealed under this server's secret.
 func decodeRecord(payload []byte) (replayedRecord, error) {
 	record := replayedRecord{LogRecord: &pb.LogRecord{}}
-	if err := proto.Unmarshal(payload, record.LogRecord); err != nil {
+	// The fields that this release lacks include the join times of earlier ones.
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(payload, record.LogRecord); err != nil {
 		return record, err
 	}
 	for _, signed := range record.Events {

@@ -45,6 +45,9 @@ func (e *Engine) checkRoomCount(userID string) error {
 	if bound, isKnown := e.roomCountBounds[userID]; isKnown && bound < e.options.Limits.MaxRoomsPerUser {
 		return nil
 	}
+	if bound, isKnown := e.options.Store.GetRowCache().FindRoomCountBound(userID); isKnown && bound < e.options.Limits.MaxRoomsPerUser {
+		return nil
+	}
 	roomCount, err := e.getStore().CountJoinedRooms(userID)
 	e.roomCountBounds[userID] = roomCount
 	e.checkStore(err)

@@ -132,7 +132,7 @@ func (s adminService) ListUserEvents(ctx context.Context, request *pb.ListUserEv
 	page, err := s.listUserEvents(ctx, userIDs, request.PageToken)
 	response := &pb.ListUserEventsResponse{NextPageToken: page.NextToken, SimilarUserId: page.SimilarUserID}
 	for _, listed := range page.Events {
-		response.Events = append(response.Events, listed.Signed)
+		response.Events = append(response.Events, listed.GetPublicForm())
 		if page.IsDeletedByOrigin[listed.MembershipID] {
 			delete(page.IsDeletedByOrigin, listed.MembershipID)
 			response.DeletedMembershipIds = append(response.DeletedMembershipIds, listed.MembershipID[:])

@@ -50,3 +50,7 @@ func TestJoinRightAfterAHangUpIsAdmittedAfterAClockStep(t *testing.T) {
 		}
 	})
 }
+
+func TestDelayedJoinUndoesNoHangUpAfterAClockStepAndARestart(t *testing.T) {
+	runClockStepCases(t, func(f *fixture) { f.restartServer(serverB, nil) })
+}

@@ -222,6 +222,9 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	if typedID != "" {
 		joined := []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_JOIN}
 		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
+			if targetID == userID && !r.isModerator(userID) {
+				return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is no moderator of room %s, and so must name that user_id and one device_id", userID, r.ID)
+			}
 			if err := cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err
 			}

@@ -5,12 +5,14 @@
 package rollcallv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "github.com/rollcall/rollcall/proto/rollcall/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+
+	v1 "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -84,7 +86,7 @@ type RoomServiceClient interface {
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
 	// RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
-	// rejoins, so it accepts a member of the room who is not in the roster.
+	// rejoins, so it accepts a member of the room who is not in the roster. Any member may remove one of their own devices.
 	RemoveFromCall(context.Context, *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error)
 	EndCall(context.Context, *v1.EndCallRequest) (*v1.EndCallResponse, error)
 	GetRoom(context.Context, *v1.GetRoomRequest) (*v1.GetRoomResponse, error)
@@ -383,7 +385,7 @@ type RoomServiceHandler interface {
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
 	// RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
-	// rejoins, so it accepts a member of the room who is not in the roster.
+	// rejoins, so it accepts a member of the room who is not in the roster. Any member may remove one of their own devices.
 	RemoveFromCall(context.Context, *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error)
 	EndCall(context.Context, *v1.EndCallRequest) (*v1.EndCallResponse, error)
 	GetRoom(context.Context, *v1.GetRoomRequest) (*v1.GetRoomResponse, error)

@@ -997,7 +997,7 @@ export const RoomService: GenService<{
   },
   /**
    * RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
-   * rejoins, so it accepts a member of the room who is not in the roster.
+   * rejoins, so it accepts a member of the room who is not in the roster. Any member may remove one of their own devices.
    *
    * @generated from rpc rollcall.v1.RoomService.RemoveFromCall
    */
