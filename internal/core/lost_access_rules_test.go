@@ -50,10 +50,10 @@ func TestReplayedRulesReplaceTheLocalDecisionThatTheyFollow(t *testing.T) {
 	}
 }
 
-// The reinstatement has the higher revision, so only the depth of its segment shows whether it followed the suspension.
-func TestReplayedReinstatementOfVersion02UndoesOnlyAnEarlierSuspension(t *testing.T) {
+// The reinstatement has the higher revision, and no restore follows the suspension.
+func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
 	const restoredDepth = 1 << 40
-	for depth, expected := range map[uint64]bool{5: true, restoredDepth + 1: false} {
+	for _, depth := range []uint64{5, restoredDepth, restoredDepth + 1} {
 		for _, order := range [][2]int{{0, 1}, {1, 0}} {
 			runFederation(t, abc[:1], func(f *testFederation) {
 				a, now := f.servers["a"], f.clock.WallTime()
@@ -61,24 +61,10 @@ func TestReplayedReinstatementOfVersion02UndoesOnlyAnEarlierSuspension(t *testin
 				reinstatement := wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: now.Add(time.Hour).UnixMilli()}}})
 				records := [][]byte{requests.AddLogDepth(reinstatement, depth), requests.AddLogDepth(encodeAccessRecord(true, now.UnixMilli(), 0), restoredDepth)}
 				must(0, a.engine.Replay(records[order[0]], records[order[1]]))
-				if actual := a.isAnyAccessDenied(); actual != expected {
-					t.Errorf("depth %d, order %v: denial is %t, expected %t", depth, order, actual, expected)
+				if !a.isAnyAccessDenied() {
+					t.Errorf("depth %d, order %v: the reinstatement has undone the suspension", depth, order)
 				}
 			})
 		}
 	}
-}
-
-// S5: no restore separates the two branches, so their segments have the same depth.
-func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
-	const depth = 5
-	runFederation(t, abc[:1], func(f *testFederation) {
-		a, now := f.servers["a"], f.clock.WallTime()
-		f.startCall(abc[:1])
-		lost := wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: now.Add(time.Hour).UnixMilli()}}})
-		must(0, a.engine.Replay(requests.AddLogDepth(lost, depth), requests.AddLogDepth(encodeAccessRecord(true, now.UnixMilli(), 0), depth)))
-		if !a.isAnyAccessDenied() {
-			t.Error("the lost reinstatement has undone the later suspension")
-		}
-	})
 }

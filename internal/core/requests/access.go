@@ -151,8 +151,6 @@ func (s *Service) replayAccessRule(replayed *pb.AccessRule) {
 		return
 	case isLater && merged.IsDenied != current.IsDenied:
 		merged = mergedHistory.addDecision(current.IsDenied, s.options.Clock.WallTime().UnixMilli()).encodeRule(key)
-	case contradictsRevision(merged, replayed) || contradictsRevision(merged, current.AccessRule):
-		merged.Revision++ // Version 0.2 then has the same result.
 	default:
 		apply = s.storeAccessRule
 	}
@@ -167,11 +165,6 @@ func (s *Service) replayAccessRule(replayed *pb.AccessRule) {
 func (r accessRule) isLaterThan(replayed accessHistory) bool {
 	local := r.GetLocalDecision()
 	return r.isRequested || local != nil && !replayed.knowsDecision(local) && (r.IsDenied || !replayed.isAfterRestore(local.LogDepth))
-}
-
-// contradictsRevision reports whether input, which may be nil, has the revision of merged and the opposite effect.
-func contradictsRevision(merged, input *pb.AccessRule) bool {
-	return merged.Revision == input.GetRevision() && merged.IsDenied != input.GetIsDenied()
 }
 
 // writeAccessRule stores rule, and logs it unless the server is still recovering.

@@ -19,8 +19,7 @@ type accessHistory struct {
 	logDepth                    uint64
 }
 
-// decodeAccessHistory accepts a nil rule. A rule of version 0.2 does not say what its writer knew, so it replaces
-// every denial below its revision that its writer may have known.
+// decodeAccessHistory accepts a nil rule. A rule of version 0.2 does not say what its writer knew; its revision is a date.
 func decodeAccessHistory(rule *pb.AccessRule) accessHistory {
 	switch {
 	case rule == nil:
@@ -76,7 +75,7 @@ func (h accessHistory) isAfterRestore(logDepth uint64) bool {
 
 // knowsDecision reports whether a writer of h has replaced decision. Version 0.2 can have done so only in a deeper segment.
 func (h accessHistory) knowsDecision(decision *pb.AccessDecision) bool {
-	if decision.Id > h.replacedThroughID || h.isReplaced(decision.Id) || slices.Contains(h.denialIDs, decision.Id) {
+	if !h.isUnlisted(decision.Id) {
 		return h.isReplaced(decision.Id)
 	}
 	return h.logDepth == 0 || h.logDepth > decision.LogDepth || len(h.replacedIDs) >= maxReplacedIDCount
@@ -102,16 +101,17 @@ func (h accessHistory) mergeHistory(other accessHistory) accessHistory {
 	return merged
 }
 
-// listSurvivingDenials returns the denials of h that no writer of other has replaced. Two rules of version 0.2 can share a
-// segment, so depths do not order them.
+// listSurvivingDenials returns the denials of h that no writer of other has replaced. A rule of version 0.2 has only its date,
+// so it replaces only a denial of that version.
 func (h accessHistory) listSurvivingDenials(other accessHistory) []int64 {
 	return slices.DeleteFunc(slices.Clone(h.denialIDs), func(id int64) bool {
-		decision := &pb.AccessDecision{Id: id, LogDepth: h.logDepth}
-		if id == h.getLegacyDenialID() {
-			decision.LogDepth = 0
-		}
-		return other.knowsDecision(decision)
+		return other.isReplaced(id) || other.isUnlisted(id) && (id == h.getLegacyDenialID() || len(other.replacedIDs) >= maxReplacedIDCount)
 	})
+}
+
+// isUnlisted reports whether only replacedThroughID covers id.
+func (h accessHistory) isUnlisted(id int64) bool {
+	return id <= h.replacedThroughID && !h.isReplaced(id) && !slices.Contains(h.denialIDs, id)
 }
 
 // replaceAllExcept returns a history in which each listed ID of h is replaced, unless keptIDs has it.

@@ -66,7 +66,7 @@ func TestRuleOfVersion02FollowsALocalDecisionOnlyInADeeperSegment(t *testing.T) 
 }
 
 // The reinstatement of version 0.2 has the highest revision. Each rule is replayed twice, in a random order.
-func TestReinstatementOfVersion02ReplacesOnlyDenialsThatItMayHaveKnown(t *testing.T) {
+func TestReinstatementOfVersion02LiftsNoSuspensionWithAnID(t *testing.T) {
 	const depth = 5
 	suspension := accessHistory{logDepth: depth}.addDecision(true, 10)
 	legacySuspension := decodeAccessHistory(&pb.AccessRule{IsDenied: true, Revision: 10, LogDepth: depth})
@@ -77,7 +77,8 @@ func TestReinstatementOfVersion02ReplacesOnlyDenialsThatItMayHaveKnown(t *testin
 	}{
 		"shallower segment":         {[]accessHistory{suspension}, depth - 1, true},
 		"equal depth":               {[]accessHistory{suspension}, depth, true},
-		"deeper segment":            {[]accessHistory{suspension}, depth + 1, false},
+		"deeper segment":            {[]accessHistory{suspension}, depth + 1, true},
+		"segment after a restore":   {[]accessHistory{suspension}, 1 << 60, false},
 		"lifted on its own branch":  {[]accessHistory{suspension, suspension.addDecision(false, 20)}, depth, false},
 		"suspension of version 0.2": {[]accessHistory{legacySuspension}, depth, false},
 	} {
