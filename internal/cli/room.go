@@ -20,7 +20,7 @@ type roomCommand struct {
 	Show   roomShowCommand   `cmd:"" help:"Show a room's settings and users."`
 	Join   roomJoinCommand   `cmd:"" help:"Enter a room without joining its call."`
 	Leave  roomLeaveCommand  `cmd:"" help:"Leave a room, and so its call."`
-	Invite roomInviteCommand `cmd:"" help:"Invite a user."`
+	Invite roomInviteCommand `cmd:"" help:"Invite a user. Only a moderator may."`
 	Kick   roomKickCommand   `cmd:"" help:"Remove a user from the room. The user can return if the room is public."`
 	Ban    roomBanCommand    `cmd:"" help:"Remove a user from the room until an unban."`
 	Unban  roomUnbanCommand  `cmd:"" help:"Lift a ban."`

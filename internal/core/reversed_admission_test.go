@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
@@ -102,7 +103,7 @@ func TestOnlyAModeratorsInviteAdmitsDespiteAnInterruptedFetch(t *testing.T) {
 		b.isolate()
 		time.Sleep(time.Minute)
 		must(0, b.joinRoom("other", roomID))
-		b.applyMemberAction("other", roomID, "@guest:b", requests.ActionInvite)
+		b.commitBody(roomID, event.NewMemberBody("@other:b", "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, "")) // As release 0.3 permits.
 		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
 		b.applyMemberAction("u", roomID, "@guest:b", requests.ActionLeave)
 		b.applyMemberAction("u", roomID, "@guest:b", requests.ActionInvite)

@@ -98,8 +98,7 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 	var buildError error
 	for _, targetID := range targetIDs {
 		body, err := build(r, targetID)
-		isInvite := body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
-		if !isInvite && targetID != userID && !r.isModerator(userID) { // err could reveal whether targetID has attended.
+		if targetID != userID && !r.isModerator(userID) { // err could reveal whether targetID has attended.
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s does not have the power level of a moderator in room %s", userID, r.ID)
 		}
 		if err != nil {
