@@ -42,21 +42,6 @@ func TestOnlyFullRenewalsAreReturned(t *testing.T) {
 	})
 }
 
-// restartBesidePeer restarts server a. If isLegacy is set, server b then ignores partial renewals.
-func (f *testFederation) restartBesidePeer(isLegacy bool) {
-	f.servers["a"].crash()
-	f.servers["a"].start()
-	link := f.getLink("b", "a")
-	link.configure(func() {
-		link.isDropped = func(message *pb.ReplicationMessage) bool {
-			if renewal := message.GetRenewal(); renewal != nil {
-				renewal.AcceptsPartialRenewals = !isLegacy
-			}
-			return false
-		}
-	})
-}
-
 func TestSuccessorWithACompleteLogContinuesTheLeases(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])
@@ -75,11 +60,11 @@ func TestSuccessorWithACompleteLogContinuesTheLeases(t *testing.T) {
 }
 
 // P6: at a round trip of 990 ms, the first bytes arrive 1.5 round trips after the dial, and the Join 2 later.
-func TestDistantDeviceKeepsItsMembershipBesideALegacyPeer(t *testing.T) {
+func TestDistantDeviceWithAResumeMarkKeepsItsMembership(t *testing.T) {
 	const roundTrip = 990 * time.Millisecond
 	runFederation(t, abc[:2], func(f *testFederation) {
 		_, devices := f.startCall(abc[:2])
-		f.restartBesidePeer(true)
+		f.servers["a"].restart()
 		time.Sleep(limits.ResumeGrace + limits.RedialInterval/2 + 3*roundTrip/2)
 		f.servers["a"].edge.ReportMarkedHandshake()
 		time.Sleep(2 * roundTrip)
@@ -95,12 +80,26 @@ func TestDistantDeviceKeepsItsMembershipBesideALegacyPeer(t *testing.T) {
 func TestMarkedHandshakesDelayNoFullRenewalBeyondTheGracePeriod(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, _ := f.startCall(abc[:2])
-		f.restartBesidePeer(true)
+		f.servers["a"].restart()
 		for range limits.GracePeriod / time.Second {
 			time.Sleep(time.Second)
 			f.servers["a"].edge.ReportMarkedHandshake()
 		}
 		time.Sleep(2 * tickInterval)
 		f.expectRoster(roomID, abc[:2], "@u:b")
+	})
+}
+
+// P6: TestDeviceWithALatePathAndALongRoundTripKeepsItsMembership, at a round trip of 600 ms.
+func TestDistantDeviceWithoutAResumeMarkKeepsItsMembership(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		_, devices := f.startCall(abc[:2])
+		f.servers["a"].restart()
+		time.Sleep(5*time.Second + 500*time.Millisecond + 2100*time.Millisecond)
+		devices[0].connect(true)
+		time.Sleep(time.Second)
+		if reason := devices[0].getView().endReason; reason != 0 {
+			t.Errorf("the membership ended with %v", reason)
+		}
 	})
 }

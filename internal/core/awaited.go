@@ -65,7 +65,7 @@ func (e *Engine) admitAwaited(r *room, awaited *event.Event, source eventSource)
 	return true
 }
 
-// advanceRevocations asks again for refused parents once their origin is revoked, and reports whether any is not yet.
+// advanceRevocations asks again for refused parents once their origin is revoked, and reports whether the room still awaits a revocation.
 func (e *Engine) advanceRevocations(r *room) (isWaiting bool) {
 	previousCount := len(r.awaitingRevocation)
 	r.awaitingRevocation = slices.DeleteFunc(r.awaitingRevocation, func(origin string) bool { return !e.options.Directory.IsActive(origin) })
@@ -74,7 +74,7 @@ func (e *Engine) advanceRevocations(r *room) (isWaiting bool) {
 			e.replication.ScheduleParentFetch(remote)
 		}
 	}
-	return len(r.awaitingRevocation) > 0
+	return e.advanceSuspects(r) || len(r.awaitingRevocation) > 0
 }
 
 // checkSplit refuses a new member while the hard limit keeps another server's events, and so possibly a lock, out of the graph.

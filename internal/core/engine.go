@@ -331,6 +331,7 @@ func (e *Engine) runTimers() error {
 		if e.runRoomTimers(timed) {
 			e.markTimed(timed)
 		}
+		e.migrateRoom(timed)
 	}
 	if e.now >= e.nextUnloadAt {
 		e.executeEffects()

@@ -19,7 +19,7 @@ func (e *Engine) selectRoomVersion() uint32 {
 
 // isMigrating reports whether migrateRoom may have an event to write.
 func (r *room) isMigrating() bool {
-	return r.Own.IsParticipant && r.getState().IsMigrating() && !r.hasFailedUpgrade && !r.engine.options.KeepsVersion2
+	return r.Own.IsParticipant && r.getState().IsMigrating() && !r.hasFailedMigration && !r.engine.options.KeepsVersion2
 }
 
 // migrateRoom precedes each seal of a dirty room, and each retry of its waiting requests. An upgrade at stale heads leaves more
@@ -74,7 +74,7 @@ func (e *Engine) commitMigration(r *room) error {
 			break
 		}
 		if _, err := e.signAndApplyEvent(r, body); err != nil && !r.control.IsBusy() {
-			r.hasFailedUpgrade = true
+			r.hasFailedMigration = true
 			e.options.Logger.Warn("cannot migrate the room to version 3 until its next load", "room", r.ID, "error", err)
 		}
 	}

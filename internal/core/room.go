@@ -44,17 +44,20 @@ type room struct {
 	awaitedClasses []event.Class
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
+	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
+	suspectingServers []string
 	// isPublished is set once a seal has told the edges of the roster.
 	isPublished bool
-	// hasFailedUpgrade is set if this server cannot write an upgrade, for example for lack of quota.
-	hasFailedUpgrade bool
-	usedAt           clock.Time
+	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
+	hasFailedMigration bool
+	usedAt             clock.Time
 }
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {
 	r := &room{engine: e, hash: store.HashRoomID(roomID), control: control, usedAt: e.now}
 	r.leaves.isComplete = len(stored.Positions) == 0
 	r.Room = e.replication.AddRoom(roomID, r.hash[:], roster.New(r.getExclusion), roomHistory{r}, stored.Positions)
+	r.Roster.IsSuspect = r.isSuspect
 	r.call = e.calls.AddRoom(roomID, r.Roster, r.Own.Entries, roomState{r})
 	e.rooms[roomID] = r
 	control.Open()

@@ -25,7 +25,7 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, nil
 	}
-	if err := cmp.Or(r.checkFetchedAdmission(userID), e.checkRoomCount(userID)); err != nil {
+	if err := cmp.Or(r.checkFetchedAdmission(userID), r.checkSplit(), e.checkRoomCount(userID)); err != nil {
 		return nil, err
 	}
 	e.calls.EndExcludedMembershipsOf(userID)
