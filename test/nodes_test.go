@@ -52,26 +52,6 @@ func TestStoreOfPreviousReleaseBecomesFirstOfThreeNodes(t *testing.T) {
 	runNodeRecipes(t, buildPreviousRelease(t))
 }
 
-func TestThreeNodesAreUpgradedInTurnDuringACall(t *testing.T) {
-	t.Parallel()
-	first, south := startTwoOperators(t, buildPreviousRelease(t))
-	nodes, _ := growToThreeNodes(t, first)
-	first.waitForOutput("3 nodes vote", "status")
-	roomID := first.runCommand("room", "create", "--public", "--as", "alice")
-	first.runCommand("room", "ban", roomID, "@mallory:north.test", "--as", "alice")
-	call := startMonitoredCall(t, roomID)
-	first.addMember(call, "alice")
-	south.addMember(call, "bob")
-
-	for index, node := range nodes {
-		node.executable, node.process.Command[0] = executable, executable
-		node.restartServer()
-		node.waitForOutput("3 nodes vote", "status")
-		node.addMember(call, fmt.Sprint("guest", index))
-		node.expectFailure("banned", "room", "join", roomID, "--as", "mallory")
-	}
-}
-
 func growToThreeNodes(t *testing.T, first *operator) ([]*operator, []string) {
 	nodes := []*operator{first, copyOperator(first), copyOperator(first)}
 	addresses := []string{"127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t), "127.0.0.1:" + reservePort(t)}

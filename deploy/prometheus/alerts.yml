@@ -36,6 +36,12 @@ groups:
         annotations:
           summary: Two processes have run with the name and key of this server.
 
+      - alert: RollcallQuarantine
+        expr: rollcall_health_check{check="quarantine"} == 2
+        labels: {severity: critical}
+        annotations:
+          summary: Writes of a node are in quarantine, and joins that they concern are refused.
+
       - alert: RollcallDirectoryNotSaved
         expr: rollcall_health_check{check="directory"} == 2
         for: 1m

@@ -432,6 +432,26 @@ tests:
         alertname: RollcallDuplicateServer
         exp_alerts: []
 
+  - name: RollcallQuarantine fires
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="quarantine"}', values: 2x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallQuarantine
+        exp_alerts:
+          - exp_labels: {instance: a, check: quarantine, severity: critical}
+            exp_annotations:
+              summary: Writes of a node are in quarantine, and joins that they concern are refused.
+  - name: RollcallQuarantine does not fire
+    interval: 15s
+    input_series:
+      - {series: 'rollcall_health_check{instance="a",check="quarantine"}', values: 0x40}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: RollcallQuarantine
+        exp_alerts: []
+
   - name: RollcallDirectoryNotSaved fires
     interval: 15s
     input_series:

@@ -59,6 +59,7 @@ type commands struct {
 	Status     statusCommand     `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
 	Doctor     doctorCommand     `cmd:"" group:"Operate a server" help:"Check this server, and explain why a peer is unreachable."`
 	Node       nodeCommand       `cmd:"" group:"Operate a server" help:"List or remove the nodes of a server that has several."`
+	Quarantine quarantineCommand `cmd:"" group:"Operate a server" help:"List, apply or discard the writes of a node that may not have been committed."`
 	Rooms      roomsCommand      `cmd:"" unbounded:"" group:"Operate a server" help:"List every room in the database."`
 	User       userCommand       `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user, or export or erase a user's stays."`
 	Device     deviceCommand     `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`

@@ -16,6 +16,9 @@ var (
 // server with the lower name is the arbiter: it alone decides, so both ends choose the same one of
 // any number of simultaneous connections.
 func (n *Network) arbitrateConnection(c *connection, guard *socketGuard) error {
+	if err := n.consultOpenLink(c); err != nil {
+		return err
+	}
 	if n.options.ServerName < c.peerHello.ServerName {
 		err := n.adoptConnection(c, guard, nil)
 		if err != nil {

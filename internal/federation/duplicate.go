@@ -11,11 +11,13 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Two copies of one server take each link from each other. The copy that answers at the server's address is the real one:
+// Two copies of one server would take each link from each other. The copy whose log has been restored later goes on, and of
+// two equal ones, the copy that answers at the server's address:
 //
-//  1. A peer accepts a new instance at once, as it must after a crash, and then probes the address. If the old
-//     link was still receiving, it holds the new one's messages meanwhile.
-//  2. If the replaced instance answers, both are alive. It signs a proof of that with the server's key.
+//  1. Before a new instance replaces a link that is still receiving, a peer tells the instance on that link. If its log is
+//     the newer, it signs a proof with the server's key, and the new one gets no link through which it could catch up.
+//  2. Otherwise the peer accepts the new instance, as it must after a crash, holds its messages, and probes the address. If the
+//     replaced instance answers, both are alive. It signs the same proof, unless its log is the older.
 //  3. The peer adds the proof to its hellos, and the instance that it names stops.
 //
 // A dead instance signs nothing, so a restarted, restored or wiped server always takes over. No peer can forge a proof.
@@ -33,11 +35,15 @@ const (
 	proofLifetime = 10 * time.Second
 	// minFailoverSilence is the least silence of a lost leader before its successor connects.
 	minFailoverSilence = time.Second
+	// verdictAllowance and two round trips bound step 1, which delays a restart that follows a power loss within suspectSilence.
+	verdictAllowance = 250 * time.Millisecond
 )
 
 // ErrDuplicateInstance ends Run.
-var ErrDuplicateInstance = errors.New("another process with this server's name and key answers at the server's address in the directory, so this copy does not serve; " +
-	"if this is the right one, stop the other, correct the address and restart")
+var ErrDuplicateInstance = errors.New("another process with this server's name and key answers at the server's address in the directory or has a newer log, " +
+	"so this copy does not serve; if this is the right one, stop the other, correct the address and restart")
+
+var errOlderCopy = errors.New("a copy of the peer with a newer log has the link")
 
 // duplicateProof says that the instance change.ReplacedId outlived the start of change.ReplacingId.
 type duplicateProof struct {
@@ -53,24 +59,99 @@ type instanceCheck struct {
 	done   <-chan struct{}
 }
 
+// consultation is a wait for the verdict of an open link on change. proof is set before done is closed.
+type consultation struct {
+	change *pb.LinkInstanceChange
+	proof  []byte
+	done   chan struct{}
+}
+
 func encodeDuplicateStatement(change *pb.LinkInstanceChange) []byte {
 	statement := binary.BigEndian.AppendUint64([]byte("rollcall.v1 duplicate instance"), change.GetReplacedId())
 	return binary.BigEndian.AppendUint64(statement, change.GetReplacingId())
 }
 
-// checkInstanceChange starts the probe if c comes from another instance than the open link of p. It returns a
+// describeInstanceChange returns what c would replace. open is nil unless that is the open link of another instance, and
+// isReceiving is set if that link shows no sign of a failure. The caller holds n.mutex.
+func (n *Network) describeInstanceChange(p *peer, c *connection) (change *pb.LinkInstanceChange, open *session, isReceiving bool) {
+	hello, maxSilence := c.peerHello, suspectSilence
+	change = &pb.LinkInstanceChange{ReplacedId: p.instanceID, ReplacingId: hello.InstanceId, ReplacingLogEpoch: hello.LogEpoch}
+	if change.ReplacedId == change.ReplacingId && hello.HasOtherNodes {
+		change.ReplacedId, change.ReplacingId, maxSilence = p.incarnation, hello.Incarnation, minFailoverSilence
+	}
+	if open = p.getOpenSession(); open == nil || change.ReplacedId == change.ReplacingId || change.ReplacedId == 0 || change.ReplacingId == 0 {
+		return change, nil, false
+	}
+	return change, open, open.getState(n.options.Clock.Now()).silence < maxSilence
+}
+
+// consultOpenLink is step 1. It returns an error if c must not replace the open link of its peer.
+func (n *Network) consultOpenLink(c *connection) error {
+	n.mutex.Lock()
+	p, ctx := n.ensurePeer(c.peerHello.ServerName), n.ctx
+	change, open, isReceiving := n.describeInstanceChange(p, c)
+	if !isReceiving || ctx == nil || change.ReplacingLogEpoch == 0 {
+		n.mutex.Unlock()
+		return nil
+	}
+	pending := &consultation{change: change, done: make(chan struct{})}
+	p.consultations = append(p.consultations, pending)
+	n.mutex.Unlock()
+
+	// A link of release 0.3 gives no verdict.
+	if state := open.getState(n.options.Clock.Now()); state.newest.peerHello.LogEpoch != 0 {
+		open.sendControl(&pb.LinkControl{PendingInstanceChange: change})
+		timeout := time.NewTimer(min(2*state.roundTrip+verdictAllowance, maxHoldDuration))
+		defer timeout.Stop()
+		select {
+		case <-pending.done:
+		case <-open.closed:
+		case <-timeout.C:
+		}
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	p.consultations = slices.DeleteFunc(p.consultations, func(other *consultation) bool { return other == pending })
+	if len(pending.proof) != ed25519.SignatureSize || n.ctx == nil {
+		return nil
+	}
+	n.options.Logger.Error("two copies of a peer are running; telling the one with the older log to stop", "peer", p.name)
+	p.duplicate = duplicateProof{change: change, signature: pending.proof, directoryVersion: n.options.Directory.Get().GetVersion()}
+	n.goroutines.Go(func() { n.forgetInstanceChange(ctx, p, change) })
+	return errOlderCopy // The instance dials again, and gets the proof.
+}
+
+// judgeInstanceChange answers a peer's consultOpenLink.
+func (n *Network) judgeInstanceChange(change *pb.LinkInstanceChange) *pb.LinkInstanceVerdict {
+	verdict, confirm := &pb.LinkInstanceVerdict{ReplacingId: change.ReplacingId}, n.options.ConfirmLeadership
+	if n.options.GetLogEpoch() > change.ReplacingLogEpoch && (confirm == nil || confirm() == nil) {
+		verdict.DuplicateProof = n.signDuplicateProof(change)
+	}
+	return verdict
+}
+
+func (n *Network) recordInstanceVerdict(p *peer, verdict *pb.LinkInstanceVerdict) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	p.consultations = slices.DeleteFunc(p.consultations, func(pending *consultation) bool {
+		isAnswered := pending.change.ReplacingId == verdict.ReplacingId
+		if isAnswered {
+			pending.proof = verdict.DuplicateProof
+			close(pending.done)
+		}
+		return isAnswered
+	})
+}
+
+// checkInstanceChange is step 2. It starts the probe if c comes from another instance than the open link of p, and returns a
 // channel for which the messages of c must wait, or nil. The caller holds n.mutex.
 func (n *Network) checkInstanceChange(p *peer, c *connection) <-chan struct{} {
-	change := &pb.LinkInstanceChange{ReplacedId: p.instanceID, ReplacingId: c.peerHello.InstanceId}
-	p.instanceID = change.ReplacingId
-	maxSilence := suspectSilence
-	if change.ReplacedId == change.ReplacingId && c.peerHello.HasOtherNodes {
-		change, maxSilence = &pb.LinkInstanceChange{ReplacedId: p.incarnation, ReplacingId: c.peerHello.Incarnation}, minFailoverSilence
-	}
-	if open := p.getOpenSession(); open != nil && change.ReplacedId != change.ReplacingId && change.ReplacedId != 0 && change.ReplacingId != 0 {
+	change, open, isReceiving := n.describeInstanceChange(p, c)
+	p.instanceID = c.peerHello.InstanceId
+	if open != nil {
 		ctx := n.ctx
 		holding, endHold := context.WithTimeout(ctx, maxHoldDuration)
-		if open.getState(n.options.Clock.Now()).silence < maxSilence {
+		if isReceiving {
 			p.instanceChecks = append(p.instanceChecks, instanceCheck{change, holding.Done()})
 		}
 		n.goroutines.Go(func() {
@@ -115,19 +196,22 @@ func (n *Network) requestDuplicateProof(ctx context.Context, p *peer, change *pb
 
 func (n *Network) isOwnID(id uint64) bool { return id == n.options.InstanceID || id == n.incarnation }
 
-// proveDuplicate adds a proof to answer if the authenticated probe on c names this instance as the replaced one.
+// proveDuplicate adds a proof to answer if the authenticated probe on c names this instance as the replaced one, and no newer log.
 func (n *Network) proveDuplicate(c *connection, answer *pb.LinkHello) {
-	change := c.peerHello.InstanceChange
-	if c.peerHello.DuplicateProof != nil || !n.isOwnID(change.GetReplacedId()) || n.isOwnID(change.GetReplacingId()) {
-		return
+	if change := c.peerHello.InstanceChange; c.peerHello.DuplicateProof == nil && change.GetReplacingLogEpoch() <= n.options.GetLogEpoch() {
+		answer.DuplicateProof = n.signDuplicateProof(change)
 	}
+}
+
+// signDuplicateProof returns nil unless change, which may be nil, replaces this instance by another.
+func (n *Network) signDuplicateProof(change *pb.LinkInstanceChange) []byte {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.isDuplicate {
-		return
+	if n.isDuplicate || !n.isOwnID(change.GetReplacedId()) || n.isOwnID(change.GetReplacingId()) {
+		return nil
 	}
 	n.provenDuplicateID, n.provenDuplicateAt = change.ReplacingId, n.options.Clock.Now()
-	answer.DuplicateProof = ed25519.Sign(n.identity.Load().privateKey, encodeDuplicateStatement(change))
+	return ed25519.Sign(n.identity.Load().privateKey, encodeDuplicateStatement(change))
 }
 
 // checkDuplicateProof stops the Network if the hello on c proves that this instance is the duplicate.

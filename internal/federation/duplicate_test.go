@@ -83,3 +83,38 @@ func TestDuplicateProofNeedsTheServersOwnKey(t *testing.T) {
 		f.connectPair()
 	})
 }
+
+func TestCopyWithTheNewerLogGoesOnAtAnyAddress(t *testing.T) {
+	for index := range 2 { // The server with the lower name arbitrates.
+		for _, isNewerFirst := range []bool{true, false} {
+			t.Run(fmt.Sprint("server ", index, ", newer first: ", isNewerFirst), func(t *testing.T) {
+				runFederation(t, 2, func(t *testing.T, f *testFederation) {
+					original, peer := f.servers[index], f.servers[1-index]
+					original.stop()
+					f.servers = []*testServer{peer}
+					start := func(hostName string, logEpoch uint64) *testServer {
+						started := f.startInstance(original.name, hostName, f.directory, 0, func(options *Options) { options.GetLogEpoch = func() uint64 { return logEpoch } })
+						started.isCopy, f.servers = true, append(f.servers, started)
+						started.Require(peer.name)
+						time.Sleep(3 * time.Second)
+						return started
+					}
+					var newer, older *testServer
+					if isNewerFirst {
+						newer, older = start("standby", 2), start(original.name, 1)
+					} else {
+						older, newer = start(original.name, 1), start("standby", 2)
+					}
+					time.Sleep(time.Minute)
+					if !older.hasStoppedAsDuplicate.Load() || newer.hasStoppedAsDuplicate.Load() || !hasPath(newer, peer, direct) {
+						t.Errorf("the older copy has stopped: %t, the newer one: %t; the link has the status %v",
+							older.hasStoppedAsDuplicate.Load(), newer.hasStoppedAsDuplicate.Load(), peer.getPeerStatus(newer))
+					}
+					if upCount := peer.getUpCount(newer); isNewerFirst && upCount != 1 {
+						t.Errorf("the link came up %d times, expected the older copy never to replace it", upCount)
+					}
+				})
+			})
+		}
+	}
+}

@@ -82,6 +82,7 @@ func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *dir
 	hello.ServerName, hello.Incarnation, hello.DirectoryVersion = n.options.ServerName, n.incarnation, current.GetVersion()
 	hello.Version, hello.InstanceId, hello.HasOtherNodes = n.options.Version, n.options.InstanceID, n.options.ConfirmLeadership != nil
 	hello.RoomVersion = event.LatestRoomVersion
+	hello.LogEpoch = n.options.GetLogEpoch()
 	n.mutex.Lock()
 	if p := n.peers[hello.PeerName]; p != nil {
 		hello.LinkNumber, hello.IsLinkOpen = p.lastLinkNumber, p.getOpenSession() != nil

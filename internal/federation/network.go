@@ -32,6 +32,8 @@ type Options struct {
 	Version string
 	// InstanceID must be equal for the processes that ensure by other means that only one of them serves. Zero draws a random one.
 	InstanceID uint64
+	// GetLogEpoch, if set, returns a positive number that each restore of the log raises. It must not block.
+	GetLogEpoch func() uint64
 	// GetSigningKeys returns the keys of this server. It is called again whenever the directory names
 	// a current key that is not loaded, so it should reread the key file.
 	GetSigningKeys func() []ed25519.PrivateKey
@@ -91,6 +93,9 @@ func New(options Options) *Network {
 	}
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{}).DialContext
+	}
+	if options.GetLogEpoch == nil {
+		options.GetLogEpoch = func() uint64 { return 0 }
 	}
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)

@@ -39,6 +39,8 @@ type peer struct {
 	duplicate  duplicateProof
 	// instanceChecks are the recent probes about a change of instance.
 	instanceChecks []instanceCheck
+	// consultations are the connections that wait for the verdict of the open link on their instance.
+	consultations []*consultation
 	// version is the release in the latest authenticated hello.
 	version string
 	// checkedDirectory is the directory under which session was last authenticated.

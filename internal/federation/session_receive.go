@@ -157,6 +157,12 @@ func (s *session) readControl(c *connection, size int64) error {
 		s.mutex.Unlock()
 		return s.network.installDirectory(offered.Content)
 	}
+	if change := control.PendingInstanceChange; change != nil {
+		s.sendControl(&pb.LinkControl{InstanceVerdict: s.network.judgeInstanceChange(change)})
+	}
+	if verdict := control.InstanceVerdict; verdict != nil {
+		s.network.recordInstanceVerdict(s.peer, verdict)
+	}
 	return s.network.handleRelayControl(s.peer, control)
 }
 

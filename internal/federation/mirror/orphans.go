@@ -186,8 +186,14 @@ func (m *Mirror) ListQuarantinedPayloads() (payloads [][]byte, _ error) {
 		payloads, hasRecords = append(payloads, missing...), true
 	}
 	if hasRecords && len(payloads) == 0 {
-		_, err := m.ResolveQuarantine(false)
-		return nil, err
+		// The log has the same records, so only a purge that has already run may have missed a stay in them.
+		batch := m.options.Store.NewBatch()
+		batch.DeleteSet(store.QuarantinedRecords)
+		purgeRequest, err := m.options.Store.FindLatestPurgeRequest()
+		if purgeRequest != nil {
+			batch.RequestPurge()
+		}
+		return nil, cmp.Or(err, m.options.Store.Apply(batch))
 	}
 	return payloads, nil
 }

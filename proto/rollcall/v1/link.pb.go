@@ -108,8 +108,8 @@ type LinkHello struct {
 	DuplicateProof []byte `protobuf:"bytes,16,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
 	// The writer is the leader of several nodes, so another may take over within seconds when it falls silent.
 	HasOtherNodes bool `protobuf:"varint,17,opt,name=has_other_nodes,json=hasOtherNodes,proto3" json:"has_other_nodes,omitempty"`
-	// The depth of the writer's mirrored log, which is greater for the newer of two copies of a server. Release 0.3 sends zero.
-	LogDepth uint64 `protobuf:"varint,18,opt,name=log_depth,json=logDepth,proto3" json:"log_depth,omitempty"`
+	// Grows with each restore of the writer's log, so it is greater for the newer of two copies of a server. Only release 0.3 sends zero.
+	LogEpoch uint64 `protobuf:"varint,18,opt,name=log_epoch,json=logEpoch,proto3" json:"log_epoch,omitempty"`
 	// The writer's wall clock. It only confirms the reader's own, before stays expire.
 	WallTimeMs int64 `protobuf:"varint,20,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	// The latest room version that the writer's release supports. Zero means 2.
@@ -269,9 +269,9 @@ func (x *LinkHello) GetHasOtherNodes() bool {
 	return false
 }
 
-func (x *LinkHello) GetLogDepth() uint64 {
+func (x *LinkHello) GetLogEpoch() uint64 {
 	if x != nil {
-		return x.LogDepth
+		return x.LogEpoch
 	}
 	return 0
 }
@@ -302,8 +302,8 @@ type LinkInstanceChange struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedId  uint64                 `protobuf:"fixed64,1,opt,name=replaced_id,json=replacedId,proto3" json:"replaced_id,omitempty"`
 	ReplacingId uint64                 `protobuf:"fixed64,2,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
-	// The LinkHello.log_depth of `replacing_id`.
-	ReplacingLogDepth uint64 `protobuf:"varint,3,opt,name=replacing_log_depth,json=replacingLogDepth,proto3" json:"replacing_log_depth,omitempty"`
+	// The LinkHello.log_epoch of `replacing_id`.
+	ReplacingLogEpoch uint64 `protobuf:"varint,3,opt,name=replacing_log_epoch,json=replacingLogEpoch,proto3" json:"replacing_log_epoch,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -352,9 +352,9 @@ func (x *LinkInstanceChange) GetReplacingId() uint64 {
 	return 0
 }
 
-func (x *LinkInstanceChange) GetReplacingLogDepth() uint64 {
+func (x *LinkInstanceChange) GetReplacingLogEpoch() uint64 {
 	if x != nil {
-		return x.ReplacingLogDepth
+		return x.ReplacingLogEpoch
 	}
 	return 0
 }
@@ -596,7 +596,7 @@ func (x *LinkControl) GetInstanceVerdict() *LinkInstanceVerdict {
 type LinkInstanceVerdict struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ReplacingId uint64                 `protobuf:"fixed64,1,opt,name=replacing_id,json=replacingId,proto3" json:"replacing_id,omitempty"`
-	// As in LinkHello. It is empty unless the writer has the deeper log.
+	// As in LinkHello. It is empty unless the writer has the greater log_epoch.
 	DuplicateProof []byte `protobuf:"bytes,2,opt,name=duplicate_proof,json=duplicateProof,proto3" json:"duplicate_proof,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -728,7 +728,7 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\x0finstance_change\x18\x0f \x01(\v2\x1f.rollcall.v1.LinkInstanceChangeR\x0einstanceChange\x12'\n" +
 	"\x0fduplicate_proof\x18\x10 \x01(\fR\x0eduplicateProof\x12&\n" +
 	"\x0fhas_other_nodes\x18\x11 \x01(\bR\rhasOtherNodes\x12\x1b\n" +
-	"\tlog_depth\x18\x12 \x01(\x04R\blogDepth\x12 \n" +
+	"\tlog_epoch\x18\x12 \x01(\x04R\blogEpoch\x12 \n" +
 	"\fwall_time_ms\x18\x14 \x01(\x03R\n" +
 	"wallTimeMs\x12!\n" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x12&\n" +
@@ -737,7 +737,7 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
 	"\freplacing_id\x18\x02 \x01(\x06R\vreplacingId\x12.\n" +
-	"\x13replacing_log_depth\x18\x03 \x01(\x04R\x11replacingLogDepth\"\x8e\x01\n" +
+	"\x13replacing_log_epoch\x18\x03 \x01(\x04R\x11replacingLogEpoch\"\x8e\x01\n" +
 	"\vLinkVerdict\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12!\n" +
 	"\fis_duplicate\x18\x02 \x01(\bR\visDuplicate\x12\x1f\n" +
