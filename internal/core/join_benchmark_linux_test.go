@@ -17,6 +17,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -24,25 +25,38 @@ import (
 // BenchmarkFirstJoins drives a real engine and store, without edge, peers or mirrors. Each join also joins its room. loop-ns/op is
 // the CPU time of the event loop, which bounds a server's join rate. Run it with -benchtime 28000x.
 func BenchmarkFirstJoins(b *testing.B) {
-	const callSize, batchSize = 7, 50
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	e := startStandaloneEngine(b)
+	loopTime, wallTime := runFirstJoins(b, startStandaloneEngine(b), b.N)
+	b.ReportMetric(float64(loopTime)/float64(b.N), "loop-ns/op")
+	b.ReportMetric(float64(wallTime)/float64(b.N), "ns/op")
+}
+
+func TestJoinStormReadsNoFactsOnTheEventLoop(t *testing.T) {
+	e := startStandaloneEngine(t)
+	runFirstJoins(t, e, 200)
+	if missCount := e.options.Store.GetRowCache().GetMissCount(); missCount > 0 {
+		t.Errorf("the event loop has read %d rows, expected none", missCount)
+	}
+}
+
+func runFirstJoins(t testing.TB, e *Engine, joinCount int) (loopTime, wallTime time.Duration) {
+	const callSize, batchSize = 7, 50
 	var receiptCount atomic.Int64
 	link := e.AttachEdge(nil, func(batch *pb.CoreBatch) {
 		for _, output := range batch.Outputs {
 			if reply := output.GetMessage().GetReply(); reply.GetReceipt() != nil {
 				receiptCount.Add(1)
 			} else if reply != nil || output.GetMessage().GetMembershipEnded() != nil {
-				b.Errorf("a join got %v, expected a receipt", output)
+				t.Errorf("a join got %v, expected a receipt", output)
 			}
 		}
 	})
-	roomIDs := make([]string, b.N/callSize+1)
+	roomIDs := make([]string, joinCount/callSize+1)
 	var creators errgroup.Group
 	creators.SetLimit(64)
 	for index := range roomIDs {
 		creators.Go(func() (err error) {
-			roomIDs[index], _, err = e.CreateRoom(b.Context(), fmt.Sprintf("@owner%d:a", index), "", pb.JoinRule_JOIN_RULE_PUBLIC)
+			roomIDs[index], _, err = e.CreateRoom(t.Context(), fmt.Sprintf("@owner%d:a", index), "", pb.JoinRule_JOIN_RULE_PUBLIC)
 			return err
 		})
 	}
@@ -52,12 +66,11 @@ func BenchmarkFirstJoins(b *testing.B) {
 		must(0, e.stage(func() error { runtime.LockOSThread(); return unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) }))
 		return time.Duration(used.Nano())
 	}
-	initialLoopTime := readLoopTime()
-	b.ResetTimer()
-	for start := 0; start < b.N; start += batchSize {
+	initialLoopTime, startedAt := readLoopTime(), time.Now()
+	for start := 0; start < joinCount; start += batchSize {
 		nowUs := int64(e.options.Clock.Now())
 		batch := &pb.EdgeBatch{CreatedAtUs: nowUs}
-		for index := start; index < min(start+batchSize, b.N); index++ {
+		for index := start; index < min(start+batchSize, joinCount); index++ {
 			join := &pb.Join{
 				RoomId: roomIDs[index*7919%len(roomIDs)], PublicKey: make([]byte, 32), IdentityKey: make([]byte, 32), IdentitySignature: make([]byte, 64),
 				IsSender: true, AgeMs: 1, DecidedAtUs: time.Now().UnixMicro(),
@@ -71,29 +84,29 @@ func BenchmarkFirstJoins(b *testing.B) {
 		}
 		must(0, link.ApplyBatch(batch, func(at clock.Time) clock.Time { return at }))
 	}
-	for receiptCount.Load() < int64(b.N) && !b.Failed() {
+	for receiptCount.Load() < int64(joinCount) && !t.Failed() {
 		time.Sleep(time.Millisecond)
 	}
-	b.StopTimer()
-	b.ReportMetric(float64(readLoopTime()-initialLoopTime)/float64(b.N), "loop-ns/op")
+	return readLoopTime() - initialLoopTime, time.Since(startedAt)
 }
 
 // startStandaloneEngine returns a ready engine with a store on the disk.
-func startStandaloneEngine(b *testing.B) *Engine {
-	opened := must(store.Open(store.Options{Directory: b.TempDir()}))
+func startStandaloneEngine(t testing.TB) *Engine {
+	opened := must(store.Open(store.Options{Directory: t.TempDir()}))
 	key, runtimeClock := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), clock.NewRuntime()
 	servers := must(directory.Create(key, directory.Server{Name: "a", Address: "a:1", CurrentKey: key.Public().(ed25519.PublicKey)}))
 	e := must(New(Options{
 		ServerName: "a", Incarnation: NewIncarnation(), StartedAt: runtimeClock.Now(), Directory: directory.NewHolder(servers, nil), Store: opened, Mirror: absentMirror{},
 		Limits: Limits{MaxCallSize: 1000, MaxDeviceCount: 1 << 20, MaxDevicesPerUser: 8, MaxRoomsPerUser: 8},
 		Clock:  runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
+		ElapsedClock:  elapsed.NewSource(elapsed.NewUnknownBoot()).StartClock(elapsed.Checkpoint{}, runtimeClock.Now()),
 		GetSigningKey: func() ed25519.PrivateKey { return key },
 		RequireLink:   func(string) func() { return func() {} },
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	stopped := make(chan error)
 	go func() { stopped <- e.Run(ctx) }()
-	b.Cleanup(func() {
+	t.Cleanup(func() {
 		cancel()
 		must(0, <-stopped)
 		must(0, opened.Close())
