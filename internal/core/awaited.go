@@ -70,11 +70,17 @@ func (e *Engine) advanceRevocations(r *room) (isWaiting bool) {
 	previousCount := len(r.awaitingRevocation)
 	r.awaitingRevocation = slices.DeleteFunc(r.awaitingRevocation, func(origin string) bool { return !e.options.Directory.IsActive(origin) })
 	if len(r.awaitingRevocation) < previousCount {
+		e.fetchMissingParents(r)
+	}
+	return e.advanceSuspects(r) || len(r.awaitingRevocation) > 0
+}
+
+func (e *Engine) fetchMissingParents(r *room) {
+	if r.control.HasMissingParents() {
 		for _, remote := range r.ListRemoteOrigins() {
 			e.replication.ScheduleParentFetch(remote)
 		}
 	}
-	return e.advanceSuspects(r) || len(r.awaitingRevocation) > 0
 }
 
 // checkSplit refuses a new member while the hard limit keeps another server's events, and so possibly a lock, out of the graph.

@@ -67,6 +67,7 @@ func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph)
 	}
 	e.loadFetchMarkers(r)
 	e.applyGraphUpdate(r)
+	e.fetchMissingParents(r)
 	return r
 }
 
