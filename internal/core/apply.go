@@ -226,13 +226,12 @@ func (e *Engine) applyContent(r *room, writer *replication.Origin, applied *even
 
 func (e *Engine) addControlEvent(r *room, added *event.Event, source eventSource) {
 	graphSource := graph.FromPeer
-	switch {
-	case source == fromLocal:
+	switch source {
+	case fromLocal:
 		graphSource = graph.FromLocal
-	case source == fromMirror && e.recovery.HasReplayed():
+	case fromMirror:
 		graphSource = graph.FromMirror
-	case source == fromMirror:
-		graphSource = graph.FromStartupMirror
+	case fromPeer, fromCheckpoint:
 	}
 	r.control.Add(added, graphSource)
 	e.applyGraphUpdate(r)

@@ -84,9 +84,8 @@ const (
 	FromPeer Source = iota
 	// FromLocal is an event that has passed Prepare in the same turn.
 	FromLocal
-	// FromMirror is an event that a lost disk had. FromStartupMirror is one that arrives before anything is served.
+	// FromMirror is an event that a lost disk had. It arrives before anything is served.
 	FromMirror
-	FromStartupMirror
 )
 
 func (p *Pool) newGraph(roomID string) *Graph {
@@ -197,7 +196,7 @@ func (g *Graph) Add(added *event.Event, source Source) {
 	if current.isKnown(added.ID) {
 		return
 	}
-	if source == FromStartupMirror && g.pool.tuning.MaxInlineTime > 0 {
+	if source == FromMirror && g.pool.tuning.MaxInlineTime > 0 {
 		hasTime = current.isWithinReplayBudget
 	}
 	g.added = added
@@ -229,7 +228,7 @@ func (g *Graph) Add(added *event.Event, source Source) {
 		current.cacheEvent(index, added)
 	}
 	g.exclusions.observeEvent(added)
-	if source >= FromMirror && g.HasWork() {
+	if source == FromMirror && g.HasWork() {
 		g.observeReplay()
 	}
 }

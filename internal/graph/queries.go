@@ -33,33 +33,6 @@ func (g *Graph) HasWaitingExclusion(userID string) bool {
 	return g.exclusions.getReason(userID, event.MembershipID{}) == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM || g.current.HasRetainedExclusion(userID)
 }
 
-// MayHaveOtherExclusion reports whether an unattached exclusion that is not in ignoredIDs applies, and may concern userID.
-func (g *Graph) MayHaveOtherExclusion(userID string, ignoredIDs map[event.ID]bool) bool {
-	g.acquire()
-	if g.exclusions.applied == nil {
-		return false
-	}
-	for id := range g.exclusions.applied.proofCounts {
-		if ignoredIDs[id] {
-			continue
-		}
-		for _, set := range g.exclusions.sets {
-			g.pages.Trim()
-			if index := set.findNode(id, true); index != 0 && mayExcludeUser(set.readEvent(index).Body, userID) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func mayExcludeUser(exclusion *pb.Event, userID string) bool {
-	if removal := exclusion.GetCallRemoval(); removal != nil {
-		return removal.UserId == "" || removal.UserId == userID
-	}
-	return exclusion.GetMember().GetUserId() == userID
-}
-
 // HasCapacityFor reports whether a peer's event is within Tuning.MaxPendingSize, would not wait, or is awaited.
 func (g *Graph) HasCapacityFor(candidate *event.Event) bool {
 	g.acquire()
