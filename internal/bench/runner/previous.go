@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"reflect"
 	"slices"
 
@@ -40,8 +42,8 @@ func (r *run) validatePrevious() error {
 	return nil
 }
 
-// applyPreviousRelease replaces the executable of a previous server. It removes the settings that have their
-// default value from its configuration file, because an earlier release refuses one that it does not know.
+// applyPreviousRelease replaces the executable and the empty database of a previous server. It removes the settings that have
+// their default value from its configuration file, because an earlier release refuses one that it does not know.
 func (r *run) applyPreviousRelease(server *localServer) error {
 	if !slices.Contains(r.Previous.Servers, server.Index) {
 		return nil
@@ -60,7 +62,17 @@ func (r *run) applyPreviousRelease(server *localServer) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Replace(server.ConfigFile, content, 0o644)
+	if err := atomicfile.Replace(server.ConfigFile, content, 0o644); err != nil || r.isResumed {
+		return err
+	}
+	if err := os.RemoveAll(server.Config.DataDirectory); err != nil {
+		return err
+	}
+	command := exec.CommandContext(r.ctx, server.Command[0], "init", server.Config.ServerName, "--database-only", "--output-directory", filepath.Dir(server.ConfigFile))
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("create the database of %s with %s: %w: %s", server.Config.ServerName, server.Command[0], err, output)
+	}
+	return nil
 }
 
 func removeDefaults(settings, defaults map[string]any) {
