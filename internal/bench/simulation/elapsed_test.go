@@ -1,0 +1,60 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// readElapsedTime commits a write, and returns the reading in the checkpoint of node.
+func (f *fixture) readElapsedTime(node func() *Server) elapsed.Time {
+	f.createRoom()
+	time.Sleep(time.Second)
+	opened, err := store.Open(store.Options{Directory: node().identity.Config.DataDirectory, FS: cloneWritten(node().files)})
+	f.requireNoError(err)
+	defer opened.Close()
+	checkpoint, err := opened.ReadElapsedCheckpoint()
+	f.requireNoError(err)
+	return elapsed.NewSource(elapsed.Boot{}).StartClock(checkpoint, clock.Epoch).GetTimeAt(clock.Epoch)
+}
+
+// requireUncountedTime runs fault, and compares the elapsed clock with the real time.
+func (f *fixture) requireUncountedTime(expected time.Duration, node func() *Server, fault func()) {
+	f.Helper()
+	before, startedAt := f.readElapsedTime(node), time.Now()
+	fault()
+	counted := f.readElapsedTime(node).Sub(before)
+	if uncounted := time.Since(startedAt) - counted; (uncounted - expected).Abs() > 1500*time.Millisecond {
+		f.Errorf("the elapsed clock has missed %v, expected about %v", uncounted, expected)
+	}
+}
+
+func TestElapsedClockMissesOnlyTheDowntimeOfAReboot(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		server := f.Servers[serverA]
+		for expected, stop := range map[time.Duration]func(){0: server.Crash, time.Minute: server.CutPower} {
+			f.requireUncountedTime(expected, func() *Server { return server }, func() {
+				stop()
+				time.Sleep(time.Minute)
+				f.requireNoError(server.Start())
+				f.requireNoError(server.WaitUntilReady(time.Minute))
+			})
+		}
+	})
+}
+
+func TestElapsedClockCountsTheTimeBeforeAFailover(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.requireUncountedTime(0, f.findLeaderNode, func() {
+			time.Sleep(30 * time.Second)
+			leader := f.findLeaderNode()
+			leader.CutPower()
+			time.Sleep(5 * time.Second)
+			f.requireNoError(leader.Start())
+			time.Sleep(10 * time.Second)
+		})
+	})
+}
