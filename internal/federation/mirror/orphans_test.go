@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,4 +46,43 @@ func TestOrphanedRunsAreListedInReplayOrder(t *testing.T) {
 	if expected := []string{"3/0", "3/2", "2/0", "2/2", "1/0", "1/2", "0/0", "0/2"}; !slices.Equal(actual, expected) {
 		t.Errorf("the runs are %v, expected %v", actual, expected)
 	}
+}
+
+// b's node had acknowledged a's records, and its leader was elected without them. a then loses its disk.
+func TestReturnedNodeRestoresTheCopyOfAPeer(t *testing.T) {
+	runFederation(t, 2, func(f *testFederation) {
+		f.commitMirrored("a", "first")
+		time.Sleep(time.Second)
+		leaderDisk := f.copyDisk("b")
+		f.commitMirrored("a", "same segment")
+		f.restart("a")
+		f.commitMirrored("a", "later segment")
+		f.wipe("a")
+		nodeDisk := f.copyDisk("b")
+		f.replaceDisk("b", leaderDisk)
+		f.start("b")
+
+		b := f.servers["b"]
+		returned, err := store.Open(store.Options{Directory: "/store", FS: nodeDisk})
+		requireNoError(f.t, err)
+		defer returned.Close()
+		export, err := b.store.StartExport()
+		requireNoError(f.t, err)
+		var transfer bytes.Buffer
+		requireNoError(f.t, export.WriteRows(&transfer))
+		export.Close()
+		staged, err := returned.StageImport(bufio.NewReader(&transfer))
+		requireNoError(f.t, err)
+		defer staged.Discard()
+		requireNoError(f.t, staged.SaveOrphanedRecords(true))
+		for _, expected := range []bool{true, false} { // The second transfer follows a lost acknowledgement.
+			if hasStaged, err := b.StageOrphans(ListOrphans(returned, "b", b.secret)); hasStaged != expected || err != nil {
+				f.t.Fatalf("StageOrphans returned %t and %v, expected %t", hasStaged, err, expected)
+			}
+			f.crash("b")
+			f.start("b")
+		}
+		f.restart("a")
+		f.requireReplayed("a", "first", "same segment", "later segment")
+	})
 }

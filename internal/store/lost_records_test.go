@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 
@@ -38,6 +39,25 @@ func TestDeletionOfOrphanedRecordsRepeatsAPurge(t *testing.T) {
 		purgeErr := s.purge(t.Context(), clock.NewRuntime(), request)
 		if request, err := s.FindPurgeRequest(); errors.Join(purgeErr, err) != nil || request != nil {
 			t.Fatalf("round %d: the purge has left the request %q: %v, %v", round, request, purgeErr, err)
+		}
+	}
+}
+
+func TestInterruptedReplayOfRelease03IsCompletedOnlyIfCommitted(t *testing.T) {
+	for _, isCommitted := range []bool{true, false} {
+		s := openTestStore(t, vfs.NewMem())
+		batch := s.NewBatch()
+		batch.putRow([]byte("b/decision/\x00\x00\x00\x00\x00\x00\x00\x00"), []byte("unban,"))
+		batch.putRow([]byte("b/decision/\x00\x00\x00\x00\x00\x00\x00\x01"), []byte("ban"))
+		expected := ""
+		if isCommitted {
+			batch.putRow([]byte("b/decision/committed"), nil)
+			expected = "unban,ban"
+		}
+		var replayed []byte
+		replay := func(payloads ...[]byte) error { replayed = append(replayed, bytes.Join(payloads, nil)...); return nil }
+		if err := errors.Join(s.Apply(batch), s.CompleteInterruptedReplay(replay), s.CompleteInterruptedReplay(replay)); err != nil || string(replayed) != expected {
+			t.Errorf("two starts replayed %q with the error %v, expected %q", replayed, err, expected)
 		}
 	}
 }
