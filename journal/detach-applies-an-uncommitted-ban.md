@@ -1,6 +1,6 @@
 # `node detach` applies a ban that was never committed
 
-**Open.**
+Fixed by [the quarantine](quarantine.md).
 
 **Found by** a model acting as tester, on real nodes.
 

@@ -31,3 +31,18 @@ The stop lasts until a restart. A copy that retried would take over whenever the
 - The real server loses each link once or twice before the copy stops. In the end-to-end test no frame is withheld and nobody leaves a roster.
 - A takeover of an open link costs each peer one more handshake, off the critical path.
 - A copy from an earlier release ignores the proof, and a server without peers is never compared with anything.
+
+## A standby beside the returning site
+
+A standby was restored from the mirrors while its site was down. The site returned, answered at the directory's first address, and stopped the live standby.
+
+The copy whose log was restored later now goes on. The objection to the longest log was that the old copy catches up in one round trip. So a peer asks the instance on the open
+link before it admits another, and the old copy gets no link to catch up through.
+
+| Compared | Result |
+| --- | --- |
+| The depth of the log | My first version. A clone of a running machine begins a deeper segment than the original's, and would have stopped it. |
+| The depth in each hello | A standby's links come up before its restore, when its log is empty. So the open link's instance compares for itself. |
+| The number of restores, by the gaps in depth | Chosen. Equal copies still go by the address. |
+
+A restart within 1.75 s of a power loss waits 250 ms and two round trips for the dead link's answer. A copy that was restored with `accept-loss` in a rehearsal counts as the newer, so it must never reach a peer.

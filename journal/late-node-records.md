@@ -1,5 +1,7 @@
 # A node that returned late discarded an acknowledged write
 
+Partly superseded by [one replay](one-replay.md) and [the quarantine](quarantine.md).
+
 **Found by** a model tester, from a limit that the journal already described.
 
 **How it showed.** Two of three nodes committed a ban while no mirror was reachable. One of them was rolled back, and elected a leader with the

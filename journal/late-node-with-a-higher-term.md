@@ -1,5 +1,7 @@
 # A late node with a higher term stopped the server for good
 
+Its rules for release 0.2 are superseded by [the upgrade to store format 6](node-upgrade.md).
+
 **Found by** a model tester, on three real nodes. While one node was down, a second was restarted a few times. Then the third crashed, the second was rolled back, and
 the first returned. Those two served. When the third returned, both left the group, and no restart brought a leader back.
 
@@ -18,6 +20,6 @@ They keep their records and replay them, but it counted as intact and skipped th
 **Cost.** One failover when such a node returns. A report grows by about 15 bytes for each election in the retained log. Nodes of version 0.2 neither send nor check the terms. A second tester showed that one of them still elected the late node, with the same outage.
 The late node cannot abstain instead: after an ordinary rollback the majority outranks another branch too, and would then elect nobody.
 So a candidate makes the check for each old voter, from its last entry and applied index, and asks none on an outranked branch for a vote. That alone left the majority without a leader, since the old node deferred to the late node's log. The late node therefore reports an empty log to it.
-If the late node runs version 0.2 too, [the two are a majority without any new code](../test/known-issues/old-node-elects-another-branch). Old nodes were tested only as an overlay of the present source.
+If the late node runs version 0.2 too, the two are a majority without any new code. Old nodes were tested only as an overlay of the present source.
 
 **Test.** `TestNodeAsksNoOldNodeOnAnOutrankedBranchForItsVote`, `TestLateNodeWithAHigherTermCopiesTheStoreOfTheMajority` and `TestLateNodeThatIsAheadOfAllOthersIsNotIntact` in `internal/node`.

@@ -1,5 +1,7 @@
 # A late replay enforced bans and unbans that the same log reversed
 
+Superseded by [one replay](one-replay.md).
+
 **Found by** a model tester, on real processes. A model developer showed the same for the records of a node that returns late, in the simulation.
 
 **How it showed.** A mirror returned after `accept-loss`. Two users whose lost bans had been lifted were removed from their call. A banned user's `JoinRoom` was acknowledged for 0.05 s, with 2 MiB of log between the unban and the second ban.

@@ -1,5 +1,7 @@
 # A late replay enforced access rules that the same log superseded
 
+Superseded by [one replay](one-replay.md).
+
 **Found by** a model tester, on real processes. The case of a user whom the operator had reinstated again is a regression of [an unreleased fix](late-replay-undoes-a-suspension.md).
 
 **How it showed.** A mirror returned after `accept-loss`. Two users whose lost suspensions had been lifted were removed from their call, and a suspended moderator renamed a room (S5, P6a, P6c).

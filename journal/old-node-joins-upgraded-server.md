@@ -1,5 +1,7 @@
 # A node of release 0.2 joined a server with rooms of version 3
 
+Superseded by [the upgrade to store format 6](node-upgrade.md).
+
 **Found by** a model tester, in 3 of 3 runs. The node was added as a voter, and exited when it was elected, because it could not decode the rooms.
 
 **Cause.** Only opening a store checked its format, and the node got its copy from the leader. Peers also kept the server's earlier statement that all its nodes support that version.

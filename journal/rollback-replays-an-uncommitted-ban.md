@@ -1,6 +1,6 @@
 # A node that returns after another's rollback replays a ban that was never committed
 
-**Open.**
+Fixed by [the quarantine](quarantine.md).
 
 **Found by** a model acting as tester, on real nodes.
 

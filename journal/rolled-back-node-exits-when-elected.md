@@ -1,5 +1,7 @@
 # A node that was rolled back to release 0.2 exited when it was elected
 
+Superseded by [the upgrade to store format 6](node-upgrade.md).
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** A server of three nodes stored its first room of version 3 while a follower was down for a rollback. With release 0.2, that node was ready and passed `doctor`. When the leader stopped, the node was elected and exited, so no node served (P8).

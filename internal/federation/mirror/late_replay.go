@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -46,10 +47,10 @@ func (r *recovery) stageRun(run verifiedRun) error {
 	return r.options.Store.Apply(batch)
 }
 
-// countReplayable returns where the staged records of each segment end, for the peers that have served all that they have. It
+// countReplayable returns where the staged records of each segment end, for the peers that have served all that they have, and their names. It
 // returns nothing while another peer is serving more. The caller must hold r.mutex.
-func (r *recovery) countReplayable() recordCounts {
-	counts := recordCounts{}
+func (r *recovery) countReplayable() (counts recordCounts, sources []string) {
+	counts = recordCounts{}
 	for name, s := range r.sessions {
 		timeout := fetchTimeout
 		if s.source.hasServedRecords {
@@ -59,18 +60,21 @@ func (r *recovery) countReplayable() recordCounts {
 			return !r.log.hasSegment(listed) && r.countFetched(listed.header) < listed.recordCount
 		})
 		if hasMore && r.isServing(name, timeout) && r.options.Clock.Now().Sub(r.progressedAt) < timeout {
-			return nil
+			return nil, nil
 		}
 		if hasMore && (!s.source.isFaulty || !s.source.hasServedRecords) {
 			continue
 		}
 		for _, listed := range s.source.segments {
-			if count := min(r.countFetched(listed.header), listed.recordCount); count > r.log.getEarlier(listed.header).RecordCount {
+			// Superseded records are no reason to end the run, or a peer that has kept them could end every run.
+			if count := min(r.countFetched(listed.header), listed.recordCount); !r.log.hasSegment(listedSegment{listed.header, count}) {
 				counts[listed.header.incarnation] = max(counts[listed.header.incarnation], count)
+				sources = append(sources, name)
 			}
 		}
 	}
-	return counts
+	slices.Sort(sources)
+	return counts, slices.Compact(sources)
 }
 
 // advanceStaging returns ErrLateRecords once staged records are complete, and discards them after stagingTimeout.
@@ -79,7 +83,7 @@ func (r *recovery) advanceStaging() error {
 		return nil
 	}
 	r.mutex.Lock()
-	counts := r.countReplayable()
+	counts, sources := r.countReplayable()
 	r.mutex.Unlock()
 	if len(counts) == 0 && r.options.Clock.Now().Sub(r.progressedAt) < stagingTimeout {
 		return nil
@@ -96,7 +100,7 @@ func (r *recovery) advanceStaging() error {
 		return r.options.Store.Apply(batch)
 	}
 	batch.CompleteSet(store.FetchedRecords)
-	return cmp.Or(r.options.Store.Apply(batch), r.options.Store.Sync(), ErrLateRecords)
+	return cmp.Or(r.options.Store.Apply(batch), r.options.Store.Sync(), fmt.Errorf("%w: from %s", ErrLateRecords, strings.Join(sources, ", ")))
 }
 
 // ReplayStaged replays the complete sets of records that earlier runs have staged, and deletes the incomplete ones. It must

@@ -129,3 +129,26 @@ func TestLateMirrorIsStaleUntilItsRecordsAreReplayedAndFiltered(t *testing.T) {
 		expectStale("before a requested compaction", "b", "c")
 	})
 }
+
+// b has kept a superseded segment, and lists one more record of it than was ever written.
+func TestSupersededRecordsEndNoRun(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.commitMirrored("a", "expired", "kept")
+		time.Sleep(time.Second)
+		f.crash("b")
+		f.compactLog("a")
+		f.interceptMessages(func(from, to string, _ federation.Lane, message *pb.MirrorMessage) bool {
+			if from == "b" && to == "a" {
+				for _, segment := range message.GetInventory().GetSegments() {
+					segment.RecordCount++
+				}
+			}
+			return true
+		})
+		f.start("b")
+		requireNoError(f.t, f.servers["a"].waitForRunError(time.Minute))
+		if hasStaged, err := f.servers["a"].store.HasRecords(store.FetchedRecords); !hasStaged {
+			f.t.Errorf("no record was fetched, and the error is %v", err)
+		}
+	})
+}

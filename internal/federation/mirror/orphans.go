@@ -89,6 +89,7 @@ func (o *orphanReader) openMissing(run *pb.MirrorRun) ([][]byte, error) {
 	header, storedCount := o.findSegment(run)
 	if !bytes.Equal(o.header.incarnation[:], run.Incarnation) {
 		o.header = header
+		o.header.isSnapshot = true // The end of a snapshot is valid only in its own segment, whose header may be gone.
 	}
 	knownCount := min(storedCount-min(storedCount, run.FirstIndex), uint64(len(run.Records)))
 	opened, err := o.openRun(o.header, run.FirstIndex+knownCount, run.Records[knownCount:])
