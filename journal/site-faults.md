@@ -18,6 +18,9 @@ Longer timeouts would slow the detection of dead peers on every path. Instead on
 known host waits 200 ms for it at most. Every protocol authenticates its peer, so an outdated address costs only a dial. Addresses are raced 250 ms apart from a random one.
 Preferring the last winner would save those 250 ms, but would keep choosing an address that accepts and hangs. The server saves the addresses, since a restart would otherwise need DNS.
 
+My first version used old addresses for every dial. But the probe for a duplicate server stops the copy that is not at the name's address, and a slow lookup would have
+made it stop the new one. That probe waits for a fresh answer.
+
 ## Local commands
 
 They used the device listener, so they failed on a private address, with an expired or half-renewed certificate, and when it was full.

@@ -62,28 +62,29 @@ func TestCommandsNeedNoDeviceListener(t *testing.T) {
 
 func TestServerOutlivesTheReaderOfItsLog(t *testing.T) {
 	t.Parallel()
-	server := launchFederation(t, 1).Servers[0]
-	requireSuccess(t, server.Stop())
+	north, _ := startTwoOperators(t, executable)
+	requireSuccess(t, north.process.Stop())
+	server, adminToken := &cluster.Server{URL: north.url}, north.runCommand("token", "--admin")
+	server.HTTPClient = north.process.HTTPClient
 	reader, writer, err := os.Pipe()
 	requireSuccess(t, err)
 	defer writer.Close()
-	process := exec.CommandContext(t.Context(), executable, "serve", "--config", server.ConfigFile)
+	process := exec.CommandContext(t.Context(), executable, "serve", "--config", north.resolvePath("rollcall.toml"))
 	process.Stderr = writer
 	requireSuccess(t, process.Start())
-	operator := newServerShell(t, server)
-	operator.waitForOutput("ready", "status")
+	north.waitForOutput("ready", "status")
 
 	t.Log("The audit lines fill the pipe.")
-	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: server.HTTPClient, Token: server.Secrets.AdminToken}, server.URL)
+	admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: server.HTTPClient, Token: adminToken}, server.URL)
 	for range 2000 {
 		_, err := admin.ListDenials(newStepContext(t), &pb.ListDenialsRequest{})
 		requireSuccess(t, err)
 	}
 	t.Log("The reader exits.")
 	requireSuccess(t, reader.Close())
-	operator.runCommand("user", "suspend", server.FormatUserID("guest"))
+	north.runCommand("user", "suspend", "@guest:north.test")
 	const counter = "\nrollcall_log_dropped_lines_total "
-	if status, text := fetchMetrics(t, server, server.Secrets.AdminToken); status != http.StatusOK || !strings.Contains(text, counter) || strings.Contains(text, counter+"0\n") {
+	if status, text := fetchMetrics(t, server, adminToken); status != http.StatusOK || !strings.Contains(text, counter) || strings.Contains(text, counter+"0\n") {
 		t.Errorf("/metrics has the status %d, and counts no dropped line", status)
 	}
 	requireSuccess(t, process.Process.Signal(syscall.SIGTERM))

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log"
 	"os/signal"
 	"regexp"
 	"runtime"
@@ -112,6 +113,7 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 		signal.Ignore(syscall.SIGPIPE)
 		console.log = logqueue.New(console.Stderr)
 		console.Stderr = console.log
+		log.SetOutput(console.log) // net/http writes there by default.
 		defer console.log.Close()
 	}
 	applyPrecedence(selected, console)

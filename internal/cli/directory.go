@@ -132,7 +132,7 @@ func (c *directoryAddCommand) Run(console *Console) error {
 type directorySetAddressCommand struct {
 	directoryEntryArguments
 	Address        string   `arg:"" help:"The new host:port."`
-	OtherAddresses []string `arg:"" optional:"" help:"Those of the server's other nodes. Every server of the federation must have a version that supports nodes."`
+	OtherAddresses []string `arg:"" optional:"" help:"Those of the server's other nodes."`
 }
 
 func (c *directorySetAddressCommand) Run(console *Console) error {
@@ -190,9 +190,6 @@ func (c *directoryReplaceAuthorityCommand) Run(console *Console) error {
 	}
 	if err := atomicfile.Replace(c.File, replaced.EncodeFile(), 0o644); err != nil {
 		return err
-	}
-	if count := replaced.CountArchivedKeys(); count > 0 {
-		console.printNotice("The file has an archive of %d keys, which release 0.2 and earlier cannot read. Such servers must upgrade first.", count)
 	}
 	console.printNotice("Created %s and signed %s with it. Each operator installs that file, sets directory_authority to this key, and restarts:", c.AuthorityKey, c.File)
 	console.printLine("%s", directory.FormatPublicKey(replaced.GetAuthority()))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -180,8 +181,9 @@ func (n *Network) forgetInstanceChange(ctx context.Context, p *peer, change *pb.
 }
 
 func (n *Network) requestDuplicateProof(ctx context.Context, p *peer, change *pb.LinkInstanceChange) {
-	// The interval is 0, because maxHoldDuration covers only one handshake.
-	answer, err := n.probeAddresses(ctx, &pb.LinkHello{PeerName: p.name, InstanceChange: change}, 0)
+	// The interval is 0, because maxHoldDuration covers only one handshake. The previous address of a moved
+	// server would prove that the new copy must stop.
+	answer, err := n.probeAddresses(tcp.RequireFreshLookup(ctx), &pb.LinkHello{PeerName: p.name, InstanceChange: change}, 0)
 	if err != nil || answer.InstanceChange != nil || len(answer.DuplicateProof) != ed25519.SignatureSize { // A proof with a change is about this server.
 		return
 	}

@@ -6,9 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/platform/localsocket"
 )
+
+// maxLocalConnectionCount keeps the users of this machine from taking the descriptors that are reserved for the store.
+const maxLocalConnectionCount = 64
 
 // serveLocalCommands answers the commands of this machine with handler until ctx ends. They need the same tokens as on
 // the device listener, but no certificate, no slot among its connections and no turn among its handshakes.
@@ -20,11 +24,20 @@ func (g *Gateway) serveLocalCommands(ctx context.Context, handler http.Handler) 
 		}
 		return
 	}
+	var connectionCount atomic.Int64
 	server := &http.Server{
-		Handler:     handler,
-		BaseContext: func(net.Listener) context.Context { return ctx },
-		ReadTimeout: idleTimeout,
-		ErrorLog:    slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug),
+		ConnState: func(socket net.Conn, state http.ConnState) {
+			if state == http.StateClosed || state == http.StateHijacked {
+				connectionCount.Add(-1)
+			} else if state == http.StateNew && connectionCount.Add(1) > maxLocalConnectionCount {
+				socket.Close()
+			}
+		},
+		ReadHeaderTimeout: helloTimeout,
+		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(g.options.Logger.Handler(), slog.LevelDebug),
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	_ = server.Serve(listener) // That listener fails only when it is closed.

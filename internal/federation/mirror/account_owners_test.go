@@ -14,7 +14,7 @@ func TestAccountOwnersSurviveRunsWithoutThemAndCompactions(t *testing.T) {
 			f.waitRecovered("a")
 			a := f.servers["a"]
 			if issuer != "" {
-				a.Mirror.options.GetAccountOwners = func() []*pb.AccountOwner { return []*pb.AccountOwner{{Issuer: issuer}} }
+				a.options.GetAccountOwners = func() []*pb.AccountOwner { return []*pb.AccountOwner{{Issuer: issuer}} }
 			}
 			f.commitMirrored("a", "kept")
 			if issuer != "first" {

@@ -95,3 +95,16 @@ func TestDialUsesTheLastAddressesWhileDNSFails(t *testing.T) {
 	}
 	socket.Close()
 }
+
+func TestFreshLookupWaitsForTheNewAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resolver := &Resolver{Query: func(context.Context, string) ([]string, error) {
+			time.Sleep(5 * time.Second)
+			return []string{"192.0.2.2"}, nil
+		}}
+		resolver.AddHosts(map[string][]string{"a.test": {"192.0.2.1"}})
+		if actual, err := resolver.LookupHost(RequireFreshLookup(t.Context()), "a.test"); !slices.Equal(actual, []string{"192.0.2.2"}) {
+			t.Errorf("addresses = %v, error = %v, expected the new one", actual, err)
+		}
+	})
+}

@@ -38,6 +38,14 @@ var DefaultResolver = &Resolver{Query: func(ctx context.Context, host string) ([
 	return net.DefaultResolver.LookupHost(ctx, host)
 }}
 
+type freshLookupKey struct{}
+
+// RequireFreshLookup returns a context under which a lookup or a dial uses no earlier address. It is for a caller that
+// takes a decision from which machine answers at a name.
+func RequireFreshLookup(ctx context.Context) context.Context {
+	return context.WithValue(ctx, freshLookupKey{}, true)
+}
+
 // LookupHost is DefaultResolver.LookupHost.
 func LookupHost(ctx context.Context, host string) ([]string, error) {
 	return DefaultResolver.LookupHost(ctx, host)
@@ -52,6 +60,9 @@ func (r *Resolver) LookupHost(ctx context.Context, host string) ([]string, error
 	r.mutex.Lock()
 	previous := slices.Clone(r.addresses[host])
 	r.mutex.Unlock()
+	if ctx.Value(freshLookupKey{}) != nil {
+		previous = nil
+	}
 	if len(previous) > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, refreshTimeout)
