@@ -137,13 +137,16 @@ func TestSupersededRecordsEndNoRun(t *testing.T) {
 		time.Sleep(time.Second)
 		f.crash("b")
 		f.compactLog("a")
+		var hasDroppedProbe atomic.Bool
 		f.interceptMessages(func(from, to string, _ federation.Lane, message *pb.MirrorMessage) bool {
 			if from == "b" && to == "a" {
 				for _, segment := range message.GetInventory().GetSegments() {
 					segment.RecordCount++
 				}
 			}
-			return true
+			// The first empty result answers the probe, and would count as a failed fetch.
+			result := message.GetFetchResult()
+			return result == nil || len(result.Runs) > 0 || hasDroppedProbe.Swap(true)
 		})
 		f.start("b")
 		requireNoError(f.t, f.servers["a"].waitForRunError(time.Minute))
