@@ -65,13 +65,14 @@ func (e *Engine) commitMigration(r *room) error {
 			return err
 		}
 		body := r.getState().BuildEnforcement()
-		if r.getState().GetVersion() == event.RoomVersion {
+		switch {
+		case r.getState().GetVersion() == event.RoomVersion:
 			e.options.Logger.Info("upgrading a room to version 3", "room", r.ID, "restores_lost_values", r.getState().HasLostValues())
 			body = r.getState().BuildUpgrade()
-		} else if body != nil {
+		case body != nil:
 			e.options.Logger.Warn("applying a ban, kick or demotion that room version 2 has lost", "room", r.ID, "user", body.Sender)
-		} else {
-			break
+		default:
+			return nil
 		}
 		if _, err := e.signAndApplyEvent(r, body); err != nil && !r.control.IsBusy() {
 			r.hasFailedMigration = true

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -174,4 +176,48 @@ func TestSplitRoomAdmitsNobodyThroughALock(t *testing.T) {
 		expectErrorCode(f.t, b.joinRoom("outsider", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "invite-only")
 		must(0, b.joinRoom("invited", roomID))
 	})
+}
+
+// Server m sends bans with withheld parents in the names of users whose levels change, and releases some of the parents.
+func TestRandomWaitingBansOfFormerModeratorsWithholdKeys(t *testing.T) {
+	for seed := range uint64(10) {
+		runFederation(t, abm, func(f *testFederation) {
+			random, b, m, roomID := rand.New(rand.NewPCG(seed, 0)), f.servers["b"], f.servers["m"], f.shareRoom(abm...)
+			const userCount = 6
+			for index := range userCount {
+				must(0, m.joinRoom(fmt.Sprint("sender", index), roomID))
+				f.servers["a"].join(fmt.Sprint("target", index), roomID)
+			}
+			time.Sleep(time.Second)
+			f.muteServer("m")
+			var wasModerator [userCount]bool
+			var parents [userCount]*event.Event // The parent of each sender's waiting ban.
+			for step := range 40 {
+				index := random.IntN(userCount)
+				senderID := fmt.Sprintf("@sender%d:m", index)
+				switch {
+				case parents[index] == nil && random.IntN(4) == 0: // A promotion would authorise a waiting ban.
+					f.setLevel(roomID, "@owner:a", senderID, 50)
+					f.setLevel(roomID, "@owner:a", senderID, 0)
+					wasModerator[index] = true
+				case parents[index] == nil:
+					parents[index] = m.newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
+					must(0, f.injectEvents("m", "b", roomID, m.newForger(roomID).signEvent(newBan(senderID, fmt.Sprintf("@target%d:a", index)), parents[index].ID)))
+				default:
+					must(0, f.injectEvents("m", "b", roomID, parents[index]))
+					parents[index] = nil
+				}
+				time.Sleep(time.Second)
+				var expected []string
+				for index, parent := range parents {
+					if parent != nil && wasModerator[index] {
+						expected = append(expected, fmt.Sprintf("@target%d:a", index))
+					}
+				}
+				if b.expectSuspects(roomID, expected...); f.t.Failed() {
+					f.t.Fatalf("seed %d, step %d", seed, step)
+				}
+			}
+		})
+	}
 }

@@ -184,7 +184,7 @@ func (s *proofSet) permitsNode(index proofIndex, checked *event.Event, authority
 
 // setAuthorized records the result of a check, and starts or ends an exclusion. It trims the cache.
 func (s *proofSet) setAuthorized(index proofIndex, checked *event.Event, isAuthorized bool) {
-	s.setPlausible(index, checked, !(isAuthorized && s.nodes.At(index).isExclusion) && s.isPlausible(index, checked))
+	s.setPlausible(index, checked, (!isAuthorized || !s.nodes.At(index).isExclusion) && s.isPlausible(index, checked))
 	t, node := s.table, s.nodes.At(index)
 	if isAuthorized && !node.isStored {
 		node.isStored, s.hasStoredLinks = true, true
