@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -28,7 +29,7 @@ func (c *quarantineListCommand) Run(ctx context.Context, console *Console) error
 	for _, write := range quarantine.Writes {
 		console.printLine("%s", write)
 	}
-	if affected := append(quarantine.RoomIds, quarantine.UserIds...); len(affected) > 0 {
+	if affected := slices.Concat(quarantine.RoomIds, quarantine.UserIds); len(affected) > 0 {
 		console.printLine("Joins are refused for %s.", strings.Join(affected, ", "))
 	}
 	return nil

@@ -94,11 +94,11 @@ func (l *raftLog) Entries(firstIndex, endIndex, maxSize uint64) (entries []*raft
 		size += uint64(len(encoded))
 		isFull = size > maxSize && len(entries) > 0
 		entry := &raftpb.Entry{}
-		if isFull || proto.Unmarshal(encoded, entry) != nil || entry.GetIndex() != firstIndex+uint64(len(entries)) {
-			return false, nil
+		isNext := !isFull && proto.Unmarshal(encoded, entry) == nil && entry.GetIndex() == firstIndex+uint64(len(entries))
+		if isNext {
+			entries = append(entries, entry)
 		}
-		entries = append(entries, entry)
-		return true, nil
+		return isNext, nil
 	})
 	if missingIndex := firstIndex + uint64(len(entries)); err == nil && !isFull && missingIndex < endIndex {
 		l.readError = fmt.Errorf("entry %d of the node's Raft log is missing or damaged; start this node with an empty data_directory: %w", missingIndex, raft.ErrUnavailable)

@@ -39,7 +39,10 @@ func (s *server) returnOrphans(ctx context.Context, opened *store.Store) {
 
 func (s *server) submitOrphans(ctx context.Context, opened *store.Store) error {
 	orphans, hasOrphans := mirror.ListOrphans(opened, s.Config.ServerName, s.Secrets.StorageSecret), false
-	for range orphans {
+	for _, err := range orphans {
+		if err != nil {
+			return err
+		}
 		hasOrphans = true
 		break
 	}
