@@ -190,18 +190,18 @@ func TestRandomWaitingBansOfFormerModeratorsWithholdKeys(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 			f.muteServer("m")
-			var wasModerator [userCount]bool
+			var wasModerator, hasSentBan [userCount]bool
 			var parents [userCount]*event.Event // The parent of each sender's waiting ban.
 			for step := range 40 {
 				index := random.IntN(userCount)
 				senderID := fmt.Sprintf("@sender%d:m", index)
 				switch {
-				case parents[index] == nil && random.IntN(4) == 0: // A promotion would authorise a waiting ban.
+				case !hasSentBan[index] && random.IntN(2) == 0: // A promotion would authorise a ban that waits on either server.
 					f.setLevel(roomID, "@owner:a", senderID, 50)
 					f.setLevel(roomID, "@owner:a", senderID, 0)
 					wasModerator[index] = true
 				case parents[index] == nil:
-					parents[index] = m.newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0]
+					parents[index], hasSentBan[index] = m.newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0], true
 					must(0, f.injectEvents("m", "b", roomID, m.newForger(roomID).signEvent(newBan(senderID, fmt.Sprintf("@target%d:a", index)), parents[index].ID)))
 				default:
 					must(0, f.injectEvents("m", "b", roomID, parents[index]))
