@@ -39,9 +39,8 @@ type Mirror interface {
 	Append(batch *store.Batch, payload []byte) uint64
 	// MarkDurable reports that the records up to index are on this server's disk.
 	MarkDurable(index uint64)
-	// NotifyMirrored calls notify once a mirror has the records up to index, or none is reachable. A nonzero
-	// failoverDeadline bounds the wait for a link after a failover.
-	NotifyMirrored(index uint64, failoverDeadline clock.Time, notify func(isMirrored bool))
+	// NotifyMirrored calls notify once a mirror, or with needsQuorum a write quorum, has the records up to index, or no further one is reachable.
+	NotifyMirrored(index uint64, needsQuorum bool, notify func(isMirrored bool))
 }
 
 // Options are the dependencies of a Pipeline.
@@ -86,8 +85,8 @@ type Batch struct {
 }
 
 type pendingReceipt struct {
-	failoverDeadline clock.Time
-	notify           func(isMirrored bool)
+	needsQuorum bool
+	notify      func(isMirrored bool)
 }
 
 // New returns a Pipeline with an empty batch.
@@ -140,14 +139,10 @@ func (p *Pipeline) GetMirrorIndex() uint64 { return p.open.mirrorIndex }
 // AddEffect runs effect, which must not block, on the goroutine of Run once the open batch is durable.
 func (p *Pipeline) AddEffect(effect func()) { p.open.effects = append(p.open.effects, effect) }
 
-// AddReceipt calls acknowledge once the open batch is mirrored, or durable with no mirror reachable.
-func (p *Pipeline) AddReceipt(eventID []byte, acknowledge func(*pb.Receipt)) {
-	p.AddReceiptWithDeadline(eventID, 0, acknowledge)
-}
-
-// AddReceiptWithDeadline is AddReceipt with the failoverDeadline of Mirror.NotifyMirrored.
-func (p *Pipeline) AddReceiptWithDeadline(eventID []byte, failoverDeadline clock.Time, acknowledge func(*pb.Receipt)) {
-	p.open.receipts = append(p.open.receipts, pendingReceipt{failoverDeadline, func(isMirrored bool) {
+// AddReceipt calls acknowledge once the open batch is mirrored, or durable with too few mirrors reachable. needsQuorum is set for
+// a write that may end someone's access: every start then hears one of its copies. A join needs only one copy.
+func (p *Pipeline) AddReceipt(eventID []byte, needsQuorum bool, acknowledge func(*pb.Receipt)) {
+	p.open.receipts = append(p.open.receipts, pendingReceipt{needsQuorum, func(isMirrored bool) {
 		acknowledge(&pb.Receipt{EventId: eventID, IsMirrored: isMirrored})
 	}})
 }
@@ -247,6 +242,6 @@ func (p *Pipeline) releaseBatch(sealed *Batch) {
 	}
 	close(sealed.released)
 	for _, receipt := range sealed.receipts {
-		p.options.Mirror.NotifyMirrored(sealed.mirrorIndex, receipt.failoverDeadline, receipt.notify)
+		p.options.Mirror.NotifyMirrored(sealed.mirrorIndex, receipt.needsQuorum, receipt.notify)
 	}
 }

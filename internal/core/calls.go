@@ -56,7 +56,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		e.getWrites().PutLastRemoval(effect.Key, admission.MergeRemovals(callHost{e}.FindLastRemoval(effect.Key), effect.Removal))
 	case call.Acknowledge:
 		if link := e.edges[effect.Edge]; link != nil {
-			e.pipeline.AddReceiptWithDeadline(effect.EventID, effect.Deadline, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
+			e.pipeline.AddReceipt(effect.EventID, effect.IsLeave, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
 		}
 	case call.PushAbsences:
 		e.replication.PushAbsences(e.rooms[effect.Room.ID].Room, effect.Absences)

@@ -277,11 +277,6 @@ func (e *Engine) FinishErasures(finished []*pb.Erasure) error {
 	})
 }
 
-// SendErasureProbe is mirror.Options.SendErasureProbe.
-func (e *Engine) SendErasureProbe(peerName string, onConfirmed func()) error {
-	return e.stage(func() error { e.erasures.SendProbe(peerName, onConfirmed); return nil })
-}
-
 // SetTimeReference implements retention.Engine.
 func (e *Engine) SetTimeReference(reference retention.TimeReference) {
 	e.timeReference.Store(&reference)

@@ -40,7 +40,7 @@ func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Ev
 				e.rooms[committed.RoomID].getCall().SetRemovalEpoch(committed.ID, writeepoch.GetEpoch(ctx))
 			}
 			if err == nil {
-				e.pipeline.AddReceipt(eventID, func(receipt *pb.Receipt) { receipts <- receipt })
+				e.pipeline.AddReceipt(eventID, needsQuorum(committed), func(receipt *pb.Receipt) { receipts <- receipt })
 			}
 			finish(err)
 		})
@@ -49,6 +49,12 @@ func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Ev
 		return nil, e.confirmRefusal(ctx, err)
 	}
 	return receive(ctx, e.Engine, receipts)
+}
+
+// needsQuorum reports whether the receipt of an API write needs a write quorum of mirrors. Only a room's creation and a user's
+// join of a room do not. committed is nil for a write without a new event.
+func needsQuorum(committed *event.Event) bool {
+	return committed == nil || committed.Body.GetCreate() == nil && committed.Body.GetMember().GetMembership() != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 }
 
 func (e requestHost) Run(ctx context.Context, change func() error) error {

@@ -72,8 +72,12 @@ func (n *Node) persistLog(ready raft.Ready) error {
 	replacesEntries := hasSnapshot || len(ready.Entries) > 0 && ready.Entries[0].GetIndex() <= n.log.state.LastIndex
 	n.log.appendEntries(batch, ready.Entries)
 	n.hasNewFormat = n.hasNewFormat || slices.ContainsFunc(ready.Entries, writesNewFormat)
-	if err := n.saveLog(batch, ready.MustSync || hasSnapshot); err != nil || !replacesEntries {
+	if err := n.saveLog(batch, ready.MustSync || hasSnapshot); err != nil {
 		return err
+	}
+	n.recordEntries(ready.Entries, replacesEntries)
+	if !replacesEntries {
+		return nil
 	}
 	return n.loadFormat()
 }

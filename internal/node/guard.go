@@ -39,6 +39,8 @@ type guard struct {
 	verifiedIndex uint64
 	// hasCopyMark follows Store.HasNodeCopyMark (copies.go). It is cleared when the node is verified.
 	hasCopyMark bool
+	// isContinuous is defined in marker.go.
+	isContinuous bool
 }
 
 const (
@@ -157,6 +159,7 @@ func (n *Node) advanceGuard() error {
 	if g.verifiedIndex != 0 && n.group.Applied.Index >= g.verifiedIndex && n.leadership == nil {
 		g.isVerified, g.verifiedIndex = true, 0
 	}
+	n.updateMarker()
 	if g.isVerified && g.hasCopyMark {
 		g.hasCopyMark = false
 		return n.options.Store.ClearNodeCopy()
@@ -235,6 +238,7 @@ func (n *Node) leaveGroup() error {
 	n.guard.clearVerification()
 	n.raft = nil
 	n.log.state, n.group = newEmptyState()
+	n.updateMarker()
 	return n.options.Store.Apply(batch)
 }
 

@@ -30,6 +30,9 @@ type Leadership struct {
 	// GroupID is random, and the same for every leader of these nodes.
 	GroupID uint64
 
+	// hasContinuousMajority is the result of coversContinuousMajority at the start of the term.
+	hasContinuousMajority bool
+
 	node    *Node
 	term    uint64
 	overlay *store.Overlay
@@ -53,6 +56,7 @@ type waiter struct {
 
 func (n *Node) startLeadership() {
 	l := &Leadership{IsIntact: n.guard.isVerified, GroupID: n.log.state.GroupId, node: n, term: n.group.Applied.Term}
+	l.hasContinuousMajority = n.coversContinuousMajority()
 	l.isVerified.Store(l.IsIntact)
 	l.SetUnreadyReason("its leader is loading the store")
 	l.Store, l.overlay = n.options.Store.NewOverlay(l)
@@ -89,6 +93,9 @@ func (l *Leadership) HasEnded() bool { return l.ctx.Err() != nil }
 
 // MarkVerified reports that the mirrors have been replayed. A node that catches up from now on needs no replay of its own.
 func (l *Leadership) MarkVerified() { l.isVerified.Store(true) }
+
+// HasEveryEntry reports whether the store is known to lack no acknowledged write, so that its user needs no quorum of mirrors.
+func (l *Leadership) HasEveryEntry() bool { return l.hasContinuousMajority || l.isVerified.Load() }
 
 // SetUnreadyReason sets why the server is not ready, for all nodes. It is empty when the server is.
 func (l *Leadership) SetUnreadyReason(reason string) { l.unreadyReason.Store(&reason) }

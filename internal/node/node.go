@@ -26,6 +26,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -69,6 +70,8 @@ type Options struct {
 	Version, DeviceURL string
 	Store              *store.Store
 	Links              *link.Endpoint
+	// Marker outlives the process, and has the end of the synced log. It defaults to an empty one.
+	Marker *marker.Marker
 	// Directory is kept as new as that of any other node.
 	Directory *directory.Holder
 	// RetainedEntryCount is how many applied entries stay in the log. A node that is further behind gets a copy
@@ -135,6 +138,9 @@ func New(options Options) (*Node, error) {
 	if n.options.RetainedEntryCount == 0 {
 		n.options.RetainedEntryCount = defaultRetainedEntryCount
 	}
+	if n.options.Marker == nil {
+		n.options.Marker = &marker.Marker{}
+	}
 	err := n.loadState()
 	if err == nil {
 		err = n.loadFormat()
@@ -145,6 +151,7 @@ func New(options Options) (*Node, error) {
 	if n.guard.hasCopyMark, err = options.Store.HasNodeCopyMark(); err != nil {
 		return nil, err
 	}
+	n.loadMarker()
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
 	n.SetProblem("")

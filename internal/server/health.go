@@ -54,7 +54,7 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	}
 	if current != nil {
 		checks = append(checks,
-			newHealthCheck("restore", current.mirror.CheckRestore(), "no restore is waiting"),
+			newHealthCheck("restore", current.mirror.CheckRecovery(), "the start waits for no mirror"),
 			newHealthCheck("quarantine", current.checkQuarantine(), "it is empty"),
 			newHealthCheck("log_compaction", cmp.Or(current.mirror.CheckCompaction(), current.store.CheckPurge()), "no compaction is waiting"),
 			checkQuotas("own_log_quota", current.mirror.ListOwnUsage(), "this server's log on %s", "set a retention period, or ask that operator to raise mirror_quota_mib"),

@@ -105,7 +105,7 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	settings := s.Config.Nodes
 	local, err := node.New(node.Options{
 		ServerName: s.Config.ServerName, Address: settings.Address, Addresses: s.listNodeAddresses(), Version: s.Version, DeviceURL: settings.DeviceURL,
-		Store: opened, Links: s.nodes.links, Directory: s.Directory, Clock: s.Clock, Logger: s.Logger,
+		Store: opened, Marker: s.Marker, Links: s.nodes.links, Directory: s.Directory, Clock: s.Clock, Logger: s.Logger,
 	})
 	if err != nil {
 		return startError{error: err, isPermanent: errors.Is(err, node.ErrMisconfigured)}

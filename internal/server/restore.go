@@ -1,16 +1,35 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/platform/marker"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// sharedMemoryDirectory holds the marker unless the service manager sets RUNTIME_DIRECTORY.
+const sharedMemoryDirectory = "/dev/shm"
+
+// openMarker returns a marker that lasts only as long as the process if its file cannot be opened.
+func (s *server) openMarker() *marker.Marker {
+	runtimeDirectory, _, _ := strings.Cut(os.Getenv("RUNTIME_DIRECTORY"), ":")
+	dataDirectory, _ := filepath.Abs(s.Config.DataDirectory) // Without a working directory the store cannot open either.
+	opened, err := marker.Open(marker.GetPath(cmp.Or(runtimeDirectory, sharedMemoryDirectory), dataDirectory, s.Secrets.StorageSecret, s.Boot.ID))
+	if err != nil {
+		s.Logger.Warn("there is no marker, so the next start waits for a quorum of mirrors; set RUNTIME_DIRECTORY to a writable directory in memory", "error", err)
+	}
+	return opened
+}
 
 // describeRestoreWait returns a suffix for the reason why a server is unready. current is nil between runs.
 func describeRestoreWait(current *run) string {
 	if current != nil {
-		if wait := current.mirror.CheckRestore(); wait != nil {
+		if wait := current.mirror.CheckRecovery(); wait != nil {
 			return ": " + wait.Error()
 		}
 	}
@@ -26,7 +45,7 @@ func (s adminService) AcceptLoss(_ context.Context, request *pb.AcceptLossReques
 		return nil, apierror.WrapInvalidArgument(err)
 	}
 	response := &pb.AcceptLossResponse{}
-	if wait := current.mirror.CheckRestore(); wait != nil {
+	if wait := current.mirror.CheckRecovery(); wait != nil {
 		response.RemainingWait = wait.Error()
 	}
 	return response, nil

@@ -237,8 +237,10 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 	r.registry, r.loaded = prometheus.NewRegistry(), make(chan struct{})
 	var instanceID uint64
 	var confirmLeadership func() error
+	var inheritedClock *elapsed.Clock
+	logMarker := s.Marker
 	if r.leadership != nil {
-		instanceID, confirmLeadership = r.leadership.GroupID, r.leadership.Confirm
+		instanceID, confirmLeadership, inheritedClock, logMarker = r.leadership.GroupID, r.leadership.Confirm, r.elapsedClock, nil
 	}
 	r.network = federation.New(federation.Options{
 		ServerName:        s.Config.ServerName,
@@ -263,6 +265,10 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Quota:            cmp.Or(s.MirrorQuota, uint64(s.Config.Limits.MirrorQuotaMiB)<<20),
 		Store:            r.store,
 		IsLogComplete:    r.isFailover(),
+		IsDiskVerified:   r.leadership != nil && r.leadership.HasEveryEntry(),
+		Marker:           logMarker,
+		BootID:           s.Boot.ID,
+		ElapsedClock:     inheritedClock,
 		HasOtherNodes:    func(peer string) bool { return r.leadership != nil || r.network.HasOtherNodes(peer) },
 		SearchRelay:      r.network.SearchRelay,
 		HasResponded:     r.network.HasResponded,
@@ -270,7 +276,6 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Directory:        s.Directory,
 		Require:          r.network.Require,
 		Replay:           func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
-		SendErasureProbe: func(peer string, onConfirmed func()) error { return r.engine.SendErasureProbe(peer, onConfirmed) },
 		AddDepth:         requests.AddLogDepth,
 		Clock:            s.Clock,
 		Logger:           s.Logger,

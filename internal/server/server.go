@@ -40,6 +40,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -63,6 +64,8 @@ type Options struct {
 	Clock clock.Clock
 	// Boot relates Clock to the machine's uptime. With a Clock and without a Boot, the elapsed clock counts no downtime.
 	Boot elapsed.Boot
+	// Marker defaults to one in the runtime directory. It follows the Raft log on one of several nodes, and otherwise the mirrored log.
+	Marker *marker.Marker
 	// FS holds the store.
 	FS     vfs.FS
 	Listen func(address string) (net.Listener, error)
@@ -122,6 +125,10 @@ func Run(ctx context.Context, options Options) error {
 	s.nodes, err = s.startNodeListeners(groupContext, group)
 	if err != nil {
 		return err
+	}
+	if s.Marker == nil {
+		s.Marker = s.openMarker()
+		defer s.Marker.Close()
 	}
 	budgetOptions.Clock = s.Clock
 	packets := budget.New(budgetOptions)

@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 )
 
 const (
@@ -89,7 +91,7 @@ func Create(options Options) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.writeFormat(false), s.Close())
+	return errors.Join(s.putCreationBootID(elapsed.ReadBoot().ID), s.writeFormat(false), s.Close())
 }
 
 // Open opens the database in options.Directory. If there is none, it makes one for which

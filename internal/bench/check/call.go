@@ -106,7 +106,7 @@ func NewCall(options CallOptions) *Call {
 func (c *Call) RecordReceipt(now time.Duration, server int, acknowledgement *pb.Receipt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addReceipt(now, server, acknowledgement, nil, never)
+	c.addReceipt(now, server, acknowledgement, acknowledgement.GetIsMirrored(), nil, never)
 }
 
 // RecordBanRequest must precede the request.
@@ -134,11 +134,10 @@ func (c *Call) RecordBanRequest(now time.Duration, userID string) {
 func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgement *pb.Receipt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addReceipt(now, c.options.CreatorServer, acknowledgement, nil, never)
 	banned := c.getUser(userID)
-	c.checkMirroring(now, c.options.CreatorServer, acknowledgement, nil, banned.banRequestedAt, banned.banRequestedAt)
+	banned.isBanMirrored = c.checkMirroring(now, c.options.CreatorServer, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt)
+	c.addReceipt(now, c.options.CreatorServer, acknowledgement, banned.isBanMirrored, nil, never)
 	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
-	banned.isBanMirrored = acknowledgement.GetIsMirrored()
 	for _, m := range banned.memberships {
 		if m.leftAt.load() >= banned.banRequestedAt {
 			m.banAcknowledgedAt.storeMin(now)
@@ -171,9 +170,9 @@ func (c *Call) listRoomServers() []int {
 	return numbers
 }
 
-func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, subject *membership, sightedAt time.Duration) {
+func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, hasCopy bool, subject *membership, sightedAt time.Duration) {
 	if eventID := acknowledgement.GetEventId(); len(eventID) > 0 {
-		c.receipts = append(c.receipts, receipt{now, server, string(eventID), acknowledgement.GetIsMirrored(), subject, sightedAt})
+		c.receipts = append(c.receipts, receipt{now, server, string(eventID), hasCopy, subject, sightedAt})
 	}
 }
 

@@ -180,6 +180,7 @@ func TestJoinCannotSettleOnAServerThatMayHaveLostTheRoom(t *testing.T) {
 	} {
 		h := newHistory(t, test.faults...)
 		h.advanceTo(25)
+		h.recordServing(h.now, 1, true) // It serves another room.
 		if test.hasRoster {
 			h.restoreStream(1)
 		}
@@ -199,6 +200,7 @@ func TestUnacknowledgedJoinThatADiskLostIsProtectedOnlyOnceItIsListedAgain(t *te
 		dave.id, dave.nextKeepAliveAt = MembershipID{1}, toDuration(23)
 		dave.RecordJoinRequest(h.now, dave.id, true)
 		h.advanceTo(22)
+		h.recordServing(h.now, 1, true)
 		dave.RecordConnect(h.now)
 		if isListed {
 			h.changeRosters(dave, added, 1)

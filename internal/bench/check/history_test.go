@@ -30,6 +30,12 @@ func newFault(kind FaultKind, start, end float64, servers ...int) Fault {
 	return Fault{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: servers, Age: time.Hour}
 }
 
+func newPowerLoss(kind FaultKind, start, end float64, servers ...int) Fault {
+	fault := newFault(kind, start, end, servers...)
+	fault.LosesMarker = true
+	return fault
+}
+
 func newKeyIndex(generation, step uint64) uint64 { return generation<<stepBitCount | step }
 
 // history scripts one call on three servers. It starts at time 0 with one settled sender on each:
@@ -91,6 +97,15 @@ func (h *history) newReceipt() *pb.Receipt {
 	return &pb.Receipt{EventId: h.eventIDs[len(h.eventIDs)-1], IsMirrored: true}
 }
 
+// newQuorumReceipt is the receipt of a ban or a leave, which needs both mirrors of server.
+func (h *history) newQuorumReceipt(server int) *pb.Receipt {
+	receipt := h.newReceipt()
+	for _, mirror := range h.timeline.servers[server].mirrors {
+		receipt.IsMirrored = receipt.IsMirrored && h.timeline.getPath(server, mirror).reached.contains(h.now)
+	}
+	return receipt
+}
+
 // connect adds a device that has not requested its join.
 func (h *history) connect(name string, home int) *participant {
 	p := &participant{Device: h.AddDevice(name, "phone", home), nextKeepAliveAt: never}
@@ -149,7 +164,7 @@ func (p *participant) silence() { p.nextKeepAliveAt, p.isListening = never, fals
 func (h *history) leave(p *participant, servers ...int) {
 	p.silence()
 	p.RecordLeaveRequest(h.now)
-	p.RecordLeaveReceipt(h.now, h.newReceipt())
+	p.RecordLeaveReceipt(h.now, h.newQuorumReceipt(p.home))
 	p.RecordStop(h.now)
 	h.changeRosters(p, hangUp, servers...)
 }
@@ -168,7 +183,7 @@ func (h *history) expireLease(p *participant) {
 
 func (h *history) ban(p *participant, servers ...int) {
 	h.RecordBanRequest(h.now, p.userID)
-	h.RecordBanReceipt(h.now, p.userID, h.newReceipt())
+	h.RecordBanReceipt(h.now, p.userID, h.newQuorumReceipt(0))
 	h.changeRosters(p, banned, servers...)
 }
 

@@ -33,12 +33,12 @@ func (f NodeFault) getRecoveryEnd() time.Duration {
 func listMajorityLosses(faults []NodeFault) (losses []Fault) {
 	for _, last := range faults {
 		var ends []time.Duration
-		latestEnd := last.End
+		latestEnd, endsProcess := last.End, false
 		for _, other := range faults {
 			if other.Server != last.Server || other.Start > last.Start || other.getRecoveryEnd() < last.Start || other.getRecoveryEnd() == last.Start && other != last {
 				continue
 			}
-			latestEnd = max(latestEnd, other.End)
+			latestEnd, endsProcess = max(latestEnd, other.End), endsProcess || other.endsProcess()
 			if other.Kind == Wipe {
 				ends = append(ends, never) // Only a leader can give it a vote again.
 			} else {
@@ -50,7 +50,7 @@ func listMajorityLosses(faults []NodeFault) (losses []Fault) {
 			continue
 		}
 		slices.Sort(ends)
-		loss := Fault{Kind: Kill, Start: last.Start, End: ends[excessCount-1], Servers: []int{last.Server}}
+		loss := Fault{Kind: Kill, Start: last.Start, End: ends[excessCount-1], Servers: []int{last.Server}, LosesMarker: endsProcess}
 		if loss.End == never {
 			loss.Kind, loss.End = Wipe, latestEnd
 		}

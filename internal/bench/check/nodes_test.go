@@ -19,7 +19,7 @@ func newNodeHistory(t *testing.T) *history {
 
 func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 	newLoss := func(kind FaultKind, start, end float64) []Fault {
-		return []Fault{{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: []int{2}}}
+		return []Fault{{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: []int{2}, LosesMarker: true}}
 	}
 	for name, test := range map[string]struct {
 		faults   []NodeFault

@@ -7,7 +7,10 @@ import (
 )
 
 // mirrorCount is how many servers hold a copy of each server's log: those that follow it by name.
-const mirrorCount = 2
+const mirrorCount = 3
+
+// getWriteQuorum returns how many mirrors have a mirrored ban or leave.
+func (s *serverTimeline) getWriteQuorum() int { return min(2, len(s.mirrors)) }
 
 func (t *Timeline) assignMirrors(names []string) {
 	count := len(t.servers)
@@ -84,8 +87,8 @@ func (t *Timeline) mayHaveLostEvent(server int, writtenAt time.Duration, isMirro
 }
 
 // mayAnswerWithoutJoin reports whether, after the loss, m's home server may serve before it has reached
-// a copy of m's join. A rolled-back server waits for nobody, and a wiped one for either mirror, which
-// may be one that missed the join. It needs Call.mutex.
+// a copy of m's join. A rolled-back server waits only for a read quorum, which
+// may have missed the join. It needs Call.mutex.
 func (m *membership) mayAnswerWithoutJoin(t *Timeline, loss Fault) bool {
 	downtime, _ := t.servers[m.home].down.findInterval(loss.Start)
 	isConnectedAfterwards := func(holder int) bool {

@@ -7,11 +7,11 @@ import (
 )
 
 func TestMirrorsFollowTheOrderOfNames(t *testing.T) {
-	timeline, err := NewTimeline(TimelineOptions{ServerCount: 4, ServerNames: []string{"server2", "server10", "server3", "server1"}})
+	timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, ServerNames: []string{"server2", "server10", "server3", "server1", "server4"}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for number, expected := range [][]int{{2, 3}, {0, 2}, {3, 1}, {1, 0}} {
+	for number, expected := range [][]int{{2, 4, 3}, {0, 2, 4}, {4, 3, 1}, {1, 0, 2}, {3, 1, 0}} {
 		if actual := timeline.servers[number].mirrors; !slices.Equal(actual, expected) {
 			t.Errorf("the mirrors of server %d are %v, expected %v", number, actual, expected)
 		}
@@ -25,15 +25,15 @@ func TestAllowanceAfterAKnownDiskLossBeginsWhenAllMirrorsAreConnected(t *testing
 		cutOff    []int
 		settledAt float64
 	}{
-		{"both mirrors are cut off", Wipe, []int{1, 2}, 60},
-		{"one mirror and another server are cut off", Wipe, []int{1, 3}, 60},
-		{"only another server is cut off", Wipe, []int{3}, 31},
+		{"two mirrors are cut off", Wipe, []int{1, 2}, 60},
+		{"one mirror and another server are cut off", Wipe, []int{3, 5}, 60},
+		{"only another server is cut off", Wipe, []int{5}, 31},
 		{"a mirror may show the rollback", Rollback, []int{1}, 60},
-		{"another server may show the rollback", Rollback, []int{1, 2}, 60},
-		{"both mirrors answer after the rollback", Rollback, []int{3}, 31},
+		{"another server may show the rollback", Rollback, []int{1, 2, 3}, 60},
+		{"all mirrors answer after the rollback", Rollback, []int{5}, 31},
 	} {
-		faults := []Fault{newFault(test.kind, 20, 21, 0), newFault(Partition, 10, 50, test.cutOff...)}
-		timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, Faults: faults})
+		faults := []Fault{newPowerLoss(test.kind, 20, 21, 0), newFault(Partition, 10, 50, test.cutOff...)}
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 6, Faults: faults})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -45,16 +45,26 @@ func TestAllowanceAfterAKnownDiskLossBeginsWhenAllMirrorsAreConnected(t *testing
 	}
 }
 
-func TestOnlyAServerThatCanKnowOfADiskLossMayWaitForItsMirrors(t *testing.T) {
+func TestOnlyAServerThatCannotRuleOutAnOldDiskMayWait(t *testing.T) {
+	crash, reboot, cut := newFault(Kill, 20, 21, 0), newPowerLoss(Kill, 20, 21, 0), newFault(Partition, 10, 50, 0)
 	for name, test := range map[string]struct {
-		faults    []Fault
-		isSettled bool
+		serverCount int
+		faults      []Fault
+		isSettled   bool
 	}{
-		"a restart while a mirror is down":      {[]Fault{newFault(Kill, 20, 21, 0), newFault(Kill, 10, 50, 1)}, true},
-		"a rollback that no server can show":    {[]Fault{newFault(Rollback, 20, 21, 0), newFault(Partition, 10, 50, 0)}, true},
-		"a wipe, of which the server must know": {[]Fault{newFault(Wipe, 20, 21, 0), newFault(Partition, 10, 50, 0)}, false},
+		"a crash behind a cut":                      {4, []Fault{crash, cut}, true},
+		"a reboot behind a cut":                     {4, []Fault{reboot, cut}, false},
+		"a crash after that reboot":                 {4, []Fault{newPowerLoss(Kill, 12, 13, 0), crash, cut}, false},
+		"a reboot of the only server":               {1, []Fault{reboot}, true},
+		"a reboot while the only mirror is down":    {2, []Fault{reboot, newFault(Kill, 10, 50, 1)}, false},
+		"a reboot while one of two is down":         {3, []Fault{reboot, newFault(Kill, 10, 50, 1)}, true},
+		"a reboot while one of three is down":       {5, []Fault{reboot, newFault(Kill, 10, 50, 1)}, true},
+		"a reboot while two of three are down":      {5, []Fault{reboot, newFault(Kill, 10, 50, 1, 3)}, false},
+		"a reboot beside a dead and a wiped mirror": {3, []Fault{reboot, newFault(Kill, 10, 50, 1), newFault(Wipe, 19, 20, 2)}, false},
+		"the same, after the refill":                {3, []Fault{reboot, newFault(Kill, 15, 50, 1), newFault(Wipe, 1, 2, 2)}, true},
+		"a wipe behind a cut":                       {4, []Fault{newFault(Wipe, 20, 21, 0), cut}, false},
 	} {
-		timeline, err := NewTimeline(TimelineOptions{ServerCount: 4, Faults: test.faults})
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: test.serverCount, Faults: test.faults})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -250,23 +260,24 @@ func TestRollbackMayCostOnlyAJoinThatIsNewerThanItsCopy(t *testing.T) {
 }
 
 func TestEventMayBeLostOnlyWithEveryCopy(t *testing.T) {
-	// Servers 1 and 2 are the mirrors of server 0, which acknowledges the event at 10 s.
+	// Servers 1 to 3 are the mirrors of server 0, which acknowledges the event at 10 s.
 	wipe := func(start float64, servers ...int) Fault { return newFault(Wipe, start, start+1, servers...) }
 	for _, test := range []struct {
 		name                 string
 		faults               []Fault
 		isMirrored, expected bool
 	}{
-		{"a server that is no mirror loses its disk too", []Fault{wipe(11, 0, 3)}, true, false},
+		{"a server that is no mirror loses its disk too", []Fault{wipe(11, 0, 4)}, true, false},
 		{"a mirror loses its disk before the other must have the event", []Fault{wipe(11, 0, 1)}, true, true},
 		{"a mirror loses its disk later", []Fault{wipe(16, 0, 1)}, true, false},
-		{"both mirrors lose their disks", []Fault{wipe(16, 0, 1, 2)}, true, true},
-		{"both are rolled back", []Fault{wipe(16, 0), newFault(Rollback, 16, 17, 1, 2)}, true, true},
-		{"both lose them during a cut", []Fault{wipe(20, 0), wipe(50, 1, 2), newFault(Partition, 19, 60, 0)}, true, true},
+		{"two mirrors lose their disks", []Fault{wipe(16, 0, 1, 2)}, true, false},
+		{"all mirrors lose their disks", []Fault{wipe(16, 0, 1, 2, 3)}, true, true},
+		{"all are rolled back", []Fault{wipe(16, 0), newFault(Rollback, 16, 17, 1, 2, 3)}, true, true},
+		{"all lose them during a cut", []Fault{wipe(20, 0), wipe(50, 1, 2, 3), newFault(Partition, 19, 60, 0)}, true, true},
 		{"unmirrored, and still cut off", []Fault{newFault(Partition, 5, 25, 0), wipe(20, 0)}, false, true},
 		{"unmirrored, and healed long before", []Fault{newFault(Partition, 5, 25, 0), wipe(40, 0)}, false, false},
 	} {
-		timeline, err := NewTimeline(TimelineOptions{ServerCount: 4, Faults: test.faults})
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, Faults: test.faults})
 		if err != nil {
 			t.Fatal(err)
 		}

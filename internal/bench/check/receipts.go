@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -11,29 +10,35 @@ import (
 const faultStartDelay = time.Second
 
 // checkMirroring checks is_mirrored of an event that was requested at requestedAt, and written no earlier than
-// writtenAfter. It needs c.mutex.
-func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb.Receipt, subject *membership, writtenAfter, requestedAt time.Duration) {
+// writtenAfter. It reports whether a mirror must have the event. It needs c.mutex.
+func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb.Receipt, needsQuorum bool, subject *membership, writtenAfter, requestedAt time.Duration) (hasCopy bool) {
 	if len(acknowledgement.GetEventId()) == 0 {
-		return
+		return acknowledgement.GetIsMirrored()
 	}
 	c.report.Checks[P1]++
 	home := &c.timeline.servers[server]
-	if acknowledgement.GetIsMirrored() {
-		_, mayBeMirrored := home.anyMirrorReached.findFirst(writtenAfter-faultStartDelay, now+1)
-		if !mayBeMirrored && !c.timeline.hasApproximateFaults {
-			c.violations.add(RuleFalselyMirrored, now, subject,
-				"server %d acknowledged an event with is_mirrored true, although it has reached no mirror since %v", server, seconds(writtenAfter))
-		}
-		return
+	neededCount, reachedCount, settledCount := 1, 0, 0
+	if needsQuorum {
+		neededCount = max(1, home.getWriteQuorum())
 	}
-	index := slices.IndexFunc(home.mirrors, func(mirror int) bool {
+	for _, mirror := range home.mirrors {
 		path := c.timeline.getPath(server, mirror)
-		_, isCapped := path.capped.findFirst(requestedAt, now+1)
-		return path.settled.covers(requestedAt, now) && !isCapped
-	})
-	if index >= 0 {
-		c.violations.add(RuleNotMirrored, now, subject,
-			"server %d acknowledged an event with is_mirrored false, although it has been connected to its mirror %d since the request at %v",
-			server, home.mirrors[index], seconds(requestedAt))
+		if _, isReached := path.reached.findFirst(writtenAfter-faultStartDelay, now+1); isReached {
+			reachedCount++
+		}
+		if _, isCapped := path.capped.findFirst(requestedAt, now+1); !isCapped && path.settled.covers(requestedAt, now) {
+			settledCount++
+		}
 	}
+	switch isMirrored := acknowledgement.GetIsMirrored(); {
+	case isMirrored && reachedCount < neededCount && !c.timeline.hasApproximateFaults:
+		c.violations.add(RuleFalselyMirrored, now, subject,
+			"server %d acknowledged an event with is_mirrored true, although it has reached %d of the %d mirrors that it needs since %v",
+			server, reachedCount, neededCount, seconds(writtenAfter))
+	case !isMirrored && settledCount >= neededCount:
+		c.violations.add(RuleNotMirrored, now, subject,
+			"server %d acknowledged an event with is_mirrored false, although it has been connected to %d mirrors since the request at %v",
+			server, settledCount, seconds(requestedAt))
+	}
+	return acknowledgement.GetIsMirrored() || settledCount > 0
 }

@@ -17,6 +17,12 @@ func TestReceiptSaysWhetherAMirrorWasReachable(t *testing.T) {
 		h.RecordBanRequest(h.now, "dave")
 		h.RecordBanReceipt(h.now, "dave", h.newReceipt())
 	}
+	joinWithUnmirroredReceipt := func(h *history, seconds float64) {
+		h.advanceTo(seconds)
+		receipt := h.newReceipt()
+		receipt.IsMirrored = false
+		h.checkMirroring(h.now, 0, receipt, false, nil, h.now, h.now)
+	}
 	notMirrored := []Rule{RuleNotMirrored}
 	runBoundaryTests(t, []boundaryTest{
 		{
@@ -24,8 +30,16 @@ func TestReceiptSaysWhetherAMirrorWasReachable(t *testing.T) {
 			script: hangUpWith(false), allowed: 21.999, forbidden: 22, expected: notMirrored,
 		},
 		{
-			name: "false with one of two mirrors", faults: []Fault{newFault(Kill, 21, 99, 1), newFault(Kill, 23, 99, 2)},
+			name: "false for a join with one of two mirrors", faults: []Fault{newFault(Kill, 21, 99, 1), newFault(Kill, 23, 99, 2)},
+			script: joinWithUnmirroredReceipt, allowed: 23, forbidden: 22.999, expected: notMirrored,
+		},
+		{
+			name: "false for a leave with both mirrors", faults: []Fault{newFault(Kill, 23, 99, 2)},
 			script: hangUpWith(false), allowed: 23, forbidden: 22.999, expected: notMirrored,
+		},
+		{
+			name: "true for a ban with one of two mirrors", faults: []Fault{newFault(Kill, 21, 99, 2)},
+			script: banWithMirroredReceipt, allowed: 21.999, forbidden: 22, expected: []Rule{RuleFalselyMirrored},
 		},
 		{
 			name: "true in a cut", faults: []Fault{newFault(Partition, 21, 99, 0)},

@@ -7,12 +7,13 @@ import (
 	"time"
 )
 
-// restore is what the faults say about a server's wait for its mirrors after one disk loss.
+// restore is what the faults say about a server's wait for its mirrors after one disk loss, or one start without a marker.
 type restore struct {
 	loss Fault
 	// missingFrom is the start of the writes that the disk may lack.
 	missingFrom time.Duration
-	// window lasts from when the server can know of the loss until it has had its allowance with each mirror. It may be empty.
+	// window lasts from when the server can know of the loss until it has had its allowance with each mirror, or without
+	// a known loss with a read quorum. It may be empty.
 	window interval
 }
 
@@ -54,10 +55,19 @@ func (b *timelineBuilder) addRestores() {
 	t := b.timeline
 	for number := range t.servers {
 		server := &t.servers[number]
-		for _, loss := range server.diskLosses {
-			server.restores = append(server.restores, b.findRestore(number, loss))
-			server.isServingFrom = map[time.Duration]bool{}
+		server.isServingFrom = map[time.Duration]bool{}
+		var quorumWaits []restore
+		for _, fault := range t.faults {
+			if fault.LosesMarker && slices.Contains(fault.Servers, number) {
+				quorumWaits = append(quorumWaits, restore{loss: fault, window: interval{fault.Start, t.findQuorumTime(number, fault)}})
+			}
 		}
+		for _, loss := range server.diskLosses {
+			downtime, _ := server.down.findInterval(loss.Start)
+			hasMarker := !slices.ContainsFunc(quorumWaits, func(r restore) bool { return r.window.start < downtime.end && loss.Start < r.window.end })
+			server.restores = append(server.restores, b.findRestore(number, loss, hasMarker))
+		}
+		server.restores = append(server.restores, quorumWaits...)
 	}
 	for number := range t.servers {
 		if len(t.servers[number].restores) > 0 {
@@ -66,13 +76,43 @@ func (b *timelineBuilder) addRestores() {
 	}
 }
 
-func (b *timelineBuilder) findRestore(number int, loss Fault) restore {
-	server, copiedAt := &b.timeline.servers[number], loss.Start-loss.Age
-	found := restore{loss: loss, missingFrom: copiedAt, window: interval{loss.Start, loss.End}}
+// findQuorumTime returns when, after stop, the server has had its allowance with mirrors that must include one with each mirrored
+// ban and leave. A mirror that has lost its disk counts only once it has been refilled, or together with all the others.
+func (t *Timeline) findQuorumTime(number int, stop Fault) time.Duration {
+	server, allHeardAt := &t.servers[number], stop.End
+	var heardTimes []time.Duration
 	for _, mirror := range server.mirrors {
-		found.window.end = max(found.window.end, b.timeline.getPath(number, mirror).connected.findSpanEnd(loss.End, catchUpAllowance))
+		path := t.getPath(number, mirror)
+		heardAt := path.connected.findSpanEnd(stop.End, catchUpAllowance)
+		allHeardAt = max(allHeardAt, heardAt)
+		if !slices.ContainsFunc(t.servers[mirror].diskLosses, func(loss Fault) bool {
+			restoredAt := t.findAllHeardTime(mirror, loss)
+			return loss.Start < heardAt && (restoredAt >= stop.Start || path.connected.findSpanEnd(restoredAt-catchUpAllowance, catchUpAllowance) > stop.Start)
+		}) {
+			heardTimes = append(heardTimes, heardAt)
+		}
 	}
-	isKnown := loss.Kind == Wipe
+	slices.Sort(heardTimes)
+	if index := len(server.mirrors) - server.getWriteQuorum(); index < len(heardTimes) {
+		return heardTimes[index]
+	}
+	return allHeardAt
+}
+
+// findAllHeardTime returns when, after loss, the server has had its allowance with each mirror.
+func (t *Timeline) findAllHeardTime(number int, loss Fault) time.Duration {
+	heardAt := loss.End
+	for _, mirror := range t.servers[number].mirrors {
+		heardAt = max(heardAt, t.getPath(number, mirror).connected.findSpanEnd(loss.End, catchUpAllowance))
+	}
+	return heardAt
+}
+
+// findRestore counts a rollback as known from the start if the server has its marker then.
+func (b *timelineBuilder) findRestore(number int, loss Fault, hasMarker bool) restore {
+	server, copiedAt := &b.timeline.servers[number], loss.Start-loss.Age
+	found := restore{loss: loss, missingFrom: copiedAt, window: interval{loss.Start, b.timeline.findAllHeardTime(number, loss)}}
+	isKnown := loss.Kind == Wipe || hasMarker
 	// A copy from before the end of an earlier restore lacks those writes too, and may be marked as old.
 	for _, earlier := range server.restores {
 		if earlier.loss.Start <= copiedAt && copiedAt < earlier.window.end {

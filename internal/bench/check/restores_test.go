@@ -6,8 +6,8 @@ import (
 )
 
 func TestWaitForMirrorsLastsFromEvidenceUntilEachIsHeard(t *testing.T) {
-	// Servers 1 and 2 are the mirrors of server 0, which lacks what it wrote from 15 s on.
-	rollback, deadMirror := newFault(Rollback, 20, 21, 0), newFault(Kill, 10, 90, 1)
+	// Servers 1 to 3 are the mirrors of server 0, which lacks what it wrote from 15 s on.
+	rollback, deadMirror := newPowerLoss(Rollback, 20, 21, 0), newFault(Kill, 10, 90, 1)
 	rollback.Age = 5 * time.Second
 	splitUntil := func(end float64) Fault { return newFault(Partition, 10, end, 2, 3) }
 	deadWitness := newFault(Kill, 20, 60, 4)
@@ -57,7 +57,7 @@ func TestServerThatServesAfterADiskLossIsCheckedWhileAMirrorIsDown(t *testing.T)
 
 func TestOnlyARolledBackServerMayBecomeUnreadyAgain(t *testing.T) {
 	for kind, expected := range map[FaultKind][]Rule{Rollback: nil, Wipe: {RuleRosterUnavailable}} {
-		h := newHistory(t, newFault(kind, 20.5, 21, 1), newFault(Kill, 10, 100, 2))
+		h := newHistory(t, newPowerLoss(kind, 20.5, 21, 1), newFault(Kill, 10, 100, 2))
 		h.advanceTo(22)
 		h.restoreStream(1)
 		h.bob.RecordConnect(h.now)

@@ -190,7 +190,7 @@ func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *member
 }
 
 // closeStreamGap checks that a server whose stream broke served its roster again in time. Only one
-// whose database is missing or known to be old may stay unready, until it has heard each of its mirrors.
+// that cannot rule out a lost or old database may stay unready, until it has heard enough mirrors.
 func (c *Call) closeStreamGap(server *roomServer, now time.Duration) {
 	brokeAt := server.streamBrokeAt
 	server.streamBrokeAt = never

@@ -32,6 +32,9 @@ type Fault struct {
 	From []int
 	// IsOneWay makes a Partition drop only what Servers send.
 	IsOneWay bool
+	// LosesMarker is set if the next start has nothing in memory to rule out an old disk. That follows a power loss,
+	// and the end of the processes of a majority of nodes.
+	LosesMarker bool
 	// Age is how long before Start the copy of a Rollback was taken.
 	Age time.Duration
 	// RoundTrip and MbitPerSecond describe a SlowLink. Zero leaves either unchanged.
@@ -79,12 +82,10 @@ type serverTimeline struct {
 	// diskLosses has its wipes and rollbacks, in the order of their starts.
 	diskLosses []Fault
 	mirrors    []int
-	// restores has one element for each of diskLosses.
+	// restores has one element for each of diskLosses, and for each fault with LosesMarker.
 	restores []restore
 	// isServingFrom has the times at which its roster stream opened (true) or broke (false).
 	isServingFrom map[time.Duration]bool
-	// anyMirrorReached is when data can flow from it to a mirror, however slowly.
-	anyMirrorReached intervalSet
 }
 
 type pathTimeline struct {
@@ -93,6 +94,8 @@ type pathTimeline struct {
 	settled   excusableSet
 	// capped is when the path has too little bandwidth for keys, and the allowance after that.
 	capped intervalSet
+	// reached is when data can flow from the source to the target, however slowly.
+	reached intervalSet
 	// expired is when nothing that the source sent in the last 60 s can have reached the target,
 	// over any chain of servers.
 	expired excusableSet
@@ -219,12 +222,6 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 		}
 	}
 	reaches := network.computeReachability()
-	for index := range b.timeline.servers {
-		server := &b.timeline.servers[index]
-		if slices.ContainsFunc(server.mirrors, func(mirror int) bool { return reaches[index][mirror] }) {
-			server.anyMirrorReached.add(epoch.start, epoch.end)
-		}
-	}
 	b.epochs = append(b.epochs, reachabilityEpoch{epoch, reaches})
 	b.addExpiries(epoch, reaches)
 }
@@ -235,6 +232,7 @@ func (b *timelineBuilder) addExpiries(epoch interval, reaches [][]bool) {
 		source, target := index/count, index%count
 		if reaches[source][target] {
 			b.heardAt[index] = epoch.end
+			b.timeline.paths[index].reached.add(epoch.start, epoch.end)
 			continue
 		}
 		for forwarder := range count {

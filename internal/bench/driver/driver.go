@@ -162,8 +162,10 @@ func (d *Driver) buildTimeline() (*check.Timeline, error) {
 		if f.MegabitsPerSecond > 0 {
 			cappedServers = append(cappedServers, f.Servers...)
 		}
+		// A node that restarts before it has been verified again loses its marker too.
+		losesMarker := f.IsPowerLoss || f.EndsProcess() && slices.ContainsFunc(f.Servers, func(server int) bool { return s.Servers.GetNodeCount(server) > 1 })
 		options.Faults = append(options.Faults, check.Fault{
-			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From,
+			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From, LosesMarker: losesMarker,
 			IsOneWay: f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,
 		})
 	}

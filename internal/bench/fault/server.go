@@ -27,6 +27,12 @@ type Server interface {
 	SetClockOffset(offset time.Duration) error
 }
 
+// machine is a Server that supports scenario.Fault.IsPowerLoss.
+type machine interface {
+	// CutPower kills the process, if there is one, and clears the machine's memory.
+	CutPower()
+}
+
 // transitionKind orders transitions at the same instant, so that a fault of zero length begins
 // before it ends, and adjacent faults merge.
 type transitionKind int
@@ -113,6 +119,9 @@ func (s *serverState) applyTransition(t transition, f scenario.Fault) error {
 	switch f.Kind {
 	case scenario.FaultKill, scenario.FaultWipe, scenario.FaultRollback:
 		s.killCount += change
+		if m, isMachine := s.server.(machine); isMachine && f.IsPowerLoss && t.kind == transitionBegin {
+			m.CutPower()
+		}
 	case scenario.FaultPause:
 		s.pauseCount += change
 	case scenario.FaultClockSkew:

@@ -197,6 +197,8 @@ type Fault struct {
 	From []int
 	// IsOneWay restricts a partition to what Servers send.
 	IsOneWay bool
+	// IsPowerLoss makes a fault that ends the process stop its machine too. Only the simulation sets it.
+	IsPowerLoss bool `json:",omitempty"`
 	// Age is how long before At the data directory of a rollback is copied.
 	Age Seconds
 	// Offset is the wall clock error of a clock skew.
@@ -205,4 +207,9 @@ type Fault struct {
 	RoundTrip Milliseconds
 	// MegabitsPerSecond caps each direction of a slow link. Zero means no cap.
 	MegabitsPerSecond float64
+}
+
+// EndsProcess reports whether the fault kills its servers.
+func (f Fault) EndsProcess() bool {
+	return f.Kind == FaultKill || f.Kind == FaultWipe || f.Kind == FaultRollback
 }

@@ -6,19 +6,21 @@ import (
 )
 
 func TestEventOfAnAcceptedLossStopsNoLaterStart(t *testing.T) {
-	const nonMirror = 3
+	const nonMirror = 4
 	for name, isRolledBack := range map[string]bool{"plain restart": false, "another rollback": true} {
 		t.Run(name, func(t *testing.T) {
-			simulateRoom(t, 4, func(f *fixture) {
+			simulateRoom(t, 5, func(f *fixture) {
 				f.join(nonMirror, "witness")
 				time.Sleep(time.Second)
 				f.Servers[serverC].CutPower()
+				f.Servers[serverD].CutPower()
 				f.join(serverA, "lost").hangUp()
 				time.Sleep(time.Second)
 				f.Servers[nonMirror].CutPower()
 				f.Servers[serverB].CutPower()
 				f.restartServer(serverA, (*Server).WipeData)
 				f.requireNoError(f.Servers[serverC].Start())
+				f.requireNoError(f.Servers[serverD].Start())
 				f.waitUntil(10*time.Second, f.verifyWaitForMirror(serverB))
 				f.acceptLoss(serverA, serverB)
 				f.requireNoError(f.Servers[serverA].WaitUntilReady(10 * time.Second))
@@ -33,12 +35,15 @@ func TestEventOfAnAcceptedLossStopsNoLaterStart(t *testing.T) {
 				if isRolledBack {
 					// Only the server of the room can show this one, and it returns the older events first.
 					f.Servers[serverC].CutPower()
+					f.Servers[serverD].CutPower()
 					f.join(serverA, "newer").hangUp()
 					time.Sleep(time.Second)
+					f.Servers[serverA].CutPower()
+					f.requireNoError(f.Servers[serverC].Start())
+					f.requireNoError(f.Servers[serverD].Start())
 					f.restartServer(serverA, restoreFirstCopy)
 					f.waitUntil(10*time.Second, f.verifyWaitForMirror(serverB))
-					f.requireNoError(f.Servers[serverB].Start())
-					f.requireNoError(f.Servers[serverC].Start())
+					f.requireThroughout(time.Minute, f.verifyWaitForMirror(serverB))
 				}
 			})
 		})

@@ -277,7 +277,7 @@ func (f *nodeFixture) requireStartOfABareMajority(stoppedServers ...int) {
 		f.Servers[server].CutPower()
 	}
 	for _, node := range f.nodes {
-		node.CutPower()
+		node.Crash()
 	}
 	time.Sleep(limits.KeyValidity + 2*time.Second)
 	f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start()))

@@ -7,20 +7,20 @@ import (
 
 // P1, P4: only serverB, which is down, has the suspension. A peer shows the rollback long after the start.
 func TestLatePeerThatShowsARollbackMakesTheServerWait(t *testing.T) {
-	const nonMirror = 3
-	simulateRoom(t, 4, func(f *fixture) {
+	const nonMirror = 4
+	simulateRoom(t, 5, func(f *fixture) {
 		f.join(nonMirror, "witness")
 		f.join(serverA, "first").hangUp()
 		time.Sleep(time.Second)
-		f.Servers[serverC].CutPower()
+		f.stopServers(serverC, serverD)
 		f.requireNoError(f.Servers[serverA].CopyData(0))
 		f.join(serverA, "lost").hangUp()
-		f.suspendUser("suspended")
+		f.requireSuspension("suspended", false)
 		time.Sleep(time.Second)
 		f.Servers[serverB].CutPower()
 		f.Servers[nonMirror].CutPower()
 		f.restartServer(serverA, restoreFirstCopy)
-		f.requireNoError(f.Servers[serverC].Start())
+		f.bootServers(serverC, serverD)
 		time.Sleep(30 * time.Second)
 		f.requireFirstDenialCount(0)
 

@@ -45,6 +45,7 @@ func TestNodeThatReturnsLateEnforcesNoSupersededBan(t *testing.T) {
 		holder.CutPower()
 		rolledBack.CutPower()
 		f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
+		f.overrideWait(rolledBack)
 		f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
 		member := f.joinNode(1, "unbanned")
 

@@ -14,6 +14,7 @@ func (f *fixture) revealRollbackLate() *device {
 	f.Servers[serverB].CutPower()
 	f.Servers[serverC].CutPower()
 	f.restartServer(serverA, restoreFirstCopy)
+	f.overrideWait(f.Servers[serverA])
 	time.Sleep(time.Minute)
 	// Its join starts the lease, so the gap is under 15 s.
 	offline := f.join(serverA, "offline")

@@ -140,7 +140,12 @@ func TestLongOutageWithoutAMirrorEndsNoMembership(t *testing.T) {
 					mirror.CutPower()
 				}
 				time.Sleep(10 * time.Second)
-				f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
+				if serverCount == 1 {
+					f.Servers[serverA].CutPower()
+				}
+				f.Servers[serverA].Crash()
+				time.Sleep(time.Minute)
+				f.bootServers(serverA)
 				f.waitUntil(10*time.Second, f.verifyCall(a, b))
 				f.requireThroughout(30*time.Second, f.verifyCall(a, b))
 				f.requireSameMembership(a, b)

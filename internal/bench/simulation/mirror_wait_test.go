@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"testing"
 	"time"
 )
@@ -25,4 +26,28 @@ func TestFailoverDoesNotRestartTheWaitOfAJoinForAMirror(t *testing.T) {
 			})
 		})
 	}
+}
+
+// P8: the deadline of the join's receipt falls into the second election.
+func TestSeriesOfFailoversDoesNotRestartTheWaitOfAJoinForAMirror(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, node := range f.nodes {
+			for _, peer := range f.Servers[serverB:] {
+				f.Network.Cut(node.Name, peer.Name)
+			}
+		}
+		requestedAt, joiner := time.Now(), f.startDevice(deviceOptions{nodeIndex: 1, id: "joiner"})
+		for _, crashDelay := range []time.Duration{3 * time.Second, 9200 * time.Millisecond} {
+			time.Sleep(time.Until(requestedAt.Add(crashDelay)))
+			f.restartLeader()
+		}
+		ctx, cancel := context.WithTimeout(f.Context(), 30*time.Second)
+		defer cancel()
+		_, err := joiner.WaitJoined(ctx)
+		f.requireNoError(err)
+		// The limit allows 4 s for the last failover, so only another wait for a mirror exceeds it.
+		if elapsed := time.Since(requestedAt); elapsed > 13200*time.Millisecond {
+			f.Errorf("the join took %v, expected at most 13.2s", elapsed)
+		}
+	})
 }

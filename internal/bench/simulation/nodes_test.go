@@ -211,11 +211,9 @@ func TestJoinInProgressSurvivesLossOfTheMajority(t *testing.T) {
 
 func TestAcknowledgementWaitsForAMirrorThatFailsOver(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
-		f.Servers[serverC].CutPower()
-		time.Sleep(limits.LinkTimeout)
 		f.nodes[0].Crash()
 		if !f.devices[3].hangUp().IsMirrored {
-			f.Error("the leave is not mirrored, although one mirror has kept its majority")
+			f.Error("the leave is not mirrored, although its mirror has kept its majority")
 		}
 	})
 }

@@ -41,6 +41,7 @@ func (f *nodeFixture) requireReplayOfALateBan(holderIndex int, delay time.Durati
 	holder.CutPower()
 	rolledBack.CutPower()
 	f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
+	f.overrideWait(rolledBack)
 	f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
 
 	f.requireNoError(holder.Start())
@@ -120,6 +121,7 @@ func TestStayAfterACompactionOnALateNodeIsReplayed(t *testing.T) {
 		holder.CutPower()
 		rolledBack.CutPower()
 		f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
+		f.overrideWait(rolledBack)
 		f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
 		f.requireNoError(holder.Start())
 		time.Sleep(15 * time.Second)

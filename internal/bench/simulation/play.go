@@ -15,13 +15,17 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
-// Play runs the calls and faults of s, and returns what the checker found.
+// Play runs the calls and faults of s, and returns what the checker found. Two of three faults that end a process are power losses.
 func (f *Federation) Play(ctx context.Context, s *scenario.Scenario) (*driver.Result, error) {
 	planned, err := plan.New(s)
 	if err != nil {
 		return nil, err
 	}
-	schedule := fault.NewSchedule(s, s.Faults)
+	faults := slices.Clone(s.Faults)
+	for index, planned := range faults {
+		faults[index].IsPowerLoss = planned.IsPowerLoss || planned.EndsProcess() && f.drawFraction() < 2.0/3
+	}
+	schedule := fault.NewSchedule(s, faults)
 	calls, err := driver.New(driver.Options{Plan: planned, Schedule: schedule, Calls: planned.Calls, Environment: f, Clock: &f.Clock})
 	if err != nil {
 		return nil, err

@@ -153,6 +153,7 @@ func TestAcknowledgedBanBeyondTheCommitIndexAdmitsNobody(t *testing.T) {
 				f.Servers[serverB].CutPower()
 				f.Servers[serverC].CutPower()
 				f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
+				f.overrideWait(rolledBack)
 				f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
 				f.requireNoError(holder.Start())
 				f.requireQuarantine()

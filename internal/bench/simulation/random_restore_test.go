@@ -23,10 +23,10 @@ type mirroredHistory struct {
 	denialCount int
 	roomCount   int
 	isDown      map[int]bool
-	// isRevoked is set once serverC is, which makes the fourth server a mirror.
+	// isRevoked is set once serverC is.
 	isRevoked, hasLostDisk bool
-	// isWiped allows serverA to wait for its mirrors. mayBeOld is set from its rollback until every peer has been up.
-	isWiped, mayBeOld bool
+	// isWiped allows serverA to wait for every mirror, and mayWait for a quorum. isOld is set from its rollback until every peer has been up.
+	isWiped, mayWait, isOld bool
 	// hasRestarted is set if serverA has started since the last requireMirroredEvents.
 	hasRestarted bool
 	// isCheckedAtEveryStep is set for only some seeds, since requireMirroredEvents leaves no room idle.
@@ -133,7 +133,7 @@ func (h *mirroredHistory) loseDisk() {
 		h.restartServer(peer, (*Server).WipeData)
 	case kind < 3:
 		h.restartServer(serverA, restoreFirstCopy)
-		h.mayBeOld = true
+		h.isOld = true
 	default:
 		h.restartServer(serverA, (*Server).WipeData)
 		h.isWiped = true
@@ -148,17 +148,18 @@ func (h *mirroredHistory) isEveryPeerUp() bool {
 	return !h.isDown[serverB] && (!h.isDown[serverC] || h.isRevoked) && !h.isDown[serverC+1]
 }
 
-// waitForOwner reports whether serverA is ready. Only a server that has lost its disk may wait, and only for a peer that is down.
+// waitForOwner reports whether serverA is ready. Only a server that has rebooted or lost its disk may wait, and only for a peer that is down.
 func (h *mirroredHistory) waitForOwner() bool {
-	if h.mayBeOld && h.isEveryPeerUp() {
-		time.Sleep(10 * time.Second) // A rolled-back server may serve until it has reached the mirror with the newer log.
-		h.mayBeOld, h.isWiped = false, true
+	if h.isOld && h.isEveryPeerUp() {
+		time.Sleep(10 * time.Second) // The last mirror may return an unmirrored write, which restarts the run.
+		h.isOld, h.isWiped = false, true
 	}
 	err := h.Servers[serverA].WaitUntilReady(10 * time.Second)
-	if h.isEveryPeerUp() || !h.isWiped && !h.mayBeOld {
+	if h.isEveryPeerUp() || !h.isWiped && !h.isOld && !h.mayWait {
 		h.requireNoError(err)
 	}
-	return err == nil && !h.mayBeOld
+	h.mayWait = h.mayWait && err != nil
+	return err == nil
 }
 
 func (h *mirroredHistory) runStep(step int) {
@@ -167,18 +168,24 @@ func (h *mirroredHistory) runStep(step int) {
 		h.requireMirroredEvents()
 	}
 	switch action := h.random.IntN(22); {
-	case action < 6 && isReady:
+	case action < 6 && isReady && !h.isOld:
 		h.writeRoom()
 	case action < 11:
 		h.toggleServer(h.drawPeer())
 	case action < 14:
 		h.setQuota(h.drawPeer(), h.drawQuota())
 	case action == 14:
-		h.restartServer(serverA, nil)
+		if h.random.IntN(2) == 0 {
+			h.Servers[serverA].Crash()
+			h.bootServers(serverA)
+		} else {
+			h.restartServer(serverA, nil)
+			h.mayWait = true
+		}
 		h.hasRestarted = true
-	case action == 15 && isReady:
+	case action == 15 && isReady && !h.isOld:
 		h.replaceMirror()
-	case action == 16 && isReady:
+	case action == 16 && isReady && !h.isOld:
 		h.eraseUser(h.random.IntN(h.roomCount))
 	case action == 17 && !h.hasLostDisk:
 		h.requireNoError(h.Servers[serverA].CopyData(0))
@@ -194,7 +201,6 @@ func (h *mirroredHistory) runStep(step int) {
 func TestRandomMirrorFaultsLoseNoEventOfAnIdleRoom(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
-	// Only about one seed in 16 loses a record with the recovery of version 0.2.
 	const seedCountFactor = 3
 	for seed := *firstSeed; seed < *firstSeed+seedCountFactor*(*seedCount); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

@@ -309,6 +309,7 @@ func TestRollbackWithoutMirrorsRevivesNoMembershipThatADeviceSawEnd(t *testing.T
 			mirror.CutPower()
 		}
 		f.restartServer(serverA, restoreFirstCopy)
+		f.overrideWait(f.Servers[serverA])
 		f.healAndRequireRejoin(absent, departedID, a)
 		f.requireSameMembership(a)
 	})
@@ -333,6 +334,7 @@ func TestRollbackWithoutMirrorsRevivesNoMembershipThatASnapshotLacked(t *testing
 			mirror.CutPower()
 		}
 		f.restartServer(serverA, restoreFirstCopy)
+		f.overrideWait(f.Servers[serverA])
 		f.healAndRequireRejoin(absent, departedID, a)
 		f.requireSameMembership(a)
 	})

@@ -32,9 +32,30 @@ func (f *fixture) acceptLoss(server, mirror int) {
 // suspendUser requires a mirrored receipt from serverA.
 func (f *fixture) suspendUser(user string) {
 	f.Helper()
+	f.requireSuspension(user, true)
+}
+
+func (f *fixture) requireSuspension(user string, isMirrored bool) {
+	f.Helper()
 	response, err := f.newOperatorClient(serverA).SetAccess(f.Context(), &pb.SetAccessRequest{UserId: "@" + user + ":" + f.Servers[serverA].Name, IsDenied: true})
-	if !response.GetReceipt().GetIsMirrored() {
-		f.Fatalf("the suspension is not mirrored: %v", err)
+	if err != nil || response.GetReceipt().GetIsMirrored() != isMirrored {
+		f.Fatalf("the suspension has the receipt %v and the error %v, expected is_mirrored %t", response.GetReceipt(), err, isMirrored)
+	}
+}
+
+// serverD is the third mirror of serverA.
+const serverD = 3
+
+// stopServers and bootServers cut and restore the power.
+func (f *fixture) stopServers(servers ...int) {
+	for _, server := range servers {
+		f.Servers[server].CutPower()
+	}
+}
+
+func (f *fixture) bootServers(servers ...int) {
+	for _, server := range servers {
+		f.requireNoError(f.Servers[server].Start())
 	}
 }
 
@@ -64,41 +85,43 @@ func (f *fixture) verifyWaitForMirror(mirror int) func() error {
 
 func TestServerThatKnowsOfADiskLossWaitsForEveryMirror(t *testing.T) {
 	slow.SkipIfShort(t)
-	const nonMirror = 3
+	const nonMirror = 4
 	losses := map[string]func(*fixture){
 		"wipe": func(f *fixture) {
-			f.requireNoError(f.Servers[serverC].Start())
+			f.bootServers(serverC, serverD)
 			f.restartServer(serverA, (*Server).WipeData)
 		},
 		"rollback that the stale mirror shows": func(f *fixture) {
-			f.requireNoError(f.Servers[serverC].Start())
+			f.bootServers(serverC, serverD)
 			f.restartServer(serverA, restoreFirstCopy)
 		},
 		"rollback that the stale mirror shows late": func(f *fixture) {
 			f.Servers[nonMirror].CutPower()
 			f.restartServer(serverA, restoreFirstCopy)
+			f.overrideWait(f.Servers[serverA])
 			time.Sleep(time.Minute)
-			f.requireNoError(errors.Join(f.Servers[serverC].Start(), f.Servers[nonMirror].Start()))
+			f.bootServers(serverC, serverD, nonMirror)
 		},
 		"rollback that a server of the room shows": func(f *fixture) {
 			f.restartServer(serverA, restoreFirstCopy)
+			f.overrideWait(f.Servers[serverA])
 			time.Sleep(5 * time.Second)
 			if f.Servers[serverA].WaitUntilReady(5*time.Second) == nil {
 				f.Error("the server is ready although a peer has returned events that its disk lacked")
 			}
-			f.requireNoError(f.Servers[serverC].Start())
+			f.bootServers(serverC, serverD)
 		},
 	}
 	for name, loseDisk := range losses {
 		for _, isMirrorGone := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isMirrorGone=%t", name, isMirrorGone), func(t *testing.T) {
-				simulateRoom(t, 4, func(f *fixture) {
+				simulateRoom(t, 5, func(f *fixture) {
 					a, b := f.join(serverA, "a"), f.join(nonMirror, "b")
 					f.requireNoError(f.Servers[serverA].CopyData(0))
 					f.join(serverA, "leaver").hangUp()
 					time.Sleep(time.Second)
-					f.Servers[serverC].CutPower()
-					f.suspendUser("suspended")
+					f.stopServers(serverC, serverD)
+					f.requireSuspension("suspended", false)
 					f.Servers[serverB].CutPower()
 					loseDisk(f)
 					f.waitUntil(10*time.Second, f.verifyWaitForMirror(serverB))
@@ -140,7 +163,7 @@ func TestLateEvidenceOfARollbackStopsEveryNode(t *testing.T) {
 		f.suspendUser("first")
 		time.Sleep(time.Second)
 		f.Servers[serverC].CutPower()
-		f.suspendUser("second")
+		f.requireSuspension("second", false)
 		f.Servers[serverB].CutPower()
 		for _, node := range f.nodes {
 			node.CutPower()
@@ -148,6 +171,7 @@ func TestLateEvidenceOfARollbackStopsEveryNode(t *testing.T) {
 		for _, node := range f.nodes {
 			f.requireNoError(errors.Join(node.RestoreData(0), node.Start()))
 		}
+		f.overrideWait(f.nodes[0])
 		time.Sleep(30 * time.Second)
 		f.requireNoError(f.Servers[serverC].Start())
 		f.waitUntil(15*time.Second, f.verifyWaitForMirror(serverB))
@@ -211,9 +235,9 @@ func TestRestoreAndKeysOvertakeARefillOnAThinLink(t *testing.T) {
 	}
 }
 
-// rollBackBehindRelay requires that serverA recovers a suspension from mirrors that only the fourth server reaches.
+// rollBackBehindRelay requires that serverA recovers a suspension from mirrors that only the fifth server reaches.
 func (f *fixture) rollBackBehindRelay(firstRoundTrip, secondRoundTrip time.Duration) {
-	const relay = 3
+	const relay = 4
 	time.Sleep(3 * time.Minute) // The links that no server needs have closed.
 	f.requireNoError(f.Servers[serverA].CopyData(0))
 	f.suspendUser("suspended")
@@ -229,18 +253,18 @@ func TestRolledBackServerWaitsForMirrorsBehindARelay(t *testing.T) {
 	slow.SkipIfShort(t)
 	for _, roundTrip := range []time.Duration{40 * time.Millisecond, 150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
-			simulateRoom(t, 4, func(f *fixture) { f.rollBackBehindRelay(roundTrip, roundTrip) })
+			simulateRoom(t, 5, func(f *fixture) { f.rollBackBehindRelay(roundTrip, roundTrip) })
 		})
 	}
-	// Among six servers, the fourth shares no log with serverA, which has to search for it.
+	// Among eight servers, the fifth shares no log with serverA, which has to search for it.
 	t.Run("the relay has no link", func(t *testing.T) {
-		simulateRoom(t, 6, func(f *fixture) { f.rollBackBehindRelay(300*time.Millisecond, defaultRoundTrip) })
+		simulateRoom(t, 8, func(f *fixture) { f.rollBackBehindRelay(300*time.Millisecond, defaultRoundTrip) })
 	})
 }
 
 func TestRolledBackServerWaitsForMirrorsBehindADistantRelay(t *testing.T) {
 	slow.SkipIfShort(t)
-	for _, serverCount := range []int{4, 6} {
+	for _, serverCount := range []int{5, 8} {
 		for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 490 * time.Millisecond, 750 * time.Millisecond, 940 * time.Millisecond} {
 			t.Run(fmt.Sprint(serverCount, " servers, ", firstRoundTrip), func(t *testing.T) {
 				simulateRoom(t, serverCount, func(f *fixture) { f.rollBackBehindRelay(firstRoundTrip, 980*time.Millisecond-firstRoundTrip) })
@@ -249,13 +273,17 @@ func TestRolledBackServerWaitsForMirrorsBehindADistantRelay(t *testing.T) {
 	}
 }
 
-// rollBackBesideAStaleMirror loses a suspension that only serverC has. serverA then reaches serverB, but not serverC.
+// rollBackBesideAStaleMirror loses a suspension that only serverC has. serverA then reaches its other mirrors, but not serverC.
 func (f *fixture) rollBackBesideAStaleMirror(roundTrip time.Duration) {
 	f.requireNoError(f.Servers[serverA].CopyData(0))
-	f.Network.Cut(f.Servers[serverA].Name, f.Servers[serverB].Name)
-	f.suspendUser("suspended")
+	stale := []int{serverB, serverD}[:min(2, len(f.Servers)-2)]
+	for _, mirror := range stale {
+		f.Servers[mirror].Crash()
+	}
+	f.requireSuspension("suspended", false)
 	f.restartServer(serverA, func(server *Server) error {
-		f.Network.Heal(server.Name, f.Servers[serverB].Name)
+		f.bootServers(stale...)
+		time.Sleep(3 * time.Minute)
 		f.Network.SetConditions(server.Name, f.Servers[serverB].Name, memnet.Conditions{Latency: roundTrip / 2})
 		f.Network.Cut(server.Name, f.Servers[serverC].Name)
 		return restoreFirstCopy(server)
@@ -263,11 +291,10 @@ func (f *fixture) rollBackBesideAStaleMirror(roundTrip time.Duration) {
 	f.requireFirstDenialCount(1)
 }
 
-// rollBackBehindAnIdleRelay is rollBackBesideAStaleMirror among six servers. Only the fourth reaches serverC, and it has no link to serverA.
+// rollBackBehindAnIdleRelay is rollBackBesideAStaleMirror among eight servers. Only the fifth reaches serverC, and it has no link to serverA.
 func (f *fixture) rollBackBehindAnIdleRelay(relayRoundTrip time.Duration) {
-	const relay = 3
-	time.Sleep(3 * time.Minute) // The links that no server needs have closed.
-	for _, linked := range []int{serverB, 4, 5} {
+	const relay = 4
+	for _, linked := range []int{serverB, serverD, 5, 6, 7} {
 		f.Network.Cut(f.Servers[linked].Name, f.Servers[serverC].Name)
 	}
 	f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[relay].Name, memnet.Conditions{Latency: relayRoundTrip / 2})
@@ -277,18 +304,18 @@ func (f *fixture) rollBackBehindAnIdleRelay(relayRoundTrip time.Duration) {
 func TestRolledBackServerWaitsForOneMirrorBehindAnIdleRelay(t *testing.T) {
 	for _, roundTrip := range []time.Duration{defaultRoundTrip, 150 * time.Millisecond, 250 * time.Millisecond} {
 		t.Run(roundTrip.String(), func(t *testing.T) {
-			simulateRoom(t, 6, func(f *fixture) { f.rollBackBehindAnIdleRelay(roundTrip) })
+			simulateRoom(t, 8, func(f *fixture) { f.rollBackBehindAnIdleRelay(roundTrip) })
 		})
 	}
 }
 
 func TestRolledBackServerWaitsForOneMirrorBehindADistantRelay(t *testing.T) {
 	slow.SkipIfShort(t)
-	const relay = 3
+	const relay = 4
 	for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 350 * time.Millisecond, 490 * time.Millisecond, 750 * time.Millisecond, 900 * time.Millisecond, 940 * time.Millisecond} {
 		for _, secondRoundTrip := range []time.Duration{defaultRoundTrip, 980*time.Millisecond - firstRoundTrip} {
 			t.Run(fmt.Sprint(firstRoundTrip, " and ", secondRoundTrip), func(t *testing.T) {
-				simulateRoom(t, 6, func(f *fixture) {
+				simulateRoom(t, 8, func(f *fixture) {
 					f.Network.SetConditions(f.Servers[relay].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: secondRoundTrip / 2})
 					f.rollBackBehindAnIdleRelay(firstRoundTrip)
 				})
@@ -297,17 +324,16 @@ func TestRolledBackServerWaitsForOneMirrorBehindADistantRelay(t *testing.T) {
 	}
 }
 
-// Among eight servers, the sixth shares no log with serverA or serverC, so both halves of the path need a new link.
+// Among ten servers, the seventh shares no log with serverA or serverC, so both halves of the path need a new link.
 func TestRolledBackServerWaitsForARelayWithoutLinks(t *testing.T) {
 	slow.SkipIfShort(t)
-	const relay = 5
+	const relay = 6
 	for _, firstRoundTrip := range []time.Duration{defaultRoundTrip, 490 * time.Millisecond, 940 * time.Millisecond} {
 		t.Run(firstRoundTrip.String(), func(t *testing.T) {
-			simulateRoom(t, 8, func(f *fixture) {
-				time.Sleep(3 * time.Minute) // The links that no server needs have closed.
+			simulateRoom(t, 10, func(f *fixture) {
 				f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[relay].Name, memnet.Conditions{Latency: firstRoundTrip / 2})
 				f.Network.SetConditions(f.Servers[relay].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: (980*time.Millisecond - firstRoundTrip) / 2})
-				for _, other := range []int{serverB, 3, 4, 6, 7} {
+				for _, other := range []int{serverB, serverD, 4, 5, 7, 8, 9} {
 					f.Network.Cut(f.Servers[other].Name, f.Servers[serverC].Name)
 				}
 				f.rollBackBesideAStaleMirror(defaultRoundTrip)

@@ -18,6 +18,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/server"
 	"github.com/rollcall/rollcall/internal/store"
 )
@@ -49,6 +50,8 @@ type Server struct {
 	// bootID and bootedAt describe the machine's boot. bootID is zero after a power loss.
 	bootID   uint64
 	bootedAt time.Time
+	// marker is in the machine's memory, so only a power loss clears it.
+	marker *marker.Marker
 	// mirrorQuota is server.Options.MirrorQuota of each later process.
 	mirrorQuota uint64
 	// isOutOfPorts fails the server's dials. Its open connections and its listeners still work.
@@ -122,11 +125,12 @@ func (s *Server) Start() error {
 	termination, terminate := context.WithCancel(context.Background())
 	started := &process{ctx: ctx, cancel: cancel, terminate: terminate, exited: make(chan struct{}), clock: f.newClock(s.host, s.wallOffset)}
 	if s.bootID == 0 {
-		s.bootID, s.bootedAt = elapsed.NewUnknownBoot().ID, time.Now()
+		s.bootID, s.bootedAt, s.marker = elapsed.NewUnknownBoot().ID, time.Now(), &marker.Marker{}
 	}
 	options := server.Options{
 		Boot:        elapsed.Boot{ID: s.bootID, UptimeAtEpoch: time.Since(s.bootedAt) - started.clock.Now().Sub(clock.Epoch)},
 		Config:      s.identity.Config,
+		Marker:      s.marker,
 		Secrets:     s.identity.Secrets,
 		Logger:      s.logger,
 		Clock:       started.clock,
@@ -181,13 +185,9 @@ func (s *Server) WaitUntilReady(timeout time.Duration) error {
 	return fmt.Errorf("server %s is not ready after %v", s.Name, timeout)
 }
 
-// Kill implements fault.Server. Two of three kills are power losses.
+// Kill implements fault.Server.
 func (s *Server) Kill() error {
-	if s.federation.drawFraction() < 2.0/3 {
-		s.CutPower()
-	} else {
-		s.Crash()
-	}
+	s.Crash()
 	return nil
 }
 
@@ -208,6 +208,7 @@ func (s *Server) stop(cause string, disconnect func(), clone func(*vfs.MemFS) *v
 	}
 	s.logger.Info("FAULT " + cause)
 	s.host.PowerOff()
+	s.marker = s.marker.Clone() // It precedes the files, which must have its position.
 	s.files = clone(s.files)
 	stopped.cancel()
 	disconnect()

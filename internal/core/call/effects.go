@@ -5,7 +5,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -62,8 +61,8 @@ type Acknowledge struct {
 	Session   uint64
 	RequestID uint32
 	EventID   []byte
-	// Deadline, if not zero, ends the wait for a link to a mirror after a failover.
-	Deadline clock.Time
+	// IsLeave is set if the receipt needs a write quorum of mirrors.
+	IsLeave bool
 }
 
 // MarkDirty includes a room in the next seal.
@@ -115,7 +114,7 @@ func (m *Machine) HandleCommit(commit *Commit, eventID event.ID, err error) erro
 	case commit.session != nil && err != nil:
 		commit.session.refuseRequest(commit.requestID, err)
 	case commit.session != nil:
-		m.acknowledge(commit.session, commit.requestID, eventID[:])
+		m.acknowledge(commit.session, commit.requestID, eventID[:], commit.Body.GetCallLeave() != nil)
 	case err != nil:
 		return fmt.Errorf("commit a leave of user %s in room %s: %w", commit.Body.Sender, commit.Room.ID, err)
 	}

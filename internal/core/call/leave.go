@@ -35,7 +35,7 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 		return err
 	}
 	if reason, eventID := r.findLeave(id); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-		m.acknowledge(s, requestID, eventID[:])
+		m.acknowledge(s, requestID, eventID[:], true)
 		return nil
 	}
 	// A leave is recorded even without its join, which may be delayed on an older connection.
@@ -48,7 +48,7 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 	if !isLive && (!r.isJoined(s.userID) || !hasAccess) {
 		// A user who is not in the room or is suspended, and a revoked device, can send no event to it.
 		m.recordTombstone(id[:], pb.LeaveReason_LEAVE_REASON_HANG_UP)
-		m.acknowledge(s, requestID, nil)
+		m.acknowledge(s, requestID, nil, true)
 		return nil
 	}
 	if ended := m.memberships[id]; isLive && !ended.isEnding && leave.MayRejoin {

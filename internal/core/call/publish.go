@@ -65,7 +65,7 @@ func (m *Machine) attachJoiners(r *Room) {
 		attachment := &pb.Attachment{RoomId: r.ID, MembershipId: entry.ID[:], RequestId: j.requestID, RejoinContext: s.membership.encodeRejoinContext(j)}
 		m.setState(j, joinAttached)
 		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: attachment}})
-		m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: j.requestID, EventID: bytes.Clone(entry.EventID[:]), Deadline: m.getReceiptDeadline(j)})
+		m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: j.requestID, EventID: bytes.Clone(entry.EventID[:])})
 		return true
 	})
 	if len(r.bound) == 0 {

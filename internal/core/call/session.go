@@ -185,7 +185,7 @@ func (m *Machine) handleUpdate(s *session, requestID uint32, update *pb.Update) 
 	}
 	entry := s.membership.entry
 	if entry.Content.IsSender == update.IsSender && bytes.Equal(entry.Content.ApplicationData, update.ApplicationData) {
-		m.acknowledge(s, requestID, bytes.Clone(entry.EventID[:]))
+		m.acknowledge(s, requestID, bytes.Clone(entry.EventID[:]), false)
 		return nil
 	}
 	content := proto.CloneOf(entry.Content)
@@ -213,8 +213,8 @@ func (s *session) closeConnection(cause error) {
 	s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Close{Close: apierror.Encode(cause)}})
 }
 
-func (m *Machine) acknowledge(s *session, requestID uint32, eventID []byte) {
-	m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: requestID, EventID: eventID})
+func (m *Machine) acknowledge(s *session, requestID uint32, eventID []byte, isLeave bool) {
+	m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: requestID, EventID: eventID, IsLeave: isLeave})
 }
 
 // reportMembershipEnded tells a device why its membership with publicKey is over. The room may be nil.

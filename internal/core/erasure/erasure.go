@@ -52,13 +52,11 @@ type Table struct {
 	askedDirectory *directory.Directory
 	// oldestArrivalMs is the result of TakeOldestArrivalMs.
 	oldestArrivalMs *int64
-	// probes has the unconfirmed probe of each peer.
-	probes map[string]probe
 }
 
 // New returns a Table with the stored erasures.
 func New(options Options, stored []*pb.Erasure) *Table {
-	t := &Table{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64), probes: make(map[string]probe)}
+	t := &Table{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
 	for _, erasure := range stored {
 		t.addErasure(erasure)
 	}
@@ -207,7 +205,6 @@ func (t *Table) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
 // RepeatRequests sends p every request, and must be called when the link to p comes up. A server that has
 // confirmed one gets it too, because a restore from a backup may have undone it there.
 func (t *Table) RepeatRequests(p *replication.Peer) {
-	t.repeatProbe(p)
 	for _, erasure := range t.byKey {
 		if erasure.Origin == t.options.ServerName {
 			t.sendRequest(p, erasure)
@@ -248,7 +245,6 @@ func (t *Table) MarkReplayed() {
 
 // HandleConfirmation records that p has erased the events of a local user.
 func (t *Table) HandleConfirmation(p *replication.Peer, confirmation *pb.Erasure) {
-	t.handleProbeConfirmation(p, confirmation)
 	erasure := t.byKey[erasureKey{t.options.ServerName, retention.UserHash(confirmation.UserHash)}]
 	index := slices.Index(erasure.GetUnconfirmedServers(), p.Name)
 	if index < 0 || confirmation.BeforeMs < erasure.BeforeMs {

@@ -9,8 +9,8 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// A start with a disk that seems intact waits for a silent mirror for limits.RecoveryTimeout, and for longer while
-// there is a sign of a path to it. The timeouts below assume that each path has a round trip of under 1 s.
+// A mirror outside the read quorum may have the only copy of a join, or of a write whose receipt was not mirrored. So a start
+// also waits for it for limits.RecoveryTimeout, and for longer while there is a sign of a path to it. The timeouts below assume that each path has a round trip of under 1 s.
 const (
 	// linkSetupTimeout is the five round trips of a link and an inventory. A mirror has that long from its answer to a
 	// dial or from a relay's offer, and at least inventoryTimeout from the start.
@@ -19,9 +19,7 @@ const (
 	// relayOfferTimeout applies while a mirror is silent that a responding server may reach. A link to such a server,
 	// the query and its link to the mirror take linkSetupTimeout together.
 	relayOfferTimeout = tickInterval + linkSetupTimeout
-	// relayResponseTimeout is how long the other servers have to respond while all mirrors are silent. It covers their failovers.
-	relayResponseTimeout = 2 * limits.RecoveryTimeout
-	// mirrorOfferTimeout is how long after its inventory a mirror may offer to reach the other one.
+	// mirrorOfferTimeout is how long after its inventory a mirror may offer to reach the others.
 	mirrorOfferTimeout = time.Second
 )
 
@@ -40,9 +38,6 @@ func (m *Mirror) runRecoveryTimeout(ctx context.Context) error {
 	m.isPastTimeout, m.needsRelays = true, false
 	m.mutex.Unlock()
 	m.recoverySignal.raise()
-	if wait := m.CheckRestore(); wait != nil {
-		m.options.Logger.Warn("the server stays unready until its log is restored", "cause", wait)
-	}
 	return nil
 }
 
@@ -52,10 +47,10 @@ func (m *Mirror) updateAnswerTimeout(elapsed time.Duration, times answerTimes) t
 	m.mutex.Lock()
 	chosen := m.chosen
 	pending := slices.DeleteFunc(slices.Clone(chosen), func(name string) bool { return m.acknowledged[name] != nil })
-	mayNeedRelay := len(pending) == len(chosen) && len(listPeers(m.chosenFrom, m.options.ServerName)) > len(chosen)
 	timeout := limits.RecoveryTimeout
-	if mayNeedRelay {
-		timeout = relayResponseTimeout
+	awaited, neededCount := m.listAwaitedServers()
+	if !m.needsRestore && countNames(awaited, func(name string) bool { return m.acknowledged[name] != nil }) < neededCount {
+		timeout = max(timeout, elapsed+tickInterval) // The other mirrors' time counts from the quorum's answers.
 	}
 	// A restore waits for every mirror in any case.
 	maySearch := m.options.SearchRelay != nil && !m.needsRestore && !m.isRecovered()

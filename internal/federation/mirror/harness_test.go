@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -24,6 +25,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -37,7 +39,7 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-// testFederation runs servers named a, b, c, ... The mirrors of a are b and c. Running servers are
+// testFederation runs servers named a, b, c, ... The mirrors of a are b, c and d. Running servers are
 // linked unless the test disconnects them. Only the test's goroutine calls its methods.
 type testFederation struct {
 	t         testing.TB
@@ -63,8 +65,10 @@ type testServer struct {
 	hasResponded atomic.Bool
 	// isPurgePending blocks Options.WaitForPurge.
 	isPurgePending atomic.Bool
-	// probes has the last onConfirmed of Options.SendErasureProbe for each peer.
-	probes sync.Map
+	// marker, if set, outlives the server's runs.
+	marker *marker.Marker
+	// directory, if set, replaces that of the federation.
+	directory *directory.Holder
 	// depths has the last depth that Options.AddDepth got for each payload.
 	depths sync.Map
 	// isSyncSlow makes each fsync of the write-ahead log take a second.
@@ -143,12 +147,12 @@ func (f *testFederation) startServer(s *testServer) {
 	rand.Read(incarnation[:])
 	s.replayed, s.requiredCount = nil, map[string]int{}
 	s.Mirror, err = New(Options{
-		ServerName: s.name, Secret: s.secret, Incarnation: incarnation, Store: s.store, Directory: f.directory, Clock: f.clock, Quota: s.quota,
+		ServerName: s.name, Secret: s.secret, Incarnation: incarnation, Store: s.store, Directory: cmp.Or(s.directory, f.directory), Clock: f.clock, Quota: s.quota,
 		Registerer: prometheus.NewPedanticRegistry(), HasResponded: func(string) bool { return s.hasResponded.Load() },
 		WaitForPurge: func(ctx context.Context) error {
 			return store.PurgeCheck(func(context.Context) (bool, []string, error) { return !s.isPurgePending.Load(), nil, nil }).Wait(ctx, f.clock)
 		},
-		SendErasureProbe: func(peer string, onConfirmed func()) error { s.probes.Store(peer, onConfirmed); return nil },
+		Marker: s.marker,
 		Require: func(peer string) func() {
 			s.changeRequiredCount(peer, 1)
 			return func() { s.changeRequiredCount(peer, -1) }
@@ -229,6 +233,11 @@ func (f *testFederation) waitRecovered(name string) (elapsed time.Duration) {
 // commit appends payloads as the engine does, and returns what NotifyMirrored says of the last.
 func (f *testFederation) commit(name string, payloads ...string) (isMirrored bool) {
 	f.t.Helper()
+	return f.commitWith(name, false, payloads...)
+}
+
+func (f *testFederation) commitWith(name string, needsQuorum bool, payloads ...string) (isMirrored bool) {
+	f.t.Helper()
 	s, index := f.servers[name], uint64(0)
 	for _, payload := range payloads {
 		batch := s.store.NewBatch()
@@ -238,7 +247,7 @@ func (f *testFederation) commit(name string, payloads ...string) (isMirrored boo
 	requireNoError(f.t, s.store.Sync())
 	s.MarkDurable(index)
 	result := make(chan bool, 1)
-	s.NotifyMirrored(index, 0, func(isMirrored bool) { result <- isMirrored })
+	s.NotifyMirrored(index, needsQuorum, func(isMirrored bool) { result <- isMirrored })
 	select {
 	case isMirrored = <-result:
 	case <-s.stopped:

@@ -45,8 +45,8 @@ type holderState struct {
 	appliedCount, acknowledgedCount uint64
 	refusal                         string
 	isRefusalSent                   bool
-	// announced is the is_complete of the latest inventory, or nil before the first.
-	announced *bool
+	// announced has the flags of the latest inventory, and is nil before the first.
+	announced *copyFlags
 	// isInventoryStale is set if that inventory was not sent, because one of its segments has been deleted.
 	isInventoryStale bool
 	// wasComplete and wasConfirmed are the flags that the copy had at this link's first inventory. Later values
@@ -54,6 +54,9 @@ type holderState struct {
 	// disk lost records.
 	wasComplete, wasConfirmed bool
 }
+
+// copyFlags are the fields of MirrorInventory whose change causes another inventory.
+type copyFlags struct{ isComplete, mayBeOld bool }
 
 func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
 	s.holder.writeMutex.Lock()
@@ -228,10 +231,11 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 		if state.announced == nil && held != nil {
 			state.wasComplete, state.wasConfirmed = held.isComplete, held.isConfirmed
 		}
-		isComplete := state.wasConfirmed || state.wasComplete && m.hasCheckedDisk()
-		if state.announced == nil || *state.announced != isComplete || state.isInventoryStale {
-			state.announced, state.isInventoryStale = &isComplete, false
-			inventory := &pb.MirrorInventory{IsComplete: isComplete, ConfirmsPurges: m.options.WaitForPurge != nil}
+		flags := copyFlags{isComplete: state.wasConfirmed || state.wasComplete && m.hasCheckedDisk()}
+		flags.mayBeOld = held != nil && !flags.isComplete && (m.needsRestore || !state.wasComplete)
+		if state.announced == nil || *state.announced != flags || state.isInventoryStale {
+			state.announced, state.isInventoryStale = &flags, false
+			inventory := &pb.MirrorInventory{IsComplete: flags.isComplete, MayBeOld: flags.mayBeOld, ConfirmsPurges: true}
 			if held != nil {
 				needsSync, inventory.DirectoryVersion = true, held.directoryVersion
 				for incarnation, segment := range held.segments {

@@ -91,9 +91,7 @@ func (m *Mirror) HandleLinkDown(link federation.Link) {
 	if ended == nil || ended.link != link {
 		return
 	}
-	if m.mayFailOver(ended.name) {
-		m.failoverEndsAt = m.options.Clock.Now().Add(failoverTimeout)
-	}
+	m.startSilence(ended, m.options.Clock.Now())
 	delete(m.sessions, ended.name)
 	if ended.source.fetchedAt != 0 {
 		m.fetchFailureCounts[ended.name]++

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -154,12 +155,18 @@ func (l *ownLog) appendRecord(batch *store.Batch, payload []byte) (index uint64)
 	return index
 }
 
-// MarkDurable says that the records up to index are synced, so that they may be sent.
+// MarkDurable says that the records up to index are synced, so that they may be sent. It must precede their effects.
 func (m *Mirror) MarkDurable(index uint64) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	if index >= m.log.baseIndex {
 		m.log.durableCount = max(m.log.durableCount, min(index+1-m.log.baseIndex, m.log.current.RecordCount))
 	}
+	position := marker.Position{Segment: m.log.current.Incarnation, Index: m.log.durableCount}
 	m.rotateIfDurable()
+	m.mutex.Unlock()
+	if position.Index > 0 && m.isRecovered() {
+		if err := m.options.Marker.SetPosition(position); err != nil {
+			m.options.Logger.Warn("the marker cannot be written, so the next start waits for a quorum of mirrors", "error", err)
+		}
+	}
 }

@@ -1,4 +1,4 @@
-// Package mirror copies a server's log to two peers, its mirrors. It also holds the logs of the peers whose mirror
+// Package mirror copies a server's log to three peers, its mirrors. It also holds the logs of the peers whose mirror
 // this server is, and recovers the records that the server's own disk lacks.
 //
 // The log has one record for each commit, and one segment for each incarnation, which is one run of the server.
@@ -8,7 +8,7 @@
 // segments that it holds of the other's log. docs/storage.md states the recovery rules.
 //
 // The package has three roles: push.go sends the log, holder.go stores other servers' logs, and recovery.go
-// fetches the log back, from the servers that restore.go names. compact.go replaces it with a snapshot. Run owns
+// fetches the log back, from the servers that quorum.go and restore.go name. compact.go replaces it with a snapshot. Run owns
 // every goroutine. Mirror.mutex is taken after the caller's locks and is never held during a callback or a disk
 // operation.
 package mirror
@@ -25,18 +25,21 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
 	// MirrorCount is how many peers hold each log, in a federation that has that many.
-	MirrorCount = 2
+	MirrorCount = 3
 	// MaxPayloadSize leaves room in one link message for a record's framing.
 	MaxPayloadSize = federation.MaxMessageSize - 1<<20
 	// AcknowledgementTimeout is how long NotifyMirrored waits for a mirror that is connected.
@@ -77,6 +80,14 @@ type Options struct {
 	AddDepth func(payload []byte, depth uint64) []byte
 	// IsLogComplete says that the store has lost nothing since an earlier run recovered, so this one waits for no mirror.
 	IsLogComplete bool
+	// IsDiskVerified says that the store is not an old copy, so this run needs no read quorum. It still asks the mirrors.
+	IsDiskVerified bool
+	// Marker outlives the run, and may show whether the store is an old copy. It defaults to an empty one.
+	Marker *marker.Marker
+	// BootID identifies the machine's boot.
+	BootID uint64
+	// ElapsedClock is set on a leader of several nodes, whose successor continues its waits for mirrors.
+	ElapsedClock *elapsed.Clock
 	// HasOtherNodes, if set, reports whether a link that has come up may fail over to another node, of the peer or of this server.
 	HasOtherNodes func(peer string) bool
 	// HasResponded, if set, reports whether peer has answered a dial of this run, even if no link is up yet.
@@ -86,9 +97,6 @@ type Options struct {
 	// WaitForPurge, if set, returns once no file on any node of this server has a row that was deleted before the call.
 	// An error ends Run.
 	WaitForPurge func(ctx context.Context) error
-	// SendErasureProbe, if set, replaces the purge query to a peer of release 0.2. It calls onConfirmed, which does not
-	// block, after that peer's next purge, unless a later call for the peer replaces it.
-	SendErasureProbe func(peer string, onConfirmed func()) error
 	// Quota bounds the bytes that one peer can store here. It defaults to DefaultQuota.
 	Quota      uint64
 	Clock      clock.Clock
@@ -98,13 +106,14 @@ type Options struct {
 
 // Mirror is a federation.Handler for LaneMirror and LaneMirrorBacklog. It needs to see every link.
 type Mirror struct {
-	options Options
-	metrics *metrics
+	options   Options
+	metrics   *metrics
+	startedAt clock.Time
 	// recovered is closed when recovery has ended, and stopped when Run has, after setting runError.
 	recovered, stopped chan struct{}
 	runError           error
 	// Each signal wakes the goroutine of one role.
-	pushSignal, notifySignal, syncSignal, recoverySignal, purgeSignal signal
+	pushSignal, notifySignal, syncSignal, recoverySignal, purgeSignal, stateSignal signal
 
 	// earlierLock is a semaphore that keeps a replay and a compaction from changing the stored segments at once.
 	earlierLock chan struct{}
@@ -115,6 +124,12 @@ type Mirror struct {
 	// chosen names this server's mirrors under the directory chosenFrom.
 	chosen     []string
 	chosenFrom *directory.Directory
+	// stored is durable. It is replaced but never changed.
+	stored *pb.MirrorState
+	// targets is chosen, and the members of the earlier sets in stored. They are sent the log.
+	targets []string
+	// copyVersions has the directory version of each peer's copy. It outlives the link.
+	copyVersions map[string]uint64
 	// sessions has the links that are up, by peer name.
 	sessions map[string]*session
 	// held has the logs that this server mirrors, by owner.
@@ -128,12 +143,13 @@ type Mirror struct {
 	// for which no acknowledgement waits, are pushed at the next tick, because most of the cost of a push does not
 	// depend on its size.
 	dueCount uint64
-	// mirroredCount is how many records of this run a mirror has acknowledged.
-	mirroredCount uint64
-	waiters       []waiter
-	// failoverEndsAt is the time until which waiters keep waiting although no mirror is linked, because this
-	// server or a mirror may be changing its leader.
-	failoverEndsAt clock.Time
+	// mirroredCounts has how many records of this run each peer has acknowledged, with the whole log before them.
+	mirroredCounts map[string]uint64
+	waiters        []waiter
+	// silentSince has since when each mirror has owed an answer, if it or this server may be changing its leader.
+	silentSince map[string]clock.Time
+	// isDiskVerified is set if the store is known to be no old copy.
+	isDiskVerified bool
 	// needsRestore follows Store.NeedsRestore: the database is new, or known to be old.
 	needsRestore bool
 	// restoredAt is when the last restore of an earlier run ended, or zero.
@@ -187,14 +203,18 @@ func New(options Options) (*Mirror, error) {
 	if options.GetAccountOwners == nil {
 		options.GetAccountOwners = func() []*pb.AccountOwner { return nil }
 	}
+	if options.Marker == nil {
+		options.Marker = &marker.Marker{}
+	}
 	if options.AddDepth == nil {
 		options.AddDepth = func(payload []byte, _ uint64) []byte { return payload }
 	}
 	m := &Mirror{
-		options:   options,
+		options: options, startedAt: options.Clock.Now(), isDiskVerified: options.IsDiskVerified, stored: &pb.MirrorState{},
+		copyVersions: map[string]uint64{}, mirroredCounts: map[string]uint64{}, silentSince: map[string]clock.Time{},
 		recovered: make(chan struct{}), stopped: make(chan struct{}),
 		pushSignal: newSignal(), notifySignal: newSignal(), syncSignal: newSignal(), recoverySignal: newSignal(),
-		purgeSignal:  newSignal(),
+		purgeSignal: newSignal(), stateSignal: newSignal(),
 		lostSegments: map[string][]listedSegment{},
 		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
@@ -203,13 +223,13 @@ func New(options Options) (*Mirror, error) {
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
 	}
+	m.followDirectory()
 	if options.IsLogComplete && !m.needsRestore {
 		m.hasSeenCompleteCopy, m.hasHeardAllHolders = true, true
-		m.failoverEndsAt = options.Clock.Now().Add(failoverTimeout)
+		m.inheritSilences(m.startedAt)
 		close(m.recovered)
 	}
 	m.needsRelays = options.SearchRelay != nil && !m.needsRestore && !m.isRecovered()
-	m.followDirectory()
 	m.metrics = newMetrics(options.Registerer, m)
 	return m, nil
 }
@@ -222,7 +242,8 @@ func (m *Mirror) load() (err error) {
 	if m.restoredAt, err = m.options.Store.GetRestoreTime(); err != nil {
 		return err
 	}
-	if err := m.loadPurgeRecords(); err != nil {
+	state, err := m.options.Store.GetMirrorState()
+	if err := errors.Join(err, proto.Unmarshal(state, m.stored), m.loadPurgeRecords()); err != nil {
 		return err
 	}
 	summaries, err := m.options.Store.ListLogs()
@@ -235,7 +256,10 @@ func (m *Mirror) load() (err error) {
 		}
 	}
 	m.hasLostRecords = !summaries[store.OwnLog].IsComplete
-	if err := m.loadOwnLog(summaries[store.OwnLog]); err != nil || len(m.log.superseded) == 0 {
+	if err := m.loadOwnLog(summaries[store.OwnLog]); err != nil {
+		return err
+	}
+	if err := m.checkMarker(); err != nil || len(m.log.superseded) == 0 {
 		return err
 	}
 	return m.deleteSuperseded() // A crash may have followed the end of a snapshot.
@@ -245,7 +269,7 @@ func (m *Mirror) load() (err error) {
 // Replay fails, ErrNoMirror, ErrOldDisk or ErrLateRecords.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runPurgeConfirmations, m.runPurgeRecords, m.runRecovery, m.runRecoveryTimeout} {
+	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runPurgeConfirmations, m.runPurgeRecords, m.runRecovery, m.runRecoveryTimeout, m.runStateWrites} {
 		group.Go(func() error { return role(groupContext) })
 	}
 	err := group.Wait()
@@ -287,6 +311,7 @@ func (m *Mirror) runTicks(ctx context.Context) error {
 			}
 		}
 		m.recoverySignal.raise()
+		m.stateSignal.raise()
 		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
 			return err
 		}
@@ -300,17 +325,16 @@ func (m *Mirror) followDirectory() {
 		return
 	}
 	m.chosen, m.chosenFrom = ChooseMirrors(current, m.options.ServerName), current
-	m.pushSignal.raise()
+	m.updateTargets()
+	m.stateSignal.raise()
 }
 
 // listNeededPeers returns the peers to which a link must stay up: this server's mirrors, those for which its
-// restore or a purge query waits, and the owners of the logs that it holds. A former mirror thus dials the owner, which replays and
+// start or a purge query waits, and the owners of the logs that it holds. A former mirror thus dials the owner, which replays and
 // releases its copy. The caller must hold m.mutex.
 func (m *Mirror) listNeededPeers() []string {
-	needed := slices.Clone(m.chosen)
-	if m.needsRestore {
-		needed = append(needed, m.listUnheardHolders()...)
-	}
+	awaited, _ := m.listAwaitedServers()
+	needed := slices.Concat(m.targets, awaited)
 	if m.needsRelays {
 		needed = append(needed, listPeers(m.chosenFrom, m.options.ServerName)...)
 	}

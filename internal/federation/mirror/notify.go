@@ -3,40 +3,55 @@ package mirror
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// minStoredSilence keeps the round trips of a working link out of the store.
+const minStoredSilence = time.Second
 
 // waiter is one call of NotifyMirrored.
 type waiter struct {
-	index    uint64
-	deadline clock.Time
-	notify   func(isMirrored bool)
+	index       uint64
+	needsQuorum bool
+	requestedAt clock.Time
+	notify      func(isMirrored bool)
+	isMirrored  bool
 }
 
-// NotifyMirrored calls notify with true once one mirror has synced the record at index and the
-// whole log before it. It calls notify with false as soon as no mirror is reachable, or after
-// AcknowledgementTimeout. It never blocks. notify runs on a goroutine of Run, with no lock held, and
-// must not block for long; once Run has ended it is no longer called.
-//
-// A nonzero failoverDeadline ends the wait earlier if no mirror is linked yet. The request may have waited under the previous leader.
-func (m *Mirror) NotifyMirrored(index uint64, failoverDeadline clock.Time, notify func(isMirrored bool)) {
-	now := m.options.Clock.Now()
+// NotifyMirrored calls notify with true once one mirror, or with needsQuorum a write quorum, has synced the record at
+// index and the whole log before it. It calls notify with false once no further mirror is awaited: none that lacks the
+// record is reachable, or AcknowledgementTimeout has passed. It never blocks. notify runs on a goroutine of Run, with no
+// lock held, and must not block for long; once Run has ended it is no longer called.
+func (m *Mirror) NotifyMirrored(index uint64, needsQuorum bool, notify func(isMirrored bool)) {
+	added := waiter{index: index, needsQuorum: needsQuorum, requestedAt: m.options.Clock.Now(), notify: notify}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	deadline := max(now.Add(AcknowledgementTimeout), m.failoverEndsAt)
-	if slices.ContainsFunc(m.chosen, m.mayFailOver) {
-		deadline = now.Add(failoverTimeout)
-	}
-	if failoverDeadline != 0 && !slices.ContainsFunc(m.chosen, m.isReachable) {
-		deadline = min(deadline, failoverDeadline)
-	}
-	m.waiters = append(m.waiters, waiter{index: index, deadline: deadline, notify: notify})
-	if index < m.mirroredCount || !m.canWait() {
+	if m.updateWaiter(&added, added.requestedAt) {
 		m.notifySignal.raise()
 	} else {
 		m.requestPushes()
 	}
+	m.waiters = append(m.waiters, added)
+}
+
+// updateWaiter sets w.isMirrored, and reports whether the wait has ended. The caller must hold m.mutex.
+func (m *Mirror) updateWaiter(w *waiter, now clock.Time) (isFinished bool) {
+	hasRecord := func(name string) bool { return w.index < m.mirroredCounts[name] }
+	w.isMirrored = slices.ContainsFunc(m.chosen, hasRecord) &&
+		!(w.needsQuorum && slices.ContainsFunc(m.stored.Sets, func(set *pb.MirrorSet) bool { return !m.hasWriteQuorum(set, hasRecord) }))
+	return w.isMirrored || !slices.ContainsFunc(m.targets, func(name string) bool { return !hasRecord(name) && m.isAwaited(name, w.requestedAt, now) })
+}
+
+// isAwaited reports whether a receipt that has waited since requestedAt still waits for the mirror name. The caller must
+// hold m.mutex.
+func (m *Mirror) isAwaited(name string, requestedAt, now clock.Time) bool {
+	silentSince, mayFailOver := m.silentSince[name]
+	return m.isReachable(name) && now.Sub(requestedAt) < AcknowledgementTimeout ||
+		mayFailOver && now.Sub(min(requestedAt, silentSince)) < failoverTimeout
 }
 
 func (m *Mirror) runNotifications(ctx context.Context) error {
@@ -47,9 +62,8 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 		}
 		now := m.options.Clock.Now()
 		m.mutex.Lock()
-		mirroredCount, canWait := m.mirroredCount, m.canWait()
 		m.waiters = slices.DeleteFunc(m.waiters, func(next waiter) bool {
-			isFinished := next.index < mirroredCount || !canWait || now >= next.deadline
+			isFinished := m.updateWaiter(&next, now)
 			if isFinished {
 				finished = append(finished, next)
 			}
@@ -59,30 +73,45 @@ func (m *Mirror) runNotifications(ctx context.Context) error {
 		// After a pause, the waiters' deadlines have passed, but another node may have become the leader. ConfirmCommits
 		// fails in that case, so a deposed leader sends no unmirrored acknowledgement. Those that it does send survive
 		// the rollback of one node.
-		if slices.ContainsFunc(finished, func(next waiter) bool { return next.index >= mirroredCount }) {
+		if slices.ContainsFunc(finished, func(next waiter) bool { return !next.isMirrored }) {
 			if err := m.options.Store.ConfirmCommits(); err != nil {
 				return err
 			}
 		}
 		for _, next := range finished {
-			isMirrored := next.index < mirroredCount
-			if !isMirrored {
+			if !next.isMirrored {
 				m.metrics.unmirroredAcknowledgements.Inc()
 			}
-			next.notify(isMirrored)
+			next.notify(next.isMirrored)
 		}
 		finished = slices.Delete(finished, 0, len(finished))
 	}
 }
 
-// canWait reports whether a mirror is reachable, or may become reachable through a failover. The caller must hold
-// m.mutex.
-func (m *Mirror) canWait() bool {
-	return slices.ContainsFunc(m.chosen, m.isReachable) || len(m.chosen) > 0 && m.options.Clock.Now() < m.failoverEndsAt
+// startSilence records that s owes an answer from now on, if either end may fail over. The caller must hold m.mutex.
+func (m *Mirror) startSilence(s *session, now clock.Time) {
+	if _, isSilent := m.silentSince[s.name]; !isSilent && s.hasOtherNodes && m.isReachable(s.name) && slices.Contains(m.targets, s.name) {
+		m.silentSince[s.name] = now
+	}
 }
 
-// mayFailOver reports whether name is a reachable mirror of this server, and either of the two has several nodes.
-// The caller must hold m.mutex.
-func (m *Mirror) mayFailOver(name string) bool {
-	return m.isReachable(name) && m.sessions[name].hasOtherNodes && slices.Contains(m.chosen, name)
+// inheritSilences continues the previous leader's waits, so that no series of failovers postpones a receipt.
+func (m *Mirror) inheritSilences(now clock.Time) {
+	for _, name := range m.targets {
+		m.silentSince[name] = now
+		if reading, isStored := m.stored.SilentSinceElapsedUs[name]; isStored && m.options.ElapsedClock != nil {
+			m.silentSince[name] = min(now, m.options.ElapsedClock.ToClockTime(elapsed.Time(reading)))
+		}
+	}
+}
+
+// listLongSilences returns the readings for the next leader. The caller must hold m.mutex.
+func (m *Mirror) listLongSilences() map[string]int64 {
+	readings, now := map[string]int64{}, m.options.Clock.Now()
+	for _, name := range m.targets {
+		if since, isSilent := m.silentSince[name]; isSilent && now.Sub(since) >= minStoredSilence && m.options.ElapsedClock != nil {
+			readings[name] = int64(m.options.ElapsedClock.GetTimeAt(since))
+		}
+	}
+	return readings
 }

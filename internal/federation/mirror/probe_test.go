@@ -64,7 +64,7 @@ func TestSlowChunkOfALateMirrorEndsTheRun(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		f.rollBackLongLog(false)
 		f.crash("b", "c")
-		f.restart("a")
+		f.restartWithoutQuorum("a")
 		f.start("b", "c")
 		if err := f.servers["a"].waitForRunError(fetchTimeout + time.Second); !errors.Is(err, ErrOldDisk) {
 			t.Errorf("Run returned %v, expected ErrOldDisk", err)
@@ -79,8 +79,8 @@ func TestRestoreAdvisesNoLossOfAMirrorThatIsSending(t *testing.T) {
 		f.start("a")
 		time.Sleep(25 * time.Second)
 		const expected = "the database is missing or old, and the server is fetching its log from b, c"
-		if wait := f.servers["a"].CheckRestore(); wait == nil || wait.Error() != expected {
-			t.Errorf("CheckRestore returned %v, expected %q", wait, expected)
+		if wait := f.servers["a"].CheckRecovery(); wait == nil || wait.Error() != expected {
+			t.Errorf("CheckRecovery returned %v, expected %q", wait, expected)
 		}
 	})
 }
@@ -89,7 +89,7 @@ func TestChunkMayOvertakeAProbe(t *testing.T) {
 	runFederation(t, 2, func(f *testFederation) {
 		payloads := f.rollBackLongLog(false)
 		f.crash("b")
-		f.restart("a")
+		f.restartWithoutQuorum("a")
 		f.interceptMessages(func(_, _ string, lane federation.Lane, message *pb.MirrorMessage) bool {
 			if lane == federation.LaneMirror && message.GetFetchResult() != nil {
 				time.Sleep(time.Second)
@@ -107,7 +107,7 @@ func TestForgedProbeResultIsNoEvidence(t *testing.T) {
 		f.commitMirrored("a", "1")
 		time.Sleep(time.Second)
 		incarnation := f.servers["a"].options.Incarnation
-		f.crash("a", "c")
+		f.crash("a")
 		f.interceptMessages(func(from, _ string, _ federation.Lane, message *pb.MirrorMessage) bool {
 			if from == "b" {
 				for _, segment := range message.GetInventory().GetSegments() {

@@ -13,63 +13,23 @@ import (
 
 // purgeState has both ends' purge queries on one link.
 type purgeState struct {
-	// isSupported is the confirms_purges of the peer's inventory.
-	isSupported bool
 	// sentID is the last query to the peer, and pendingID the peer's unanswered one, or zero.
 	sentID, pendingID uint64
-	// probedID is the last sentID that was passed to Options.SendErasureProbe.
-	probedID uint64
 }
 
 // startPurgeQueries handles the first inventory of s, which omits what the peer deleted on an earlier link. The caller
 // must hold m.mutex.
-func (m *Mirror) startPurgeQueries(s *session, inventory *pb.MirrorInventory) {
-	s.purge.isSupported = inventory.GetConfirmsPurges()
-	isChosen := slices.Contains(m.chosen, s.name)
-	needsQuery := m.purges.unpurged[s.name]
-	if s.purge.isSupported {
-		needsQuery = needsQuery || isChosen || m.purges.mayLackHolders
-	} else if isChosen {
-		// A probe costs the peer a scan and a compaction of its store. During a restore the latest snapshot is unknown.
-		needsQuery = m.needsRestore || m.purges.holders[s.name] != m.log.findLatestSnapshot()
-	}
-	delete(m.purges.unpurged, s.name)
-	if needsQuery {
+func (m *Mirror) startPurgeQueries(s *session) {
+	if m.purges.unpurged[s.name] || m.purges.mayLackHolders || slices.Contains(m.chosen, s.name) {
 		m.sendPurgeQuery(s, federation.LaneMirror)
 	}
 }
 
-// sendPurgeQuery follows a deletion that s has acknowledged, or that was sent on lane. It leaves a peer of release 0.2 to
-// sendErasureProbes. The caller must hold m.mutex.
+// sendPurgeQuery follows a deletion that s has acknowledged, or that was sent on lane. The caller must hold m.mutex.
 func (m *Mirror) sendPurgeQuery(s *session, lane federation.Lane) {
 	s.purge.sentID++
 	m.purges.unpurged[s.name] = true
-	if s.purge.isSupported {
-		s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeQuery{PurgeQuery: s.purge.sentID}})
-	}
-}
-
-// sendErasureProbes sends the queries that their peers do not support. The next call repeats one that fails.
-func (m *Mirror) sendErasureProbes() {
-	if m.options.SendErasureProbe == nil {
-		return
-	}
-	queryIDs := map[*session]uint64{}
-	m.mutex.Lock()
-	for _, s := range m.sessions {
-		// A probe takes another lane, so it could overtake the release that precedes a refill.
-		if !s.purge.isSupported && s.purge.probedID != s.purge.sentID && (s.push.isCurrent || !slices.Contains(m.chosen, s.name)) {
-			queryIDs[s] = s.purge.sentID
-		}
-	}
-	m.mutex.Unlock()
-	for s, queryID := range queryIDs {
-		if m.options.SendErasureProbe(s.name, func() { m.handlePurgeConfirmation(s, queryID) }) == nil {
-			m.mutex.Lock()
-			s.purge.probedID = queryID
-			m.mutex.Unlock()
-		}
-	}
+	s.send(lane, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeQuery{PurgeQuery: s.purge.sentID}})
 }
 
 func (m *Mirror) handlePurgeConfirmation(s *session, queryID uint64) {

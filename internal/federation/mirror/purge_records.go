@@ -41,7 +41,6 @@ func (m *Mirror) runPurgeRecords(ctx context.Context) error {
 		if err := m.storeHolders(); err != nil {
 			return err
 		}
-		m.sendErasureProbes()
 	}
 }
 

@@ -64,11 +64,11 @@ type sentPush struct {
 	ranges     []recordRange
 	size       int
 	isComplete bool
-	// endIndex and superseded apply if isComplete is set. endIndex is one more than the index of the last record
+	// endIndex, directoryVersion and superseded apply if isComplete is set. endIndex is one more than the index of the last record
 	// of this run that the mirror has after the push. superseded lists the segments that the push tells it to
 	// delete.
-	endIndex   uint64
-	superseded []event.Incarnation
+	endIndex, directoryVersion uint64
+	superseded                 []event.Incarnation
 }
 
 // runPushes sends new records to each mirror whose next push is due. Records that become durable
@@ -105,7 +105,7 @@ func (m *Mirror) runPushes(ctx context.Context) error {
 func (m *Mirror) appendDueMirrors(due []*session, now clock.Time) (_ []*session, nextDelay time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, name := range m.chosen {
+	for _, name := range m.targets {
 		if !m.isReachable(name) {
 			continue
 		}
@@ -131,12 +131,12 @@ func (m *Mirror) isReachable(name string) bool {
 	return s != nil && s.push.stopReason == ""
 }
 
-// pushChunk sends s at most one push, so that a refill delays the other mirror by one chunk at most.
+// pushChunk sends s at most one push, so that a refill delays the other mirrors by one chunk at most.
 func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	state := &s.push
 	m.mutex.Lock()
 	// Before recovery has ended, the local log may be only a part of the whole.
-	if !m.isRecovered() || state.sent == nil || !slices.Contains(m.chosen, s.name) ||
+	if !m.isRecovered() || !m.hasStoredSet() || state.sent == nil || !slices.Contains(m.targets, s.name) ||
 		state.inFlightSize >= pushWindowSize || len(state.inFlight) >= maxUnacknowledgedPushCount {
 		m.mutex.Unlock()
 		return nil
@@ -164,7 +164,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	if err != nil {
 		return err
 	}
-	pushed := sentPush{size: size, endIndex: endIndex}
+	pushed := sentPush{size: size, endIndex: endIndex, directoryVersion: directoryVersion}
 	for index, run := range runs {
 		pushed.ranges = append(pushed.ranges, recordRange{missing[index].incarnation, run.GetFirstIndex(), run.GetFirstIndex() + uint64(len(run.GetRecords()))})
 	}
@@ -195,6 +195,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 	}
 	state.inFlight, state.inFlightSize, state.inFlightLane = append(state.inFlight, pushed), state.inFlightSize+size, lane
 	state.followsRelease = false
+	m.startSilence(s, now)
 	if pushed.isComplete {
 		if state.isLive {
 			state.nextPushAt = now.Add(minPushInterval)
@@ -213,7 +214,7 @@ func (m *Mirror) pushChunk(s *session, now clock.Time) error {
 func (m *Mirror) startPushes(s *session, counts recordCounts) {
 	s.push.sent, s.push.sentVersion = counts, -1
 	s.push.isRefill = len(counts) == 0 && m.log.getSize() > maxLiveRefillSize
-	m.acknowledged[s.name] = maps.Clone(counts)
+	m.acknowledged[s.name], m.mirroredCounts[s.name] = maps.Clone(counts), 0
 	m.pushSignal.raise()
 }
 
@@ -221,6 +222,7 @@ func (m *Mirror) startPushes(s *session, counts recordCounts) {
 func (m *Mirror) stopPushes(s *session, reason string) {
 	if s.push.stopReason == "" {
 		s.push.stopReason = reason
+		delete(m.silentSince, s.name)
 		m.options.Logger.Error("mirroring to a peer stopped until its link reconnects", "peer", s.name, "reason", reason)
 		m.notifySignal.raise()
 	}
@@ -241,23 +243,24 @@ func (m *Mirror) handleAcknowledgement(s *session, acknowledgement *pb.MirrorAck
 			m.acknowledged[s.name][next.incarnation] = next.endIndex
 		}
 		if pushed.isComplete {
-			m.mirroredCount = max(m.mirroredCount, pushed.endIndex)
+			m.mirroredCounts[s.name], m.copyVersions[s.name] = max(m.mirroredCounts[s.name], pushed.endIndex), pushed.directoryVersion
 		}
 		if len(pushed.superseded) > 0 {
 			m.sendPurgeQuery(s, federation.LaneMirror)
 		}
 		for _, incarnation := range pushed.superseded {
-			// A mirror of version 0.1, which reports no quota, does not delete superseded segments.
-			if acknowledgement.GetQuota() > 0 {
-				delete(m.acknowledged[s.name], incarnation)
-			}
+			delete(m.acknowledged[s.name], incarnation)
 		}
 	}
 	state.inFlight, state.acknowledgedCount = slices.Delete(state.inFlight, 0, int(newCount)), acknowledgement.GetPushCount()
+	delete(m.silentSince, s.name)
+	if len(state.inFlight) > 0 {
+		m.startSilence(s, m.options.Clock.Now())
+	}
 	state.heldSize, state.quota = acknowledgement.GetHeldSize(), acknowledgement.GetQuota()
 	if state.isCurrent {
 		if recordCount := min(m.acknowledged[s.name][m.log.current.Incarnation], m.log.durableCount); recordCount > 0 {
-			m.mirroredCount = max(m.mirroredCount, m.log.baseIndex+recordCount)
+			m.mirroredCounts[s.name] = max(m.mirroredCounts[s.name], m.log.baseIndex+recordCount)
 		}
 		m.notifySignal.raise()
 	}
@@ -282,7 +285,7 @@ func (m *Mirror) releaseFormerMirrors() {
 	for _, s := range m.sessions {
 		// A released peer no longer dials, so the next run must know that it has to ask for the purge.
 		_, isStored := m.purges.stored[s.name]
-		if isStored && len(s.push.sent) > 0 && len(s.push.inFlight) == 0 && !slices.Contains(m.chosen, s.name) && m.isDrained(s) {
+		if isStored && len(s.push.sent) > 0 && len(s.push.inFlight) == 0 && !slices.Contains(m.targets, s.name) && m.isDrained(s) {
 			m.releaseCopy(s)
 		}
 	}

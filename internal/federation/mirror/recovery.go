@@ -28,9 +28,8 @@ type sourceState struct {
 	hasAnswered bool
 	// isUnreadable is set if the first inventory had segments, and none was sealed with this server's key.
 	isUnreadable bool
-	// isComplete and directoryVersion are from the latest inventory.
-	isComplete       bool
-	directoryVersion uint64
+	// listedCopy is from the latest inventory.
+	listedCopy heardCopy
 	// segments has the authentic earlier segments of the inventory, in replay order, less a prefix
 	// that is known to be in the store.
 	segments []listedSegment
@@ -82,16 +81,17 @@ func (m *Mirror) handleInventory(s *session, inventory *pb.MirrorInventory) erro
 	}
 	if s.push.sent == nil {
 		m.startPushes(s, counts)
-		m.startPurgeQueries(s, inventory)
+		m.startPurgeQueries(s)
+		m.copyVersions[s.name] = inventory.GetDirectoryVersion()
 		s.source.hasAnswered, s.source.isUnreadable, s.source.segments = isReadable, !isReadable, segments
 		m.countUnreadableInventories()
 		if lost := slices.DeleteFunc(slices.Clone(segments), m.log.hasSegment); len(lost) > 0 {
 			m.lostSegments[s.name] = lost
 		}
 	}
-	s.source.isComplete, s.source.directoryVersion = inventory.GetIsComplete(), inventory.GetDirectoryVersion()
+	s.source.listedCopy = heardCopy{copyFlags{inventory.GetIsComplete(), inventory.GetMayBeOld()}, inventory.GetDirectoryVersion()}
 	m.hasLostRecords = m.hasLostRecords || !m.isDrained(s)
-	m.hasSeenCompleteCopy = m.hasSeenCompleteCopy || s.source.isComplete && isReadable && slices.Contains(m.chosen, s.name)
+	m.hasSeenCompleteCopy = m.hasSeenCompleteCopy || inventory.GetIsComplete() && isReadable && slices.Contains(m.chosen, s.name)
 	m.recoverySignal.raise()
 	return nil
 }
@@ -222,7 +222,8 @@ func (r *recovery) canFinish() bool {
 			}
 		}
 	}
-	return !r.needsRestore || len(r.listUnheardHolders()) == 0 && !r.isRestoreEmpty() && !r.isAwaitingCompleteCopies()
+	_, neededCount := r.listAwaitedServers()
+	return neededCount == 0 && (!r.needsRestore || !r.isRestoreEmpty() && !r.isAwaitingCompleteCopies())
 }
 
 func (r *recovery) finish() error {
@@ -241,9 +242,12 @@ func (r *recovery) finish() error {
 	r.needsRestore, r.hasHeardAllHolders = false, isRestore
 	if isRestore {
 		r.skipDepths()
+	} else {
+		clear(r.abandoned) // The operator may have assumed that the disk is not old.
 	}
 	r.mutex.Unlock()
 	close(r.recovered)
+	r.stateSignal.raise()
 	r.pushSignal.raise()
 	r.syncSignal.raise()
 	return nil

@@ -8,11 +8,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-// One mirror acknowledges a record, so a server whose database is missing or old must hear every server that may
-// have been the only one to do so. This file decides which servers those are.
+// One mirror suffices for a join's receipt, so a server whose database is missing or old must hear every server that
+// may have been the only one to acknowledge a record. This file decides which servers those are.
 
 // ErrOldDisk ends a run that learns only after its recovery that its disk is old, and that has not heard every
 // mirror. The next run waits for them.
@@ -20,7 +21,7 @@ var ErrOldDisk = errors.New("the database lacks records of earlier runs, and a m
 
 // heardCopy describes a peer's copy of the log, all of which is in the store.
 type heardCopy struct {
-	isComplete       bool
+	copyFlags
 	directoryVersion uint64
 }
 
@@ -29,7 +30,7 @@ type heardCopy struct {
 func (m *Mirror) recordHeardCopies() {
 	for name, s := range m.sessions {
 		if m.isDrained(s) {
-			m.heard[name] = heardCopy{isComplete: s.source.isComplete, directoryVersion: s.source.directoryVersion}
+			m.heard[name] = s.source.listedCopy
 		}
 	}
 }
@@ -126,23 +127,33 @@ func (r *recovery) checkLateEvidence() error {
 // caller must hold m.mutex.
 func (m *Mirror) isRestoreEmpty() bool { return len(m.log.earlier) == 0 && !m.allowsEmptyDatabase }
 
-// CheckRestore returns what a restore waits for and how to end that wait. It returns nil if no restore is running,
-// or while its mirrors have not had time to answer.
-func (m *Mirror) CheckRestore() error {
+// CheckRecovery returns what the start waits for and how to end that wait. It returns nil once recovery has ended, and
+// while the mirrors have not had time to answer.
+func (m *Mirror) CheckRecovery() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.needsRestore || !m.isPastTimeout {
+	if m.isRecovered() || m.options.Clock.Now().Sub(m.startedAt) < limits.RecoveryTimeout {
 		return nil
 	}
-	unheard, silent := m.listUnheardHolders(), m.listSilentHolders(chunkTimeout)
+	awaited, neededCount := m.listAwaitedServers()
+	silent := slices.DeleteFunc(slices.Clone(awaited), func(name string) bool { return m.isServing(name, chunkTimeout) })
+	names, command := strings.Join(silent, ", "), "`rollcall accept-loss "+strings.Join(silent, " ")+"`"
+	firstStart := ""
+	if m.needsRestore && len(m.log.earlier) == 0 {
+		firstStart = fmt.Sprintf("; if this server has never run, stop it, empty its data_directory and run `rollcall init %s --database-only`", m.options.ServerName)
+	}
 	switch {
-	case len(silent) > 0:
+	case len(silent) > 0 && m.needsRestore:
 		return fmt.Errorf("the database is missing or old, and the server waits for the copy of its log on %s, which may have acknowledged records such as bans; "+
-			"if that copy is gone for good, run `rollcall accept-loss %s`", strings.Join(silent, ", "), strings.Join(silent, " "))
-	case len(unheard) > 0:
-		return fmt.Errorf("the database is missing or old, and the server is fetching its log from %s", strings.Join(unheard, ", "))
-	case m.isRestoreEmpty():
-		return errors.New("the database is missing, and no other server has a copy of its log; restore a backup, or run `rollcall accept-loss --empty` to start without any room, ban or suspension")
+			"if that copy is gone for good, run %s%s", names, command, firstStart)
+	case len(silent) > 0:
+		return fmt.Errorf("after a reboot or an upgrade the disk may be an old snapshot, so the server waits for the copy of its log on %d of %s; "+
+			"if the disk was not rolled back, or those copies are gone for good, run %s", neededCount, strings.Join(awaited, ", "), command)
+	case len(awaited) > 0:
+		return fmt.Errorf("the database is missing or old, and the server is fetching its log from %s", strings.Join(awaited, ", "))
+	case m.needsRestore && m.isRestoreEmpty():
+		return errors.New("the database is missing, and no other server has a copy of its log; restore a backup, or run `rollcall accept-loss --empty` " +
+			"to start without any room, ban or suspension, as a server that has never run does")
 	}
 	return nil
 }
@@ -155,22 +166,22 @@ func (m *Mirror) isServing(name string, timeout time.Duration) bool {
 		(s.source.fetchedAt == 0 || m.options.Clock.Now().Sub(s.source.fetchedAt) < timeout)
 }
 
-// AcceptLoss lets the running restore end without the copies on names, and with an empty log if
+// AcceptLoss lets the running recovery end without the copies on names, and with an empty log if
 // allowsEmptyDatabase is set. A copy that is reachable later is replayed then. A restart before the end of the
-// restore cancels the call. An error means that the arguments do not match the restore, and that nothing has changed.
+// recovery cancels the call. An error means that the arguments do not match the wait, and that nothing has changed.
 func (m *Mirror) AcceptLoss(names []string, allowsEmptyDatabase bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	switch {
-	case !m.needsRestore:
-		return errors.New("the server is not restoring its database, so there is no loss to accept")
+	case m.isRecovered():
+		return errors.New("the server waits for no mirror, so there is no loss to accept")
 	case len(names) == 0 && !allowsEmptyDatabase:
 		return errors.New("the request names no server, and does not allow an empty database")
 	}
-	unheard := m.listUnheardHolders()
+	unheard, _ := m.listAwaitedServers()
 	for _, name := range names {
 		if !m.abandoned[name] && !slices.Contains(unheard, name) {
-			return fmt.Errorf("the restore does not wait for %.80q, but for %q", name, unheard)
+			return fmt.Errorf("the server does not wait for %.80q, but for %q", name, unheard)
 		}
 	}
 	for _, name := range names {

@@ -20,8 +20,8 @@ import (
 func (f *testFederation) requireWait(name, expected string) {
 	f.t.Helper()
 	f.requireUnrecovered(name)
-	if wait := f.servers[name].CheckRestore(); !strings.Contains(fmt.Sprint(wait), expected) {
-		f.t.Fatalf("CheckRestore returned %v, expected %q in it", wait, expected)
+	if wait := f.servers[name].CheckRecovery(); !strings.Contains(fmt.Sprint(wait), expected) {
+		f.t.Fatalf("CheckRecovery returned %v, expected %q in it", wait, expected)
 	}
 }
 
@@ -74,7 +74,7 @@ func TestMissingOrOldDatabaseWaitsForTheMirrorThatAcknowledged(t *testing.T) {
 			f.waitRecovered("a")
 			f.requireReplayed("a", "ban")
 			f.crash("b")
-			requireDuration(t, "a restart without mirrors", f.restart("a"), limits.RecoveryTimeout, limits.RecoveryTimeout)
+			requireDuration(t, "a restart without mirrors", f.restartWithoutQuorum("a"), limits.RecoveryTimeout, limits.RecoveryTimeout)
 		})
 	}
 }
@@ -106,7 +106,7 @@ func TestAcceptLossEndsTheWaitForTheNamedMirror(t *testing.T) {
 }
 
 func TestRestoreWaitsForAFormerMirror(t *testing.T) {
-	for _, added := range [][]string{{"a1"}, {"a1", "a2"}} {
+	for _, added := range [][]string{{"a1"}, {"a1", "a2"}, {"a1", "a2", "a3"}} {
 		runFederation(t, 3, func(f *testFederation) {
 			f.commitMirrored("a", "1")
 			time.Sleep(time.Second)
@@ -133,22 +133,22 @@ func TestRestoreWaitsForAFormerMirror(t *testing.T) {
 func TestRestoreWaitsForNoServerThatTheMirrorsCover(t *testing.T) {
 	for name, loseDisks := range map[string]func(*testFederation){
 		"a mirror was filled under the present directory": func(f *testFederation) {
-			f.addServer("e")
+			f.addServer("f")
 			time.Sleep(time.Second)
 			f.crash("c")
 			f.wipe("a", "b")
 			f.start("b", "c")
 		},
-		"both mirrors were filled under an earlier one": func(f *testFederation) {
+		"all mirrors were filled under an earlier one": func(f *testFederation) {
 			time.Sleep(time.Second)
 			f.wipe("a")
-			f.addServer("e")
+			f.addServer("f")
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runFederation(t, 4, func(f *testFederation) {
+			runFederation(t, 5, func(f *testFederation) {
 				f.commitMirrored("a", "ban")
-				f.crash("d")
+				f.crash("e")
 				loseDisks(f)
 				requireDuration(t, "the restore", f.restart("a"), 0, limits.RecoveryTimeout)
 				f.requireReplayed("a", "ban")
@@ -165,7 +165,7 @@ func TestLateEvidenceOfALossEndsTheRunWhileAMirrorIsSilent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, 3, func(f *testFederation) {
 				f.replaceDisk("a", f.mirrorOnlyOnB())
-				f.restart("a")
+				f.restartWithoutQuorum("a")
 				showEvidence(f)
 				if err := f.servers["a"].waitForRunError(time.Second); !errors.Is(err, ErrOldDisk) {
 					t.Fatalf("Run returned %v, expected ErrOldDisk", err)

@@ -68,8 +68,8 @@ func (m *Mirror) checkSpace(snapshotSize uint64) error {
 			linked = append(linked, s)
 		}
 	}
-	// Two mirrors that run out of quota are emptied and refilled in turn, and one that refuses records already has
-	// no acknowledgement to lose. A mirror of version 0.1 reports no quota.
+	// Several mirrors that run out of quota are emptied and refilled in turn, and one that refuses records already has
+	// no acknowledgement to lose. The quota is zero until the first acknowledgement.
 	if len(linked) != 1 || linked[0].push.stopReason != "" || linked[0].push.quota == 0 {
 		return nil
 	}

@@ -12,8 +12,8 @@ type LogStatus uint8
 const (
 	// LogUnverified means that no mirror with a complete copy has answered yet.
 	LogUnverified LogStatus = iota
-	// LogIntact means that no record is known to be lost, and that such a mirror has answered or the
-	// server has no mirror.
+	// LogIntact means that no record is known to be lost, and that such a mirror has answered, the disk is
+	// verified or the server has no mirror.
 	LogIntact
 	// LogTruncated means that the disk has lost records. No mirror can supply those that were unmirrored,
 	// or tell whether there were any.
@@ -27,7 +27,7 @@ func (m *Mirror) GetLogStatus() LogStatus {
 	switch {
 	case m.hasLostRecords:
 		return LogTruncated
-	case len(m.chosen) == 0 || m.hasSeenCompleteCopy && m.isRecovered():
+	case len(m.chosen) == 0 || (m.hasSeenCompleteCopy || m.isDiskVerified) && m.isRecovered():
 		return LogIntact
 	default:
 		return LogUnverified

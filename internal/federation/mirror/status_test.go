@@ -21,7 +21,7 @@ func TestMovedStoreIsIntactOnlyIfEveryMirrorRulesOutALaterRun(t *testing.T) {
 	for fault, expected := range map[string]LogStatus{
 		"none": LogIntact, "restarted mirror": LogIntact, "later run": LogTruncated, "wiped mirror": LogTruncated, "accepted loss": LogTruncated,
 	} {
-		runFederation(t, 4, func(f *testFederation) {
+		runFederation(t, 5, func(f *testFederation) {
 			owner := f.servers["a"]
 			f.markMoved("a")
 			time.Sleep(time.Second)
@@ -36,7 +36,7 @@ func TestMovedStoreIsIntactOnlyIfEveryMirrorRulesOutALaterRun(t *testing.T) {
 				f.wipe("b")
 				f.start("b")
 			case "restarted mirror":
-				f.crash("b", "d") // c waits for its mirror d.
+				f.crash("b", "e") // c waits for its mirror e.
 				f.crash("c")
 				f.start("b", "c")
 			case "accepted loss":
@@ -102,7 +102,7 @@ func TestOutdatedCopyOfAMirrorDoesNotVerifyAMovedStore(t *testing.T) {
 
 func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
 	for fault, expected := range map[string]LogStatus{"restart": LogIntact, "rollback": LogUnverified, "wipe": LogUnverified} {
-		runFederation(t, 4, func(f *testFederation) {
+		runFederation(t, 5, func(f *testFederation) {
 			owner := f.servers["a"]
 			batch := owner.store.NewBatch()
 			owner.ClearLoss(batch)
@@ -110,7 +110,7 @@ func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
 			f.commitMirrored("a", "1")
 			old := f.copyDisk("b")
 			f.commitMirrored("b", "from b")
-			f.crash("a", "b", "c")
+			f.crash("a", "b", "c", "d")
 			switch fault {
 			case "rollback":
 				f.replaceDisk("b", old)
@@ -118,11 +118,13 @@ func TestMirrorThatRestartsTooVerifiesTheLogUnlessItLostItsDisk(t *testing.T) {
 				f.wipe("b")
 			}
 			// The owner pushes to b before b has recovered.
-			f.restart("a")
+			f.restartWithoutQuorum("a")
 			f.start("b")
-			// After a disk loss, b recovers only once it has heard c, which a must not reach.
-			f.startServer(f.servers["c"])
-			f.connect("b", "c")
+			// After a disk loss, b recovers only once it has heard c and d, which a must not reach.
+			for _, name := range []string{"c", "d"} {
+				f.startServer(f.servers[name])
+				f.connect("b", name)
+			}
 			f.waitRecovered("b")
 			time.Sleep(limits.RecoveryTimeout + time.Second)
 			if actual := f.servers["a"].GetLogStatus(); actual != expected {

@@ -177,7 +177,7 @@ type MirrorMessage_Release struct {
 }
 
 type MirrorMessage_PurgeQuery struct {
-	// Asks for a `purge_confirmation` with this ID, which increases on a link. It needs `confirms_purges`.
+	// Asks for a `purge_confirmation` with this ID, which increases on a link.
 	PurgeQuery uint64 `protobuf:"varint,7,opt,name=purge_query,json=purgeQuery,proto3,oneof"`
 }
 
@@ -428,7 +428,7 @@ func (x *AccountOwner) GetUserClaim() string {
 }
 
 // MirrorInventory says what its writer durably holds of the reader's log. Both ends send one when a
-// link comes up, and again when is_complete changes.
+// link comes up, and again when is_complete or may_be_old changes.
 type MirrorInventory struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Segments []*MirrorSegment       `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
@@ -437,10 +437,12 @@ type MirrorInventory struct {
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// The `directory_version` of the last complete push, or zero.
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// The writer answers a `purge_query`. Release 0.2 closes the link on one.
+	// Always true. Release 0.3 sends a `purge_query` only if it is set.
 	ConfirmsPurges bool `protobuf:"varint,4,opt,name=confirms_purges,json=confirmsPurges,proto3" json:"confirms_purges,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The writer has evidence that its own disk is old, so the copy may lack records that it has acknowledged.
+	MayBeOld      bool `protobuf:"varint,5,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirrorInventory) Reset() {
@@ -501,6 +503,121 @@ func (x *MirrorInventory) GetConfirmsPurges() bool {
 	return false
 }
 
+func (x *MirrorInventory) GetMayBeOld() bool {
+	if x != nil {
+		return x.MayBeOld
+	}
+	return false
+}
+
+// MirrorState is what an owner stores about its mirrors. It is never sent.
+type MirrorState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sets of which a receipt needs a write quorum. The last is the present one.
+	Sets []*MirrorSet `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
+	// Since when each mirror has owed an answer, on the elapsed clock. Only a leader of several nodes writes it.
+	SilentSinceElapsedUs map[string]int64 `protobuf:"bytes,2,rep,name=silent_since_elapsed_us,json=silentSinceElapsedUs,proto3" json:"silent_since_elapsed_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *MirrorState) Reset() {
+	*x = MirrorState{}
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorState) ProtoMessage() {}
+
+func (x *MirrorState) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorState.ProtoReflect.Descriptor instead.
+func (*MirrorState) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *MirrorState) GetSets() []*MirrorSet {
+	if x != nil {
+		return x.Sets
+	}
+	return nil
+}
+
+func (x *MirrorState) GetSilentSinceElapsedUs() map[string]int64 {
+	if x != nil {
+		return x.SilentSinceElapsedUs
+	}
+	return nil
+}
+
+type MirrorSet struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ServerNames []string               `protobuf:"bytes,1,rep,name=server_names,json=serverNames,proto3" json:"server_names,omitempty"`
+	// The last directory under which these were the mirrors.
+	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *MirrorSet) Reset() {
+	*x = MirrorSet{}
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorSet) ProtoMessage() {}
+
+func (x *MirrorSet) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorSet.ProtoReflect.Descriptor instead.
+func (*MirrorSet) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MirrorSet) GetServerNames() []string {
+	if x != nil {
+		return x.ServerNames
+	}
+	return nil
+}
+
+func (x *MirrorSet) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
 type MirrorSegment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation []byte                 `protobuf:"bytes,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -513,7 +630,7 @@ type MirrorSegment struct {
 
 func (x *MirrorSegment) Reset() {
 	*x = MirrorSegment{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +642,7 @@ func (x *MirrorSegment) String() string {
 func (*MirrorSegment) ProtoMessage() {}
 
 func (x *MirrorSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[6]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +655,7 @@ func (x *MirrorSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorSegment.ProtoReflect.Descriptor instead.
 func (*MirrorSegment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MirrorSegment) GetIncarnation() []byte {
@@ -574,7 +691,7 @@ type MirrorRun struct {
 
 func (x *MirrorRun) Reset() {
 	*x = MirrorRun{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +703,7 @@ func (x *MirrorRun) String() string {
 func (*MirrorRun) ProtoMessage() {}
 
 func (x *MirrorRun) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[7]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +716,7 @@ func (x *MirrorRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRun.ProtoReflect.Descriptor instead.
 func (*MirrorRun) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MirrorRun) GetIncarnation() []byte {
@@ -640,7 +757,7 @@ type MirrorPush struct {
 
 func (x *MirrorPush) Reset() {
 	*x = MirrorPush{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +769,7 @@ func (x *MirrorPush) String() string {
 func (*MirrorPush) ProtoMessage() {}
 
 func (x *MirrorPush) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[8]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +782,7 @@ func (x *MirrorPush) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPush.ProtoReflect.Descriptor instead.
 func (*MirrorPush) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MirrorPush) GetRuns() []*MirrorRun {
@@ -702,7 +819,7 @@ type MirrorAcknowledgement struct {
 	PushCount uint64 `protobuf:"varint,1,opt,name=push_count,json=pushCount,proto3" json:"push_count,omitempty"`
 	// Why the mirror ignores the link's further pushes. Empty if it accepts them.
 	Refusal string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// The bytes of the mirror's copy, and their limit. Both are zero from a mirror that does not report them.
+	// The bytes of the mirror's copy, and their limit.
 	HeldSize      uint64 `protobuf:"varint,3,opt,name=held_size,json=heldSize,proto3" json:"held_size,omitempty"`
 	Quota         uint64 `protobuf:"varint,4,opt,name=quota,proto3" json:"quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -711,7 +828,7 @@ type MirrorAcknowledgement struct {
 
 func (x *MirrorAcknowledgement) Reset() {
 	*x = MirrorAcknowledgement{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +840,7 @@ func (x *MirrorAcknowledgement) String() string {
 func (*MirrorAcknowledgement) ProtoMessage() {}
 
 func (x *MirrorAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[9]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +853,7 @@ func (x *MirrorAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorAcknowledgement.ProtoReflect.Descriptor instead.
 func (*MirrorAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MirrorAcknowledgement) GetPushCount() uint64 {
@@ -779,7 +896,7 @@ type MirrorFetch struct {
 
 func (x *MirrorFetch) Reset() {
 	*x = MirrorFetch{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +908,7 @@ func (x *MirrorFetch) String() string {
 func (*MirrorFetch) ProtoMessage() {}
 
 func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[10]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +921,7 @@ func (x *MirrorFetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorFetch.ProtoReflect.Descriptor instead.
 func (*MirrorFetch) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MirrorFetch) GetRanges() []*MirrorRange {
@@ -833,7 +950,7 @@ type MirrorRange struct {
 
 func (x *MirrorRange) Reset() {
 	*x = MirrorRange{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +962,7 @@ func (x *MirrorRange) String() string {
 func (*MirrorRange) ProtoMessage() {}
 
 func (x *MirrorRange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[11]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +975,7 @@ func (x *MirrorRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRange.ProtoReflect.Descriptor instead.
 func (*MirrorRange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MirrorRange) GetIncarnation() []byte {
@@ -891,7 +1008,7 @@ type MirrorFetchResult struct {
 
 func (x *MirrorFetchResult) Reset() {
 	*x = MirrorFetchResult{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[12]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1020,7 @@ func (x *MirrorFetchResult) String() string {
 func (*MirrorFetchResult) ProtoMessage() {}
 
 func (x *MirrorFetchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[12]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1033,7 @@ func (x *MirrorFetchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorFetchResult.ProtoReflect.Descriptor instead.
 func (*MirrorFetchResult) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MirrorFetchResult) GetRuns() []*MirrorRun {
@@ -936,7 +1053,7 @@ type MirrorRelease struct {
 
 func (x *MirrorRelease) Reset() {
 	*x = MirrorRelease{}
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[13]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1065,7 @@ func (x *MirrorRelease) String() string {
 func (*MirrorRelease) ProtoMessage() {}
 
 func (x *MirrorRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_mirror_proto_msgTypes[13]
+	mi := &file_rollcall_v1_mirror_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1078,7 @@ func (x *MirrorRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorRelease.ProtoReflect.Descriptor instead.
 func (*MirrorRelease) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_mirror_proto_rawDescGZIP(), []int{15}
 }
 
 var File_rollcall_v1_mirror_proto protoreflect.FileDescriptor
@@ -996,13 +1113,24 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x1d\n" +
 	"\n" +
-	"user_claim\x18\x03 \x01(\tR\tuserClaim\"\xc0\x01\n" +
+	"user_claim\x18\x03 \x01(\tR\tuserClaim\"\xde\x01\n" +
 	"\x0fMirrorInventory\x126\n" +
 	"\bsegments\x18\x01 \x03(\v2\x1a.rollcall.v1.MirrorSegmentR\bsegments\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
 	"isComplete\x12+\n" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12'\n" +
-	"\x0fconfirms_purges\x18\x04 \x01(\bR\x0econfirmsPurges\"y\n" +
+	"\x0fconfirms_purges\x18\x04 \x01(\bR\x0econfirmsPurges\x12\x1c\n" +
+	"\n" +
+	"may_be_old\x18\x05 \x01(\bR\bmayBeOld\"\xed\x01\n" +
+	"\vMirrorState\x12*\n" +
+	"\x04sets\x18\x01 \x03(\v2\x16.rollcall.v1.MirrorSetR\x04sets\x12i\n" +
+	"\x17silent_since_elapsed_us\x18\x02 \x03(\v22.rollcall.v1.MirrorState.SilentSinceElapsedUsEntryR\x14silentSinceElapsedUs\x1aG\n" +
+	"\x19SilentSinceElapsedUsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"[\n" +
+	"\tMirrorSet\x12!\n" +
+	"\fserver_names\x18\x01 \x03(\tR\vserverNames\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\"y\n" +
 	"\rMirrorSegment\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\fR\vincarnation\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12#\n" +
@@ -1050,7 +1178,7 @@ func file_rollcall_v1_mirror_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_mirror_proto_rawDescData
 }
 
-var file_rollcall_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_rollcall_v1_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_rollcall_v1_mirror_proto_goTypes = []any{
 	(*MirrorMessage)(nil),         // 0: rollcall.v1.MirrorMessage
 	(*MirrorSegmentHeader)(nil),   // 1: rollcall.v1.MirrorSegmentHeader
@@ -1058,33 +1186,38 @@ var file_rollcall_v1_mirror_proto_goTypes = []any{
 	(*MirrorAccountOwners)(nil),   // 3: rollcall.v1.MirrorAccountOwners
 	(*AccountOwner)(nil),          // 4: rollcall.v1.AccountOwner
 	(*MirrorInventory)(nil),       // 5: rollcall.v1.MirrorInventory
-	(*MirrorSegment)(nil),         // 6: rollcall.v1.MirrorSegment
-	(*MirrorRun)(nil),             // 7: rollcall.v1.MirrorRun
-	(*MirrorPush)(nil),            // 8: rollcall.v1.MirrorPush
-	(*MirrorAcknowledgement)(nil), // 9: rollcall.v1.MirrorAcknowledgement
-	(*MirrorFetch)(nil),           // 10: rollcall.v1.MirrorFetch
-	(*MirrorRange)(nil),           // 11: rollcall.v1.MirrorRange
-	(*MirrorFetchResult)(nil),     // 12: rollcall.v1.MirrorFetchResult
-	(*MirrorRelease)(nil),         // 13: rollcall.v1.MirrorRelease
+	(*MirrorState)(nil),           // 6: rollcall.v1.MirrorState
+	(*MirrorSet)(nil),             // 7: rollcall.v1.MirrorSet
+	(*MirrorSegment)(nil),         // 8: rollcall.v1.MirrorSegment
+	(*MirrorRun)(nil),             // 9: rollcall.v1.MirrorRun
+	(*MirrorPush)(nil),            // 10: rollcall.v1.MirrorPush
+	(*MirrorAcknowledgement)(nil), // 11: rollcall.v1.MirrorAcknowledgement
+	(*MirrorFetch)(nil),           // 12: rollcall.v1.MirrorFetch
+	(*MirrorRange)(nil),           // 13: rollcall.v1.MirrorRange
+	(*MirrorFetchResult)(nil),     // 14: rollcall.v1.MirrorFetchResult
+	(*MirrorRelease)(nil),         // 15: rollcall.v1.MirrorRelease
+	nil,                           // 16: rollcall.v1.MirrorState.SilentSinceElapsedUsEntry
 }
 var file_rollcall_v1_mirror_proto_depIdxs = []int32{
 	5,  // 0: rollcall.v1.MirrorMessage.inventory:type_name -> rollcall.v1.MirrorInventory
-	8,  // 1: rollcall.v1.MirrorMessage.push:type_name -> rollcall.v1.MirrorPush
-	9,  // 2: rollcall.v1.MirrorMessage.acknowledgement:type_name -> rollcall.v1.MirrorAcknowledgement
-	10, // 3: rollcall.v1.MirrorMessage.fetch:type_name -> rollcall.v1.MirrorFetch
-	12, // 4: rollcall.v1.MirrorMessage.fetch_result:type_name -> rollcall.v1.MirrorFetchResult
-	13, // 5: rollcall.v1.MirrorMessage.release:type_name -> rollcall.v1.MirrorRelease
-	6,  // 6: rollcall.v1.MirrorSnapshotEnd.superseded:type_name -> rollcall.v1.MirrorSegment
+	10, // 1: rollcall.v1.MirrorMessage.push:type_name -> rollcall.v1.MirrorPush
+	11, // 2: rollcall.v1.MirrorMessage.acknowledgement:type_name -> rollcall.v1.MirrorAcknowledgement
+	12, // 3: rollcall.v1.MirrorMessage.fetch:type_name -> rollcall.v1.MirrorFetch
+	14, // 4: rollcall.v1.MirrorMessage.fetch_result:type_name -> rollcall.v1.MirrorFetchResult
+	15, // 5: rollcall.v1.MirrorMessage.release:type_name -> rollcall.v1.MirrorRelease
+	8,  // 6: rollcall.v1.MirrorSnapshotEnd.superseded:type_name -> rollcall.v1.MirrorSegment
 	4,  // 7: rollcall.v1.MirrorAccountOwners.owners:type_name -> rollcall.v1.AccountOwner
-	6,  // 8: rollcall.v1.MirrorInventory.segments:type_name -> rollcall.v1.MirrorSegment
-	7,  // 9: rollcall.v1.MirrorPush.runs:type_name -> rollcall.v1.MirrorRun
-	11, // 10: rollcall.v1.MirrorFetch.ranges:type_name -> rollcall.v1.MirrorRange
-	7,  // 11: rollcall.v1.MirrorFetchResult.runs:type_name -> rollcall.v1.MirrorRun
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 8: rollcall.v1.MirrorInventory.segments:type_name -> rollcall.v1.MirrorSegment
+	7,  // 9: rollcall.v1.MirrorState.sets:type_name -> rollcall.v1.MirrorSet
+	16, // 10: rollcall.v1.MirrorState.silent_since_elapsed_us:type_name -> rollcall.v1.MirrorState.SilentSinceElapsedUsEntry
+	9,  // 11: rollcall.v1.MirrorPush.runs:type_name -> rollcall.v1.MirrorRun
+	13, // 12: rollcall.v1.MirrorFetch.ranges:type_name -> rollcall.v1.MirrorRange
+	9,  // 13: rollcall.v1.MirrorFetchResult.runs:type_name -> rollcall.v1.MirrorRun
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_mirror_proto_init() }
@@ -1108,7 +1241,7 @@ func file_rollcall_v1_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_mirror_proto_rawDesc), len(file_rollcall_v1_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

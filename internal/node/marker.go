@@ -1,0 +1,58 @@
+package node
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/rollcall/rollcall/internal/platform/marker"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A node's log is continuous if the node was verified earlier in this boot, and has since neither lost an entry nor taken a
+// write while it was unverified. Options.Marker has the end of such a log, so a restart of the process keeps that property.
+// A majority of continuous logs has every committed entry, even if too few nodes run for the guard to verify one.
+
+// loadMarker sets guard.isContinuous at the start.
+func (n *Node) loadMarker() {
+	position := n.options.Marker.GetPosition()
+	nodeID, term := binary.BigEndian.Uint64(position.Segment[:]), binary.BigEndian.Uint64(position.Segment[8:])
+	n.guard.isContinuous = position.Index > 0 && nodeID == n.log.state.NodeId && n.log.hasEntry(&pb.LogPosition{Term: term, Index: position.Index})
+}
+
+// recordEntries follows the sync of entries, and precedes their acknowledgement.
+func (n *Node) recordEntries(entries []*raftpb.Entry, replacesEntries bool) {
+	if replacesEntries || slices.ContainsFunc(entries, hasWrites) {
+		n.guard.isContinuous = false
+	}
+	n.updateMarker()
+}
+
+func (n *Node) updateMarker() {
+	n.guard.isContinuous = n.guard.isVerified || n.guard.isContinuous && n.hasGroupState()
+	var position marker.Position
+	if last := n.log.getLastEntry(); n.guard.isContinuous {
+		position.Index = last.GetIndex()
+		binary.BigEndian.PutUint64(position.Segment[:], n.log.state.NodeId)
+		binary.BigEndian.PutUint64(position.Segment[8:], last.GetTerm())
+	}
+	if err := n.options.Marker.SetPosition(position); err != nil {
+		n.options.Logger.Warn("the marker cannot be written, so a restart of most nodes waits for a quorum of mirrors", "error", err)
+	}
+}
+
+// coversContinuousMajority reports whether this node's log has the continuous logs of a majority of the voters.
+func (n *Node) coversContinuousMajority() bool {
+	coveredCount := 0
+	for _, member := range n.group.Members {
+		switch p := n.findPeerByID(member.NodeId); {
+		case !member.IsVoter:
+		case member.NodeId == n.log.state.NodeId:
+			coveredCount += countTrue(n.guard.isContinuous)
+		case p != nil && n.isInGroup(p) && !n.isOnOtherBranch(p):
+			coveredCount += countTrue(p.report.IsContinuous && n.log.hasEntry(p.report.LastEntry))
+		}
+	}
+	return coveredCount > len(n.listVoters())/2
+}

@@ -1,0 +1,104 @@
+// Package marker keeps the last synced position of a log in memory that outlives the process, but not the boot. A rollback of
+// the disk does not restore it. If it is updated before each write takes effect, then a disk that has the position is not an
+// old copy, and a disk that lacks it is one.
+package marker
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// Marker holds one Position. The zero Marker is empty and lasts as long as the process. Its methods are safe for concurrent use.
+type Marker struct {
+	mutex    sync.Mutex
+	position Position
+	// file, unless it is nil, keeps position for the next process.
+	file *os.File
+}
+
+// Position is the end of a log. A zero Index means that it is unknown.
+type Position struct {
+	// Segment identifies the part of the log to which Index refers.
+	Segment [16]byte
+	Index   uint64
+}
+
+const fileSize = 24
+
+// GetPath returns the marker's file in runtimeDirectory. Its name changes with bootID, so a reboot invalidates
+// the marker even on a disk, and other users of runtimeDirectory cannot predict it.
+func GetPath(runtimeDirectory, dataDirectory string, secret []byte, bootID uint64) string {
+	digest := sha256.Sum256(fmt.Appendf(nil, "marker %q %x %d", dataDirectory, secret, bootID))
+	return filepath.Join(runtimeDirectory, fmt.Sprintf("rollcall-%x", digest[:16]))
+}
+
+// Open reads or creates the file at path. With an error it returns an empty Marker without a file.
+func Open(path string) (*Marker, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		file, err = openPrivateFile(path)
+	}
+	if err != nil {
+		_ = os.Remove(path) // A file that this process does not update must not prove a later start's disk.
+		return &Marker{}, err
+	}
+	marker, encoded := &Marker{file: file}, make([]byte, fileSize)
+	if _, err := file.ReadAt(encoded, 0); err == nil {
+		marker.position = Position{[16]byte(encoded), binary.BigEndian.Uint64(encoded[fileSize-8:])}
+	}
+	return marker, nil
+}
+
+// openPrivateFile refuses a symbolic link, and a file that other users can write.
+func openPrivateFile(path string) (*os.File, error) {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode() != 0o600 {
+		return nil, fmt.Errorf("%s has mode %v, expected a regular file with mode 0600", path, info.Mode())
+	}
+	return os.OpenFile(path, os.O_RDWR, 0)
+}
+
+// Clone returns a Marker without a file, as the next process would read it.
+func (m *Marker) Clone() *Marker { return &Marker{position: m.GetPosition()} }
+
+// Close leaves the file for the next process.
+func (m *Marker) Close() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.file != nil {
+		_ = m.file.Close() // Nothing is buffered.
+		m.file = nil
+	}
+}
+
+// GetPosition returns the last argument of SetPosition, in this process or an earlier one.
+func (m *Marker) GetPosition() Position {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.position
+}
+
+// SetPosition deletes the file after a failed write, because an earlier position could prove an old disk.
+func (m *Marker) SetPosition(position Position) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isUnchanged := m.position == position
+	m.position = position
+	if m.file == nil || isUnchanged {
+		return nil
+	}
+	_, err := m.file.WriteAt(binary.BigEndian.AppendUint64(position.Segment[:], position.Index), 0)
+	if err != nil {
+		err = errors.Join(err, os.Remove(m.file.Name()), m.file.Close())
+		m.file = nil
+	}
+	return err
+}

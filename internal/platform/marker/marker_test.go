@@ -1,0 +1,32 @@
+package marker
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestPositionOutlivesTheProcess(t *testing.T) {
+	path, position := GetPath(t.TempDir(), "/data", []byte("secret"), 1), Position{[16]byte{1, 2}, 7}
+	requirePosition := func(expected Position, isRefused bool) *Marker {
+		t.Helper()
+		marker, err := Open(path)
+		t.Cleanup(marker.Close)
+		if actual := marker.GetPosition(); actual != expected || (err != nil) != isRefused {
+			t.Fatalf("Open returned %v and the error %v, expected %v", actual, err, expected)
+		}
+		return marker
+	}
+	if err := requirePosition(Position{}, false).SetPosition(position); err != nil {
+		t.Fatal(err)
+	}
+	requirePosition(position, false)
+	if other := GetPath(filepath.Dir(path), "/data", []byte("secret"), 2); other == path {
+		t.Error("the next boot has the same path")
+	}
+	if err := os.Chmod(path, 0o666); err != nil {
+		t.Fatal(err)
+	}
+	requirePosition(Position{}, true)
+	requirePosition(Position{}, false)
+}
