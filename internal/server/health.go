@@ -55,10 +55,13 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	if current != nil {
 		checks = append(checks,
 			newHealthCheck("restore", current.mirror.CheckRecovery(), "the start waits for no mirror"),
-			newHealthCheck("quarantine", current.checkQuarantine(), "it is empty"),
 			newHealthCheck("log_compaction", cmp.Or(current.mirror.CheckCompaction(), current.store.CheckPurge()), "no compaction is waiting"),
 			checkQuotas("own_log_quota", current.mirror.ListOwnUsage(), "this server's log on %s", "set a retention period, or ask that operator to raise mirror_quota_mib"),
 			checkQuotas("held_log_quota", current.mirror.ListHeldUsage(), "the log of %s on this server", "raise mirror_quota_mib, or ask that operator to set a retention period"))
+	}
+	// Only recovery shows which quarantined records the mirrors lack.
+	if current != nil && current.quarantine.Load() != nil {
+		checks = append(checks, newHealthCheck("quarantine", current.checkQuarantine(), "it is empty"))
 	}
 	return checks
 }

@@ -253,6 +253,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		AddressOverrides:  s.Config.Federation.AddressOverrides,
 		Handler:           r,
 		InstanceID:        instanceID,
+		GetLogEpoch:       func() uint64 { return 1 + mirror.GetRestoreEpoch(r.mirror.GetDepth()) },
 		ConfirmLeadership: confirmLeadership,
 		Logger:            s.Logger,
 		Registerer:        r.registry,
