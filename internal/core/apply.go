@@ -31,8 +31,8 @@ func (e *Engine) signEvent(r *room, body *pb.Event) (*event.Event, error) {
 	body.CreatedAtMs = e.options.Clock.WallTime().UnixMilli()
 	e.erasures.ExemptEvent(body)
 	e.coverErasedLeave(r, body)
-	if reference := e.timeReference.Load(); reference != nil && event.GetClass(body) == event.ClassCall {
-		reference.ConfirmEvent(body, e.now)
+	if event.GetClass(body) == event.ClassCall {
+		e.timeReference.ConfirmEvent(body, e.now)
 	}
 	return e.signAsNextEvent(r, body)
 }
@@ -104,7 +104,6 @@ func (e *Engine) signAndApplyEvent(r *room, body *pb.Event) (*event.Event, error
 		return nil, err
 	}
 	e.applyEvent(r, signed, fromLocal)
-	e.checkEventDate(r, signed, true)
 	e.replication.PushEvent(r.Room, signed)
 	return signed, nil
 }
@@ -159,9 +158,7 @@ func (e *Engine) applyPeerEvents(r *room, o *replication.Origin, input inbound.E
 	}
 	e.replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
 		isNew := mayStore && e.applyEvent(r, received, source)
-		if isNew {
-			e.checkEventDate(r, received, lane != federation.LaneHistory && o.IsBeyondStated(received))
-		} else {
+		if !isNew {
 			r.control.ObserveEvent(received)
 		}
 		return isNew
@@ -194,6 +191,9 @@ func (e *Engine) storeEvent(r *room, stored *event.Event, source eventSource) {
 	if source != fromMirror && (stored.Stream.Origin == e.options.ServerName || stored.Stream.Class == event.ClassControl) {
 		record := e.getLogRecord(len(stored.Signed.Body))
 		record.Events = append(record.Events, stored.Signed)
+	}
+	if stored.Stream.Class == event.ClassCall && !stored.Body.IsDateConfirmed {
+		e.getWrites().PutArrival(stored.ID, e.getElapsedTime())
 	}
 	e.erasures.ObserveEvent(stored)
 	e.pipeline.RecordEvent()

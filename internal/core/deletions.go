@@ -132,9 +132,6 @@ func (e *Engine) deleteStay(view originView, stay *retention.Stay, ranges map[*s
 	isInOneStream, isInRanges := true, true
 	for _, key := range stay.Events {
 		e.getWrites().DeleteEvent(room, key)
-		if stay.IsErased { // The arrivals of an expired stay have expired too.
-			e.getWrites().DeleteArrival(key.ID)
-		}
 		position := view.streams.Find(key.Stream)
 		isInOneStream, isInRanges = isInOneStream && key.Stream == stay.Events[0].Stream, isInRanges && key.Sequence <= position.Complete
 		if key.Sequence <= position.Complete {
@@ -279,5 +276,5 @@ func (e *Engine) FinishErasures(finished []*pb.Erasure) error {
 
 // SetTimeReference implements retention.Engine.
 func (e *Engine) SetTimeReference(reference retention.TimeReference) {
-	e.timeReference.Store(&reference)
+	_ = e.stage(func() error { e.timeReference = reference; return nil }) // A stopped engine signs nothing.
 }

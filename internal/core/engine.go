@@ -20,7 +20,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -143,13 +142,12 @@ type Engine struct {
 	replication *replication.Machine
 	peers       map[string]*peer
 
-	calls        *call.Machine
-	edges        map[*call.Edge]*EdgeLink
-	requestHooks requests.Hooks
-	erasures     *erasure.Table
-	resync       *resync.Table
-	// timeReference is nil until SetTimeReference.
-	timeReference atomic.Pointer[retention.TimeReference]
+	calls         *call.Machine
+	edges         map[*call.Edge]*EdgeLink
+	requestHooks  requests.Hooks
+	erasures      *erasure.Table
+	resync        *resync.Table
+	timeReference retention.TimeReference
 	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
 	roomCountBounds map[string]int
 	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
@@ -336,7 +334,6 @@ func (e *Engine) runTimers() error {
 	if e.now >= e.nextUnloadAt {
 		e.executeEffects()
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
-		e.storeExchangeTimes()
 		e.unloadIdleRooms()
 		e.roomCountBounds = make(map[string]int) // A cleared map keeps the capacity of its largest burst.
 	}

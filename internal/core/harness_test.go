@@ -168,7 +168,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 	})
 	if s.retentionPeriod != nil {
 		worker := &retention.Worker{
-			ServerName: s.name, Period: *s.retentionPeriod, Store: opened, Engine: started, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
+			ServerName: s.name, Period: *s.retentionPeriod, Store: opened, Engine: started, ElapsedClock: started.elapsedClock, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
 			CompactLog: func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
 		}
 		if s.hasPeerClock {

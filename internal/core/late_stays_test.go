@@ -11,7 +11,11 @@ import (
 func TestExpiredStayThatArrivesAfterASweepIsDeletedAtOnce(t *testing.T) {
 	const period = 8 * time.Minute
 	runFederation(t, abc[:2], func(f *testFederation) {
-		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("b", "a")
+		a, b := f.servers["a"], f.servers["b"]
+		b.retentionPeriod, b.hasPeerClock = new(time.Duration), true
+		b.restart()
+		time.Sleep(3 * time.Second)
+		roomID := f.shareRoom("b", "a")
 		a.crash()
 		b.visitCall("u", roomID)
 		b.crash()
@@ -44,56 +48,12 @@ func TestExportsOmitTheStaysOfAPendingErasure(t *testing.T) {
 	})
 }
 
-func TestUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod(t *testing.T) {
-	const period = 8 * time.Minute
-	runFederation(t, abc[:2], func(f *testFederation) {
-		// Without a worker, b dates its events as release 0.2 does.
-		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
-		a.retentionPeriod, b.clock = new(period), wallClock
-		a.restart()
-		b.restart()
-		time.Sleep(3 * time.Second)
-		roomID := f.shareRoom("b", "a")
-		b.visitCall("earlier", roomID)
-		wallClock.offsetNs.Store(int64(-2 * period))
-		b.visitCall("backdated", roomID)
-		time.Sleep(period - period/8)
-		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 2})
-		time.Sleep(period / 4)
-		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 0})
-	})
-}
-
-func TestBackdatedStayIsKeptWhileTheConfirmedTimeLags(t *testing.T) {
-	const period = 8 * time.Minute
-	runFederation(t, abc[:2], func(f *testFederation) {
-		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
-		a.retentionPeriod, b.clock = new(period), wallClock
-		a.restart()
-		b.restart()
-		// The second restart loses the time that a has counted since the first.
-		time.Sleep(period / 2)
-		a.restart()
-		time.Sleep(3 * time.Second)
-		roomID := f.shareRoom("b", "a")
-		b.visitCall("earlier", roomID)
-		wallClock.offsetNs.Store(int64(-2 * period))
-		b.visitCall("backdated", roomID)
-		time.Sleep(period / 4)
-		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 2})
-	})
-}
-
 func TestFutureDatedStayDelaysNoLaterStaysExpiry(t *testing.T) {
-	verifyExpiryAfterFutureDatedStay(t, true)
-}
-
-func verifyExpiryAfterFutureDatedStay(t *testing.T, hasPeerClock bool) {
 	const period = 8 * time.Minute
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
 		a.retentionPeriod, b.clock = new(period), wallClock
-		b.retentionPeriod, b.hasPeerClock = new(time.Duration), hasPeerClock
+		b.retentionPeriod, b.hasPeerClock = new(time.Duration), true
 		a.restart()
 		b.restart()
 		time.Sleep(3 * time.Second)
@@ -105,64 +65,5 @@ func verifyExpiryAfterFutureDatedStay(t *testing.T, hasPeerClock bool) {
 		time.Sleep(period + period/8)
 		f.expectCallEventCounts(roomID, b.getUserID("later"), map[string]int{"a": 0})
 		f.expectCallEventCounts(roomID, b.getUserID("future"), map[string]int{"a": 2})
-	})
-}
-
-func TestFutureDatedStayDelaysNoUnconfirmedStaysExpiry(t *testing.T) {
-	verifyExpiryAfterFutureDatedStay(t, false)
-}
-
-func TestFirstUnconfirmedStayUnderAClockThatWasSetBackLastsItsPeriod(t *testing.T) {
-	const period = 8 * time.Minute
-	runFederation(t, abc[:2], func(f *testFederation) {
-		// Without a worker, b dates its events as release 0.2 does.
-		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
-		a.retentionPeriod, b.clock = new(period), wallClock
-		a.restart()
-		b.restart()
-		time.Sleep(3 * time.Second)
-		roomID := f.shareRoom("b", "a")
-		wallClock.offsetNs.Store(int64(-2 * period))
-		b.visitCall("backdated", roomID)
-		time.Sleep(period / 2)
-		f.expectCallEventCounts(roomID, b.getUserID("backdated"), map[string]int{"a": 2})
-	})
-}
-
-func TestServerWithoutPeersKeepsItsBackdatedStayForOnePeriod(t *testing.T) {
-	const period = 8 * time.Minute
-	runFederation(t, abc[:1], func(f *testFederation) {
-		a, wallClock := f.servers["a"], &adjustableWallClock{Clock: f.clock}
-		a.retentionPeriod, a.clock = new(period), wallClock
-		a.restart()
-		time.Sleep(3 * time.Second)
-		roomID := f.shareRoom("a")
-		wallClock.offsetNs.Store(int64(-2 * period))
-		a.visitCall("backdated", roomID)
-		time.Sleep(period - period/8)
-		f.expectCallEventCounts(roomID, a.getUserID("backdated"), map[string]int{"a": 2})
-		time.Sleep(period / 4)
-		f.expectCallEventCounts(roomID, a.getUserID("backdated"), map[string]int{"a": 0})
-	})
-}
-
-func TestFetchedBackdatedStayLastsAsLongAsAnEarlierPushedOne(t *testing.T) {
-	const period = 8 * time.Minute
-	runFederation(t, abc[:2], func(f *testFederation) {
-		a, b, wallClock := f.servers["a"], f.servers["b"], &adjustableWallClock{Clock: f.clock}
-		a.retentionPeriod, b.clock = new(period), wallClock
-		a.restart()
-		b.restart()
-		time.Sleep(3 * time.Second)
-		roomID := f.shareRoom("b", "a")
-		wallClock.offsetNs.Store(int64(-2 * period))
-		b.visitCall("pushed", roomID)
-		a.crash()
-		b.visitCall("fetched", roomID)
-		a.start()
-		time.Sleep(period / 2)
-		f.expectCallEventCounts(roomID, b.getUserID("fetched"), map[string]int{"a": 2})
-		time.Sleep(period)
-		f.expectCallEventCounts(roomID, b.getUserID("fetched"), map[string]int{"a": 0})
 	})
 }

@@ -70,8 +70,9 @@ func TestStayThatEndsDuringASweepIsKeptWholeForThePeriod(t *testing.T) {
 			})
 			worker := &retention.Worker{
 				ServerName: sweeperName, Period: shortPeriod, Store: sweeper.engine.options.Store, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
-				Engine:     hookedEngine{sweeper.engine, endStay},
-				CompactLog: func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
+				ElapsedClock: sweeper.engine.elapsedClock,
+				Engine:       hookedEngine{sweeper.engine, endStay},
+				CompactLog:   func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
 			}
 			ctx, cancel := context.WithCancel(context.Background())
 			var running sync.WaitGroup

@@ -45,41 +45,9 @@ func TestClockThatIsBehindIsCorrectedAcrossOutagesOfItsPeers(t *testing.T) {
 				answerCount = phase.answerCount
 				runCycles(phase.duration)
 				body := &pb.Event{CreatedAtMs: timer.WallTime().UnixMilli()}
-				confirmed.getReference().ConfirmEvent(body, timer.Now())
+				confirmed.reference.ConfirmEvent(body, timer.Now())
 				if expected := body.CreatedAtMs + offset.Milliseconds(); body.ConfirmedAtMs != expected {
 					t.Errorf("with %d of %d peers up, ConfirmedAtMs is %d, expected %d", answerCount, peerCount, body.ConfirmedAtMs, expected)
-				}
-			}
-		})
-	}
-}
-
-func TestOnlyATimeThatAPeerStatedOutlastsRestarts(t *testing.T) {
-	for _, hasPeer := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			source, err := store.Open(store.Options{Directory: "/store", FS: vfs.NewMem()})
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer source.Close()
-			timer, runs := clock.NewRuntime(), make([]ConfirmedClock, 3)
-			if hasPeer {
-				runs[0].ListPeerTimes = func(context.Context) []time.Time { return []time.Time{timer.WallTime()} }
-			}
-			for index := range runs {
-				if err := runs[index].loadReference(timer.Now(), source); err != nil {
-					t.Fatal(err)
-				}
-				time.Sleep(saveInterval)
-				if _, _, err := runs[index].advance(t.Context(), timer, source); err != nil {
-					t.Fatal(err)
-				}
-				body, expected := &pb.Event{CreatedAtMs: 1}, int64(0)
-				if hasPeer {
-					expected = timer.WallTime().UnixMilli()
-				}
-				if runs[index].getReference().ConfirmEvent(body, timer.Now()); body.ConfirmedAtMs != expected {
-					t.Errorf("in run %d with hasPeer %t, ConfirmedAtMs is %d, expected %d", index, hasPeer, body.ConfirmedAtMs, expected)
 				}
 			}
 		})

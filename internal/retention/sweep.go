@@ -9,11 +9,11 @@ package retention
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -71,12 +71,10 @@ type sweep struct {
 	now    time.Time
 	// expiredBeforeMs is zero unless this pass applies the retention period.
 	expiredBeforeMs int64
-	// arrivedBeforeMs is expiredBeforeMs for the times of arrival.
-	arrivedBeforeMs int64
+	// arrivedBefore is expiredBeforeMs for the times of arrival.
+	arrivedBefore elapsed.Time
 	// maxConfirmedAtMs is the latest ConfirmedAtMs that counts, so that a mirror's wrong clock cannot end retention.
 	maxConfirmedAtMs int64
-	// maxPresentMs is the latest date that is not in the future. Unlike now, it includes an unconfirmed downtime.
-	maxPresentMs int64
 	// erasures is by origin.
 	erasures map[string]map[UserHash]*pb.Erasure
 
@@ -139,11 +137,6 @@ func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, 
 }
 
 func (s *sweep) run(ctx context.Context) error {
-	if s.expiredBeforeMs != 0 {
-		if err := errors.Join(s.store.ExpireArrivals(s.arrivedBeforeMs, s.maxConfirmedAtMs), s.store.ExpireFutureDates(s.expiredBeforeMs)); err != nil {
-			return err
-		}
-	}
 	return scanRooms(s.store, nil, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
 		for origin, streams := range groupCallStreams(positions) {
 			for hasMore := s.expiredBeforeMs != 0 || s.erasures[origin] != nil; hasMore; {
@@ -178,30 +171,19 @@ func (s *sweep) getPeriodStartMs(candidate *event.Event) int64 {
 	return max(candidate.Body.CreatedAtMs, candidate.Body.ConfirmedAtMs)
 }
 
-func (s *sweep) isExpired(candidate *event.Event) bool {
-	return s.expiredBeforeMs != 0 && s.getPeriodStartMs(candidate) < s.expiredBeforeMs
-}
-
-// isRecentArrival reports whether candidate has a recorded arrival, and has been stored for less than the period.
-func (s *sweep) isRecentArrival(candidate *event.Event) bool {
-	if candidate.Body.IsDateConfirmed {
-		return false
+// isExpired reports whether the period of candidate has ended. An unconfirmed date counts only for an event that an earlier
+// release has stored without an arrival, and only as it did there: not if followsRecent, which means that an earlier event
+// of the stream has not expired. Such an event expires one period after the migration at the latest.
+func (s *sweep) isExpired(candidate *event.Event, followsRecent bool) bool {
+	isDateExpired := s.expiredBeforeMs != 0 && s.getPeriodStartMs(candidate) < s.expiredBeforeMs
+	if s.expiredBeforeMs == 0 || candidate.Body.IsDateConfirmed {
+		return isDateExpired
 	}
-	isRecent, err := s.store.HasArrival(candidate.ID)
-	return isRecent || err != nil // The error has failed the store.
-}
-
-// isKnownRecent reports whether candidate shows that the later events of its stream are within the period. A date that is
-// in the future, or was at its arrival, shows nothing.
-func (s *sweep) isKnownRecent(candidate *event.Event) bool {
-	if s.isRecentArrival(candidate) {
-		return true
+	arrivedAt, err := s.store.ReadArrival(candidate.ID)
+	if arrivedAt != 0 || err != nil { // A read error has failed the store.
+		return err == nil && arrivedAt < s.arrivedBefore
 	}
-	if s.isExpired(candidate) || s.getPeriodStartMs(candidate) > s.maxPresentMs {
-		return false
-	}
-	wasFutureDated, _ := s.store.HasFutureDate(candidate.ID) // An error has failed the store.
-	return !wasFutureDated
+	return elapsed.Epoch < s.arrivedBefore || isDateExpired && !followsRecent
 }
 
 // sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
@@ -209,12 +191,8 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	template, staysByID := Batch{Origin: origin}, map[event.MembershipID]*Stay{}
 	hasRecentEvent := map[event.Stream]bool{}
 	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
-		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned)
-		// An event is no older than those before it, which outweighs a date that no peer has confirmed.
-		if s.expiredBeforeMs != 0 && !hasRecentEvent[scanned.Stream] {
-			hasRecentEvent[scanned.Stream] = s.isKnownRecent(scanned)
-		}
-		isExpired = isExpired && (scanned.Body.IsDateConfirmed || !hasRecentEvent[scanned.Stream])
+		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned, hasRecentEvent[scanned.Stream])
+		hasRecentEvent[scanned.Stream] = hasRecentEvent[scanned.Stream] || !isExpired
 		if (isErased || isExpired) && staysByID[scanned.MembershipID] == nil {
 			template.RoomID = scanned.RoomID
 			staysByID[scanned.MembershipID] = &Stay{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
@@ -283,7 +261,7 @@ func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams 
 		if stay == nil {
 			return true
 		}
-		stay.Events, stay.isRecent = append(stay.Events, key), stay.isRecent || !stay.IsErased && (!s.isExpired(scanned) || s.isRecentArrival(scanned))
+		stay.Events, stay.isRecent = append(stay.Events, key), stay.isRecent || !stay.IsErased && !s.isExpired(scanned, false)
 		if leave := scanned.Body.GetCallLeave(); leave != nil {
 			stay.HasLeave, stay.DeviceID = true, leave.DeviceId
 		} else if scanned.Body.GetCallEntry().Revision == 0 {

@@ -45,9 +45,9 @@ type Engine interface {
 	ListPendingErasures() ([]*pb.Erasure, error)
 	// FinishErasures confirms those of erasures that have not changed since.
 	FinishErasures(erasures []*pb.Erasure) error
-	// TakeOldestArrivalMs returns the earliest date of the call events that were stored since the last call, or nil.
+	// TakeOldestArrivalMs returns the earliest confirmed date of the call events that were stored since the last call, or nil.
 	TakeOldestArrivalMs() (*int64, error)
-	// SetTimeReference has reference confirm the server's later call events. It does not block.
+	// SetTimeReference has reference confirm the server's later call events.
 	SetTimeReference(reference TimeReference)
 }
 
@@ -62,8 +62,9 @@ type Worker struct {
 	CompactLog func(ctx context.Context, prologue [][]byte, filter func([]byte) ([]byte, error)) error
 	Clock      clock.Clock
 	Logger     *slog.Logger
-	// ConfirmedClock decides which stays have expired.
+	// ConfirmedClock decides which stays with a confirmed date have expired, and ElapsedClock which others have.
 	ConfirmedClock ConfirmedClock
+	ElapsedClock   *elapsed.Clock
 	// NewGroupPurgeCheck is node.Leadership.NewPurgeCheck, or nil on a single node.
 	NewGroupPurgeCheck func(ctx context.Context) (store.PurgeCheck, error)
 
@@ -87,10 +88,6 @@ type purgedErasures struct {
 
 // Run returns nil when ctx ends. It logs and retries a cycle that fails, because every step can be repeated.
 func (w *Worker) Run(ctx context.Context) error {
-	if err := w.ConfirmedClock.loadReference(w.Clock.Now(), w.Store); err != nil {
-		w.Logger.Error("reading the stored reference time failed", "error", err)
-	}
-	w.Engine.SetTimeReference(w.ConfirmedClock.getReference())
 	for delay := pollInterval; w.Clock.Sleep(ctx, delay) == nil; {
 		err := w.runCycle(ctx)
 		if err == nil {
@@ -117,13 +114,10 @@ func (w *Worker) runCycle(ctx context.Context) error {
 		pending = slices.DeleteFunc(pending, func(erasure *pb.Erasure) bool { return slices.Contains(purged.erasures, erasure) })
 	}
 	now, isBehind, err := w.ConfirmedClock.advance(ctx, w.Clock, w.Store)
-	if err == nil {
-		err = w.ConfirmedClock.dateArrivals(w.Store)
-	}
 	if err != nil {
 		return err
 	}
-	w.Engine.SetTimeReference(w.ConfirmedClock.getReference())
+	w.Engine.SetTimeReference(w.ConfirmedClock.reference)
 	if isBehind && w.Period != 0 {
 		w.Logger.Warn("no mirror confirms the wall clock, so stays expire by an earlier time", "confirmed_time", now, "wall_time", w.Clock.WallTime())
 	}
@@ -219,12 +213,8 @@ func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error)
 	sweptAt, err := w.Store.ReadSweepTime()
 	if s.now.Sub(sweptAt).Abs() >= w.getCycleInterval() {
 		s.expiredBeforeMs = s.now.Add(-w.Period).UnixMilli()
-		s.arrivedBeforeMs = s.expiredBeforeMs
-		if !w.ConfirmedClock.hasPeers() { // Nothing corrects a counted time that is ahead, and it has dated the arrivals.
-			s.arrivedBeforeMs = w.ConfirmedClock.counted.Add(-w.Period).UnixMilli()
-		}
-		presentMs := max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli())
-		s.maxPresentMs, s.maxConfirmedAtMs = presentMs+maxClockDifference.Milliseconds(), presentMs+w.Period.Milliseconds()
+		s.arrivedBefore = w.ElapsedClock.GetTimeAt(w.Clock.Now()).Add(-w.Period)
+		s.maxConfirmedAtMs = max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli()) + w.Period.Milliseconds()
 	}
 	return s, err
 }

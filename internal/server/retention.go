@@ -20,7 +20,7 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 	worker := &retention.Worker{
 		ServerName: s.Config.ServerName, Period: s.Config.Retention.GetPeriod(),
 		Store: r.store, Engine: r.engine, CompactLog: r.mirror.Compact, Clock: s.Clock, Logger: s.Logger,
-		ConfirmedClock: retention.ConfirmedClock{ListPeerTimes: r.listMirrorTimes, HasPeers: func() bool { return len(r.mirror.ListMirrors()) > 0 }},
+		ConfirmedClock: retention.ConfirmedClock{ListPeerTimes: r.listMirrorTimes}, ElapsedClock: r.elapsedClock,
 	}
 	if r.leadership != nil {
 		worker.NewGroupPurgeCheck = r.leadership.NewPurgeCheck

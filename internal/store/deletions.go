@@ -38,7 +38,10 @@ func (k EventKey) encode(room RoomHash) []byte {
 }
 
 // DeleteEvent deletes a call event.
-func (b *Batch) DeleteEvent(room RoomHash, key EventKey) { b.deleteRow(key.encode(room)) }
+func (b *Batch) DeleteEvent(room RoomHash, key EventKey) {
+	b.deleteRow(key.encode(room))
+	b.DeleteArrival(key.ID)
+}
 
 // DeleteEventRange deletes the events of a call stream in deleted.
 func (b *Batch) DeleteEventRange(room RoomHash, named event.Stream, deleted stream.Range) {

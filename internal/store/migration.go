@@ -33,6 +33,7 @@ type migration struct {
 
 // migrationSteps run in order.
 var migrationSteps = []migrationStep{
+	arrivalStep,
 	{"removal-times", string(prefixLastRemoval), convertLastRemoval},
 	{"join-times", string(prefixExpiry), deleteJoinTimes},
 }

@@ -2,12 +2,16 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"maps"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 )
 
 func TestInterruptedMigrationVisitsEachRowOnce(t *testing.T) {
@@ -45,5 +49,22 @@ func TestInterruptedMigrationVisitsEachRowOnce(t *testing.T) {
 		if actual := readAllRows(t, s.db); !maps.Equal(actual, expected) {
 			t.Errorf("format %d: the %d rows differ from the %d expected ones", version, len(actual), len(expected))
 		}
+	}
+}
+
+func TestMigrationKeepsTheArrivalsOfRelease03(t *testing.T) {
+	s := openTestStore(t, vfs.NewMem())
+	expected, batch := readAllRows(t, s.db), s.NewBatch()
+	batch.putRow([]byte(formatVersionKey), []byte("5"))
+	for index, kind := range []string{"time", "undated", "provisional", "peerless", "future", "exchange"} {
+		id := event.ID{byte(index), '/'}
+		batch.putRow([]byte("h/"+kind+"/"+string(id[:len(id)/2])), []byte("1000"))
+		if index < 2 {
+			expected[string(encodeArrivalKey(id))] = string(binary.BigEndian.AppendUint64(nil, uint64(elapsed.Epoch)))
+		}
+	}
+	requireNoError(t, errors.Join(s.Apply(batch), s.Migrate(time.Now())))
+	if actual := readAllRows(t, s.db); !maps.Equal(actual, expected) {
+		t.Errorf("the rows are %q, expected %q", actual, expected)
 	}
 }

@@ -35,7 +35,7 @@ const (
 
 // purgedPrefixes has the first byte of every key whose row describes a stay.
 var purgedPrefixes = []byte{
-	nodeEntryPrefix[0], FetchedRecords[0], prefixEvent, arrivalTimePrefix[0], prefixJoinRecord, prefixTombstone, prefixLive, logRecordPrefix, prefixLeave, prefixExpiry,
+	nodeEntryPrefix[0], FetchedRecords[0], prefixEvent, arrivalPrefix[0], prefixJoinRecord, prefixTombstone, prefixLive, logRecordPrefix, prefixLeave, prefixExpiry,
 }
 
 // RequestPurge asks every node to purge what is deleted up to this batch.

@@ -173,11 +173,8 @@ func (t *Table) commitErasure(requested *pb.Erasure) {
 // ObserveEvent must be called for each newly stored event. If an erasure covers the event, that erasure becomes
 // pending again.
 func (t *Table) ObserveEvent(stored *event.Event) {
-	if stored.Stream.Class == event.ClassCall && stored.Body.IsDateUnconfirmed {
-		t.options.Pipeline.GetWrites().PutArrival(stored.ID)
-	}
 	datedAtMs := max(stored.Body.CreatedAtMs, stored.Body.ConfirmedAtMs)
-	if stored.Stream.Class == event.ClassCall && (t.oldestArrivalMs == nil || datedAtMs < *t.oldestArrivalMs) {
+	if stored.Stream.Class == event.ClassCall && stored.Body.IsDateConfirmed && (t.oldestArrivalMs == nil || datedAtMs < *t.oldestArrivalMs) {
 		t.oldestArrivalMs = new(datedAtMs)
 	}
 	if stored.Stream.Class != event.ClassCall || stored.Body.CreatedAtMs >= t.latestBeforeMs[stored.Stream.Origin] {
@@ -191,7 +188,7 @@ func (t *Table) ObserveEvent(stored *event.Event) {
 	}
 }
 
-// TakeOldestArrivalMs returns the earliest date of the call events that were stored since the last call, or nil.
+// TakeOldestArrivalMs returns the earliest confirmed date of the call events that were stored since the last call, or nil.
 func (t *Table) TakeOldestArrivalMs() (oldestMs *int64) {
 	oldestMs, t.oldestArrivalMs = t.oldestArrivalMs, nil
 	return oldestMs

@@ -30,12 +30,6 @@ func (o *Origin) HasGapBefore(checked *event.Event) bool {
 	return checked.Body.Sequence > o.Streams.GetWatermark(checked.Stream).Applied+1
 }
 
-// IsBeyondStated reports whether checked is an event of the origin that followed its last summary on the present link.
-// That tells a push from an answer, which has older events.
-func (o *Origin) IsBeyondStated(checked *event.Event) bool {
-	return o.hasStated && checked.Stream.Origin == o.Peer.Name && checked.Body.Sequence > stream.FindWatermark(o.stated, checked.Stream).Applied
-}
-
 // BeginEvent starts to process an event from any source, for which HasGapBefore must be false. isCheckpoint is set
 // for a live entry that a peer sent ahead of its history.
 func (m *Machine) BeginEvent(writer *Origin, arrived *event.Event, isCheckpoint bool) Arrival {
