@@ -12,6 +12,6 @@ repeats and skips nothing. A leader migrates through its overlay, so the followe
 | Setting the format last | The earlier release could open a half-converted store. |
 | A step that scans the events | The manual's example has 54 GB of them, and a server of several nodes has no leader meanwhile. Retention [reads a missing row](unconfirmed-dates.md) instead. |
 
-**Cost in availability.** The first start takes one sync for the format, and one for each batch. A rollback needs the backup. The mirrors then return the later records, whose new fields release 0.3 ignores.
+**Cost in availability.** The first start takes one sync for the format, and one for each batch. A rollback needs the backup. The mirrors then return the later records, whose new fields release 0.3 ignores. It stores them, though, so the next migration deletes the readings in join records.
 
 **Tests.** `TestInterruptedMigrationVisitsEachRowOnce`. `TestStoresAndBackupsOfEarlierReleasesOpenWhole` builds releases 0.1 to 0.3, and opens their stores, backups and mirrored logs, also with a disk that fails after each batch.

@@ -45,6 +45,18 @@ func deleteJoinTimes(m migration, key, value []byte) error {
 	return nil
 }
 
+// deleteJoinReadings deletes the readings that release 0.3 has replayed as unknown fields after a rollback. Their clock went with
+// the replaced store.
+func deleteJoinReadings(m migration, key, value []byte) error {
+	record := &pb.JoinRecord{}
+	err := proto.Unmarshal(value, record)
+	if record.Times != nil {
+		record.Times = nil
+		m.batch.putMessage(key, record)
+	}
+	return err
+}
+
 // FindLeaveEvent returns the leave of a membership of origin, or nil. No index has it, so this scans the keys of the call events
 // of origin in the room. That is too slow for the event loop, and for a migration of every Expiry.
 func (s *Store) FindLeaveEvent(room RoomHash, origin string, id event.MembershipID) (found *event.Event, err error) {

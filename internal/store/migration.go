@@ -36,6 +36,7 @@ var migrationSteps = []migrationStep{
 	arrivalStep,
 	{"removal-times", string(prefixLastRemoval), convertLastRemoval},
 	{"join-times", string(prefixExpiry), deleteJoinTimes},
+	{"join-readings", string(prefixJoinRecord), deleteJoinReadings},
 }
 
 // ReadFormatVersion returns FormatVersion from the first batch of Migrate on. Until then an earlier release can open the store.

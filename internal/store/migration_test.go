@@ -12,6 +12,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func TestInterruptedMigrationVisitsEachRowOnce(t *testing.T) {
@@ -66,5 +67,16 @@ func TestMigrationKeepsTheArrivalsOfRelease03(t *testing.T) {
 	requireNoError(t, errors.Join(s.Apply(batch), s.Migrate(time.Now())))
 	if actual := readAllRows(t, s.db); !maps.Equal(actual, expected) {
 		t.Errorf("the rows are %q, expected %q", actual, expected)
+	}
+}
+
+func TestMigrationAfterARollbackKeepsNoReadingOfTheEarlierClock(t *testing.T) {
+	s, id := openTestStore(t, vfs.NewMem()), event.MembershipID{1}
+	batch := s.NewBatch()
+	batch.putRow([]byte(formatVersionKey), []byte("5"))
+	batch.PutJoinRecord(&pb.JoinRecord{MembershipId: id[:], DecidedAtUs: 7, Times: &pb.JoinTimes{AdmissionElapsedUs: int64(elapsed.Epoch.Add(time.Hour))}})
+	requireNoError(t, errors.Join(s.Apply(batch), s.Migrate(time.Now())))
+	if record, err := s.FindJoinRecord(id); record.GetDecidedAtUs() != 7 || record.Times != nil {
+		t.Errorf("the record is %v with error %v, expected one without times", record, err)
 	}
 }
