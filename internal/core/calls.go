@@ -54,6 +54,8 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		e.getWrites().DeleteJoinRecord(effect.ID)
 	case call.StoreRemoval:
 		e.getWrites().PutLastRemoval(effect.Key, admission.MergeRemovals(callHost{e}.FindLastRemoval(effect.Key), effect.Removal))
+	case call.SetRemovalPending:
+		e.getWrites().SetRemovalPending(effect.Removal, effect.IsPending)
 	case call.Acknowledge:
 		if link := e.edges[effect.Edge]; link != nil {
 			e.pipeline.AddReceipt(effect.EventID, effect.IsLeave, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
@@ -154,6 +156,12 @@ func (h callHost) FindLastRemoval(key event.MembershipID) *pb.LastRemoval {
 	return removal
 }
 
+func (h callHost) ListPendingRemovals() []*pb.PendingRemoval {
+	removals, err := h.engine.options.Store.ListPendingRemovals()
+	h.engine.checkStore(err)
+	return removals
+}
+
 func (h callHost) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64 {
 	mac := hmac.New(sha256.New, h.engine.options.GetSigningKey().Seed())
 	mac.Write(append(binary.BigEndian.AppendUint64([]byte("rollcall.v1 departure proof"), prefix), byte(reason)))
@@ -164,7 +172,8 @@ func (h callHost) GetElapsedTime(at clock.Time) elapsed.Time {
 	return h.engine.elapsedClock.GetTimeAt(at)
 }
 
-func (h callHost) GetWallTime() time.Time { return h.engine.options.Clock.WallTime() }
+func (h callHost) GetGapEnd() elapsed.Time { return h.engine.elapsedClock.GetGapEnd() }
+func (h callHost) GetWallTime() time.Time  { return h.engine.options.Clock.WallTime() }
 
 func (h callHost) GetLogStatus() (isKnown, isIntact bool) {
 	status := h.engine.getLogStatus()

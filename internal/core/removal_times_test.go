@@ -196,3 +196,24 @@ func TestMemberRemovesNoOtherDevices(t *testing.T) {
 		f.expectRoster(roomID, abc[:2], "@other:b", "@u:b")
 	})
 }
+
+// b lacks the parent of the end of the call until its restart.
+func TestUnattachedRemovalKeepsItsTimeThroughARestart(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom(abc...)
+		requestedAt := time.Now()
+		f.cut("b", "c")
+		f.dropMessages("b", "a")
+		must(0, f.servers["c"].joinRoom("other", roomID))
+		time.Sleep(time.Second)
+		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+		b.restart()
+		time.Sleep(5 * time.Second)
+		device := b.joinWithAge("u", "", roomID, requestedAt)
+		time.Sleep(time.Second)
+		device.expectEndReason(pb.LeaveReason_LEAVE_REASON_CALL_ENDED)
+		if stored := must(b.engine.options.Store.ListPendingRemovals()); len(stored) > 0 {
+			f.t.Errorf("the store has the pending removals %v, expected none", stored)
+		}
+	})
+}

@@ -37,7 +37,7 @@ func (e requestHost) Write(ctx context.Context, start func(finish func(*event.Ev
 			var eventID []byte
 			if committed != nil {
 				eventID = committed.ID[:]
-				e.rooms[committed.RoomID].getCall().SetRemovalEpoch(committed.ID, writeepoch.GetEpoch(ctx))
+				e.calls.SetRemovalEpoch(committed, writeepoch.GetEpoch(ctx))
 			}
 			if err == nil {
 				e.pipeline.AddReceipt(eventID, needsQuorum(committed), func(receipt *pb.Receipt) { receipts <- receipt })

@@ -15,6 +15,9 @@ const (
 	prefixLastRemoval = 'q' // device key for an empty device ID: LastRemoval
 )
 
+// pendingRemovalPrefix is followed by an event ID. The value is a PendingRemoval.
+const pendingRemovalPrefix = "v/pending-removal/"
+
 // rowReader is a Store or a RowCache.
 type rowReader interface {
 	getRow(key []byte) ([]byte, error)
@@ -63,6 +66,24 @@ func (b *Batch) PutLastRemoval(key event.MembershipID, removal *pb.LastRemoval) 
 }
 
 // findMessage decodes a row into message, and returns nil if the key is absent.
+// SetRemovalPending stores or deletes removal.
+func (b *Batch) SetRemovalPending(removal *pb.PendingRemoval, isPending bool) {
+	if key := append([]byte(pendingRemovalPrefix), removal.EventId...); isPending {
+		b.putMessage(key, removal)
+	} else {
+		b.deleteRow(key)
+	}
+}
+
+// ListPendingRemovals returns those of all rooms.
+func (s *Store) ListPendingRemovals() (removals []*pb.PendingRemoval, err error) {
+	err = s.scanRows([]byte(pendingRemovalPrefix), []byte(pendingRemovalPrefix), func(_, value []byte) (bool, error) {
+		removals = append(removals, &pb.PendingRemoval{})
+		return true, proto.Unmarshal(value, removals[len(removals)-1])
+	})
+	return removals, err
+}
+
 func findMessage[Message proto.Message](rows rowReader, key []byte, message Message) (absent Message, err error) {
 	value, err := rows.getRow(key)
 	if value == nil {

@@ -16,7 +16,12 @@ type joinOrderRun struct {
 	random *rand.Rand
 	// hasRebooted is set once a machine has missed time, which may refuse a join that followed the decision.
 	hasRebooted bool
+	// decision selects a case of decide. Between two tabs, a reboot leaves only the wall clocks, of which one must be right.
+	decision                                              int
+	mayReboot, areDeviceClocksRight, areServerClocksRight bool
 }
+
+const secondTabDecision = 2
 
 // No error of a clock admits a join that a later decision has overtaken. Without a reboot, none refuses a later join either.
 func TestJoinOrderSchedules(t *testing.T) {
@@ -31,7 +36,10 @@ func TestJoinOrderSchedules(t *testing.T) {
 	}
 }
 
-func (r *joinOrderRun) drawClockError() time.Duration {
+func (r *joinOrderRun) drawClockError(isRight bool) time.Duration {
+	if isRight {
+		return 0
+	}
 	scale := []time.Duration{time.Millisecond, 5 * time.Second, 4 * time.Minute}[r.random.IntN(3)]
 	return time.Duration((2*r.random.Float64() - 1) * float64(scale))
 }
@@ -39,8 +47,8 @@ func (r *joinOrderRun) drawClockError() time.Duration {
 func (r *joinOrderRun) stepClocks() {
 	for _, server := range r.Servers {
 		for _, node := range server.Nodes {
-			if r.random.IntN(2) == 0 {
-				r.requireNoError(node.SetClockOffset(r.drawClockError()))
+			if r.areServerClocksRight || r.random.IntN(2) == 0 {
+				r.requireNoError(node.SetClockOffset(r.drawClockError(r.areServerClocksRight)))
 			}
 		}
 	}
@@ -51,7 +59,7 @@ func (r *joinOrderRun) startDelayedDevice(home int, user, id, hostName string) *
 	for _, node := range r.Servers[home].Nodes {
 		r.Network.Cut(hostName, node.Name)
 	}
-	return r.startDevice(deviceOptions{server: home, user: user, id: id, hostName: hostName, wallOffset: r.drawClockError()})
+	return r.startDevice(deviceOptions{server: home, user: user, id: id, hostName: hostName, wallOffset: r.drawClockError(r.areDeviceClocksRight)})
 }
 
 // interruptServer restarts the process or the machine of a server. That of serverA is a failover.
@@ -60,7 +68,7 @@ func (r *joinOrderRun) interruptServer(server int) {
 	if server == serverA {
 		target = r.findLeaderNode()
 	}
-	isReboot := r.random.IntN(3) == 0
+	isReboot := r.mayReboot && r.random.IntN(3) == 0
 	r.Logf("stop %s, isReboot=%t", target.Name, isReboot)
 	if r.hasRebooted = r.hasRebooted || isReboot; isReboot {
 		target.CutPower()
@@ -78,15 +86,15 @@ func (r *joinOrderRun) decide(home int) (reason pb.LeaveReason) {
 	rooms, userID := r.newRoomClient(serverA, creatorName), r.formatUserID(home, "delayed")
 	removal := &pb.RemoveFromCallRequest{RoomId: r.roomID, UserId: userID}
 	var err error
-	switch reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; r.random.IntN(6) {
+	switch reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; r.decision {
 	case 0:
 		r.endCall()
 		reason = pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case 1:
 		_, err = rooms.KickUser(r.Context(), &pb.KickUserRequest{RoomId: r.roomID, UserId: userID})
 		reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	case 2:
-		r.startDevice(deviceOptions{server: home, id: "delayed", hostName: "second-tab", wallOffset: r.drawClockError()}).waitJoined().hangUp()
+	case secondTabDecision:
+		r.startDevice(deviceOptions{server: home, id: "delayed", hostName: "second-tab", wallOffset: r.drawClockError(r.areDeviceClocksRight)}).waitJoined().hangUp()
 		reason = pb.LeaveReason_LEAVE_REASON_REPLACED
 	case 3:
 		removal.DeviceId = "delayed"
@@ -101,6 +109,10 @@ func (r *joinOrderRun) decide(home int) (reason pb.LeaveReason) {
 
 func (r *joinOrderRun) run() {
 	home := r.random.IntN(len(r.Servers))
+	if r.decision, r.mayReboot = r.random.IntN(6), true; r.decision == secondTabDecision {
+		mode := r.random.IntN(3)
+		r.mayReboot, r.areDeviceClocksRight, r.areServerClocksRight = mode > 0, mode == 1, mode == 2
+	}
 	_, err := r.newRoomClient(home, "delayed").JoinRoom(r.Context(), &pb.JoinRoomRequest{RoomId: r.roomID})
 	r.requireNoError(err)
 	r.stepClocks()

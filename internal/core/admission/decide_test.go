@@ -211,15 +211,21 @@ func TestRequestsOfOneDeviceAreOrdered(t *testing.T) {
 		deviceStep, serverStep, downtime time.Duration
 		delay                            time.Duration
 	}{
-		"right clocks":                          {isFirstStored: true},
-		"device steps back":                     {isFirstStored: true, deviceStep: -minute},
-		"shared clock steps back":               {isFirstStored: true, deviceStep: -minute, serverStep: -minute},
-		"reboot":                                {isFirstStored: true, downtime: minute},
-		"overlapping bounds":                    {isFirstStored: true, delay: 6 * time.Second},
-		"delayed":                               {},
-		"delayed, device steps back":            {deviceStep: -minute},
-		"delayed, reboot and device steps back": {deviceStep: -minute, downtime: minute},
-		"delayed, reboot and both step back":    {deviceStep: -minute, serverStep: -minute, downtime: minute},
+		"right clocks":                             {isFirstStored: true},
+		"device steps back":                        {isFirstStored: true, deviceStep: -minute},
+		"shared clock steps back":                  {isFirstStored: true, deviceStep: -minute, serverStep: -minute},
+		"reboot":                                   {isFirstStored: true, downtime: minute},
+		"reboot and device steps back":             {isFirstStored: true, downtime: minute, deviceStep: -5 * minute},
+		"reboot and device steps forward":          {isFirstStored: true, downtime: minute, deviceStep: 5 * minute},
+		"reboot and server steps forward":          {isFirstStored: true, downtime: minute, serverStep: 5 * minute},
+		"delayed, reboot and server steps forward": {downtime: minute, serverStep: 5 * minute},
+		"delayed, reboot and device steps forward": {downtime: minute, deviceStep: 5 * minute},
+		"delayed, clocks step apart":               {deviceStep: -minute, serverStep: 5 * minute},
+		"overlapping bounds":                       {isFirstStored: true, delay: 6 * time.Second},
+		"delayed":                                  {},
+		"delayed, device steps back":               {deviceStep: -minute},
+		"delayed, reboot and device steps back":    {deviceStep: -minute, downtime: minute},
+		"delayed, reboot and both step back":       {deviceStep: -minute, serverStep: -minute, downtime: minute},
 	} {
 		first, second := newRequestTime(5*time.Second, 0), newRequestTime(0, test.deviceStep)
 		dated := &first
@@ -228,6 +234,9 @@ func TestRequestsOfOneDeviceAreOrdered(t *testing.T) {
 		}
 		dated.Earliest, dated.Latest = dated.Earliest.Add(-test.downtime-test.delay), dated.Latest.Add(-test.downtime)
 		dated.WallOffsetUs = (test.downtime + test.serverStep).Microseconds()
+		if test.downtime > 0 {
+			dated.GapEnd = now
+		}
 		if isRefused := dated.IsBefore(map[bool]RequestTime{true: first, false: second}[test.isFirstStored]); isRefused == test.isFirstStored {
 			t.Errorf("%s: IsBefore is %t for the request that arrives last", name, isRefused)
 		}

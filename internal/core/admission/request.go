@@ -60,10 +60,12 @@ type RequestTime struct {
 	DeviceTimeUs int64
 	// WallOffsetUs is the server's wall clock minus its elapsed clock. It grows by the time that a reboot has not counted.
 	WallOffsetUs int64
+	// GapEnd is elapsed.Clock.GetGapEnd in the run that dated the request. It is not stored.
+	GapEnd elapsed.Time
 }
 
 // ComputeRequestTime dates a Join that was written between writtenAt and now, which is wallTime.
-func ComputeRequestTime(join *pb.Join, writtenAt, now elapsed.Time, wallTime time.Time) RequestTime {
+func ComputeRequestTime(join *pb.Join, writtenAt, now, gapEnd elapsed.Time, wallTime time.Time) RequestTime {
 	if join.AgeMs == 0 && (join.IsResume || join.IsRejoin) {
 		return RequestTime{}
 	}
@@ -72,7 +74,7 @@ func ComputeRequestTime(join *pb.Join, writtenAt, now elapsed.Time, wallTime tim
 	// The device rounds the age up to a millisecond.
 	return RequestTime{
 		Earliest: writtenAt.Add(-maxAge), Latest: boundWriteTime(writtenAt, now).Add(time.Millisecond - minAge),
-		DeviceTimeUs: join.DecidedAtUs, WallOffsetUs: wallTime.UnixMicro() - int64(now),
+		DeviceTimeUs: join.DecidedAtUs, WallOffsetUs: wallTime.UnixMicro() - int64(now), GapEnd: gapEnd,
 	}
 }
 
@@ -107,19 +109,29 @@ func (r *Request) NewJoinRecord(now elapsed.Time) *pb.JoinRecord {
 	return record
 }
 
-// IsBefore reports whether t precedes other, a request of the same device. The device's wall clock can step, so it decides only if
-// a clock of the server confirms the difference that it states: the elapsed clock, or after a reboot the wall clock. Equal device
-// times mean the same request, whose bounds can drift apart.
+// IsBefore reports whether t precedes other, a request of the same device. No wall clock decides alone, since it can step. That
+// of the device decides if the server's clocks confirm the difference that it states. Equal device times mean the same request,
+// whose bounds can drift apart.
 func (t RequestTime) IsBefore(other RequestTime) bool {
+	differenceUs := int64(t.Earliest - other.Earliest)
+	if t.DeviceTimeUs == 0 || other.DeviceTimeUs == 0 {
+		return differenceUs < 0
+	}
 	const roundingMarginUs = 50_000
-	isConfirmed := func(differenceUs int64) bool {
-		return int64(t.Earliest-other.Latest)-roundingMarginUs <= differenceUs && differenceUs <= int64(t.Latest-other.Earliest)+roundingMarginUs
+	isConfirmed := func(candidateUs int64) bool {
+		return int64(t.Earliest-other.Latest)-roundingMarginUs <= candidateUs && candidateUs <= int64(t.Latest-other.Earliest)+roundingMarginUs
 	}
-	statedUs := t.DeviceTimeUs - other.DeviceTimeUs
-	if t.DeviceTimeUs != 0 && other.DeviceTimeUs != 0 && (statedUs == 0 || isConfirmed(statedUs) || isConfirmed(statedUs-max(t.WallOffsetUs-other.WallOffsetUs, 0))) {
+	statedUs, downtimeUs := t.DeviceTimeUs-other.DeviceTimeUs, max(t.WallOffsetUs-other.WallOffsetUs, 0)
+	switch {
+	case statedUs == 0 || isConfirmed(statedUs) || isConfirmed(statedUs-downtimeUs):
 		return statedUs < 0
+	case other.Latest > t.GapEnd:
+		return differenceUs < 0
+	case statedUs < differenceUs:
+		// The elapsed clock lacks a downtime. That is not negative, so the device's clock has stepped, and the server's measures it.
+		return differenceUs+downtimeUs < 0
 	}
-	return t.Earliest < other.Earliest
+	return min(statedUs, differenceUs+downtimeUs) < 0 // Either may have stepped.
 }
 
 // isBeforeOnBothClocks is IsBefore if the device's wall clock agrees, so that no error of one clock makes it true.

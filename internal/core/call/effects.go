@@ -55,6 +55,12 @@ type StoreRemoval struct {
 	Removal *pb.LastRemoval
 }
 
+// SetRemovalPending adds Removal to what Host.ListPendingRemovals returns, or deletes it.
+type SetRemovalPending struct {
+	Removal   *pb.PendingRemoval
+	IsPending bool
+}
+
 // Acknowledge sends a session the Reply to a request, with a receipt, once the open batch is mirrored.
 type Acknowledge struct {
 	Edge      *Edge
@@ -92,18 +98,19 @@ const (
 	JoinShed
 )
 
-func (BootstrapRoom) isEffect()    {}
-func (JoinRoom) isEffect()         {}
-func (*Commit) isEffect()          {}
-func (Record) isEffect()           {}
-func (StoreJoinRecord) isEffect()  {}
-func (DeleteJoinRecord) isEffect() {}
-func (StoreRemoval) isEffect()     {}
-func (Acknowledge) isEffect()      {}
-func (MarkDirty) isEffect()        {}
-func (PushAbsences) isEffect()     {}
-func (RecordProbe) isEffect()      {}
-func (Notice) isEffect()           {}
+func (BootstrapRoom) isEffect()     {}
+func (JoinRoom) isEffect()          {}
+func (*Commit) isEffect()           {}
+func (Record) isEffect()            {}
+func (StoreJoinRecord) isEffect()   {}
+func (DeleteJoinRecord) isEffect()  {}
+func (StoreRemoval) isEffect()      {}
+func (SetRemovalPending) isEffect() {}
+func (Acknowledge) isEffect()       {}
+func (MarkDirty) isEffect()         {}
+func (PushAbsences) isEffect()      {}
+func (RecordProbe) isEffect()       {}
+func (Notice) isEffect()            {}
 
 // HandleCommit passes in the result of a Commit. It returns an error if an event that the server itself needs has
 // failed. The server must then send no further renewal, which would cover a membership without a lease.

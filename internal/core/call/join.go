@@ -77,7 +77,7 @@ func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
 	}
 	now := m.getElapsedTime()
 	j.Request, j.arrival.ArrivedAt = admission.NewRequest(message, s.userID, s.deviceID), m.now
-	if j.Time = admission.ComputeRequestTime(message, m.host.GetElapsedTime(writtenAt), now, m.host.GetWallTime()); j.IsFirstJoin() {
+	if j.Time = admission.ComputeRequestTime(message, m.host.GetElapsedTime(writtenAt), now, m.host.GetGapEnd(), m.host.GetWallTime()); j.IsFirstJoin() {
 		j.arrival.Age = now.Sub(j.Time.Earliest) // The age of any other is that of an earlier request.
 	}
 	j.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)

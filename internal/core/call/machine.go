@@ -47,11 +47,14 @@ type Host interface {
 	FindExpiry(deviceKey []byte) *pb.Expiry
 	FindJoinRecord(event.MembershipID) *pb.JoinRecord
 	FindLastRemoval(key event.MembershipID) *pb.LastRemoval
+	ListPendingRemovals() []*pb.PendingRemoval
 	// ComputeDepartureProof returns a MAC of a membership's ID prefix and its leave's reason, which is the same in every
 	// run. The bits of DepartureReasonMask are the reason.
 	ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64
 	// GetElapsedTime returns the reading of the elapsed clock at a time of this run.
 	GetElapsedTime(clock.Time) elapsed.Time
+	// GetGapEnd is that of the elapsed clock.
+	GetGapEnd() elapsed.Time
 	// GetWallTime returns the calendar time, which orders nothing by itself.
 	GetWallTime() time.Time
 	// GetLogStatus reports whether the server knows yet if its disk has lost events, and if so, whether the disk
@@ -118,6 +121,8 @@ type Machine struct {
 	loadReports        map[string]map[departureReport]bool
 	loadReportCount    int
 
+	// pendingRemovals has, by room ID, the removals that the resolved state has yet to accept. They are stored too.
+	pendingRemovals map[string][]*pb.PendingRemoval
 	// committedID is the membership whose first entry is being committed, or zero. The store has no record of it.
 	committedID event.MembershipID
 
@@ -140,6 +145,10 @@ func New(options Options) *Machine {
 		reportedDepartures:  make(map[departure]pb.LeaveReason),
 		loadReports:         make(map[string]map[departureReport]bool),
 		unjoinedLeaveCounts: make(map[string]int),
+	}
+	m.pendingRemovals = make(map[string][]*pb.PendingRemoval)
+	for _, stored := range m.host.ListPendingRemovals() {
+		m.pendingRemovals[stored.RoomId] = append(m.pendingRemovals[stored.RoomId], stored)
 	}
 	m.inheritLeases(options.InheritedLeases)
 	m.options.InheritedLeases = nil // It has an element for each membership.

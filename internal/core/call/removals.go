@@ -1,6 +1,7 @@
 package call
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -14,26 +15,18 @@ import (
 // membership, whichever arrives first.
 
 const (
-	// maxPendingRemovalCount bounds Room.pendingRemovals, which another server can fill with events that are never attached.
+	// maxPendingRemovalCount bounds a room's Machine.pendingRemovals, which another server can fill with events that are never attached.
 	maxPendingRemovalCount = 1024
 	// maxRevokedMarkerCount bounds the markers that a demoted moderator's events can add to a new CallRemoval.
 	maxRevokedMarkerCount = 64
 )
 
-// removal is a control event that ends the pending joins of target.
-type removal struct {
-	eventID event.ID
-	target  admission.Target
-	row     *pb.LastRemoval
-}
-
-// SetRemovalEpoch records the epoch, which may be nil, of the API write that has just committed eventID. r may be nil.
-func (r *Room) SetRemovalEpoch(eventID event.ID, writeEpoch *pb.WriteValue) {
-	if r == nil {
-		return
-	}
-	if index := slices.IndexFunc(r.pendingRemovals, func(pending removal) bool { return pending.eventID == eventID }); index >= 0 {
-		r.pendingRemovals[index].row.WriteEpoch = writeEpoch
+// SetRemovalEpoch records the epoch, which may be nil, of the API write that has just committed an event.
+func (m *Machine) SetRemovalEpoch(committed *event.Event, writeEpoch *pb.WriteValue) {
+	for _, pending := range m.pendingRemovals[committed.RoomID] {
+		if bytes.Equal(pending.EventId, committed.ID[:]) {
+			pending.Removal.WriteEpoch = writeEpoch
+		}
 	}
 }
 
@@ -45,46 +38,61 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, removedAt 
 		return
 	}
 	target, reason := r.getControl().ClassifyRemoval(observed.Body)
-	if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && (target.UserID == "" || event.GetServerName(target.UserID) == m.options.ServerName) {
-		r.pendingRemovals = r.pendingRemovals[max(len(r.pendingRemovals)+1-maxPendingRemovalCount, 0):]
-		r.pendingRemovals = append(r.pendingRemovals, removal{observed.ID, target, &pb.LastRemoval{Reason: reason, RemovalElapsedUs: int64(removedAt)}})
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || target.UserID != "" && event.GetServerName(target.UserID) != m.options.ServerName {
+		return
 	}
+	added := &pb.PendingRemoval{
+		RoomId: r.ID, EventId: observed.ID[:], UserId: target.UserID, DeviceMarker: target.DeviceMarker, Removal: &pb.LastRemoval{Reason: reason, RemovalElapsedUs: int64(removedAt)},
+	}
+	pending := append(m.pendingRemovals[r.ID], added)
+	if m.addEffect(SetRemovalPending{added, true}); len(pending) > maxPendingRemovalCount {
+		m.addEffect(SetRemovalPending{pending[0], false})
+		pending = pending[1:]
+	}
+	m.pendingRemovals[r.ID] = pending
 }
 
 // settleRemovals stores the pending removals that have taken effect, even if an invite or an unban has followed, and
 // forgets the rejected ones. It reports whether it has stored any. r may be nil.
 func (m *Machine) settleRemovals(r *Room) (hasStored bool) {
-	if r == nil || len(r.pendingRemovals) == 0 || r.state.CheckIdle() != nil {
+	if r == nil || len(m.pendingRemovals[r.ID]) == 0 || r.state.CheckIdle() != nil {
 		return false
 	}
 	graph := r.state.GetGraph()
-	r.pendingRemovals = slices.DeleteFunc(r.pendingRemovals, func(pending removal) bool {
-		if graph.HasTakenEffect(pending.eventID) {
+	m.pendingRemovals[r.ID] = slices.DeleteFunc(m.pendingRemovals[r.ID], func(pending *pb.PendingRemoval) bool {
+		eventID := event.ID(pending.EventId)
+		if !graph.Has(eventID) {
+			return false
+		}
+		if m.addEffect(SetRemovalPending{pending, false}); graph.HasTakenEffect(eventID) {
 			m.markDelayedMemberships(r, pending)
-			m.addEffect(StoreRemoval{pending.target.ComputeKey(r.ID), pending.row})
+			m.addEffect(StoreRemoval{admission.Target{UserID: pending.UserId, DeviceMarker: pending.DeviceMarker}.ComputeKey(r.ID), pending.Removal})
 			hasStored = true
 		}
-		return graph.Has(pending.eventID)
+		return true
 	})
+	if len(m.pendingRemovals[r.ID]) == 0 {
+		delete(m.pendingRemovals, r.ID)
+	}
 	return hasStored
 }
 
 // markDelayedMemberships sets lateRemovalReason for the memberships that were pending at the time of settled, and were admitted without it.
-func (m *Machine) markDelayedMemberships(r *Room, settled removal) {
+func (m *Machine) markDelayedMemberships(r *Room, settled *pb.PendingRemoval) {
 	markMembership := func(member *membership) {
-		reason, entry, marker := member.joinDelay.FindRemoval(settled.row), member.entry, settled.target.DeviceMarker
+		reason, entry, marker := member.joinDelay.FindRemoval(settled.Removal), member.entry, settled.DeviceMarker
 		if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.room == r &&
 			(marker == 0 || marker == admission.ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId).GetPrefix()) &&
-			!r.state.GetGraph().PrecedesEntry(settled.eventID, member.firstJoin.GetPrecedingEventIds()) {
+			!r.state.GetGraph().PrecedesEntry(event.ID(settled.EventId), member.firstJoin.GetPrecedingEventIds()) {
 			member.lateRemovalReason = cmp.Or(member.lateRemovalReason, reason)
 		}
 	}
-	if settled.target.UserID == "" {
+	if settled.UserId == "" {
 		for entry := range r.own.ListEntries() {
 			markMembership(m.memberships[entry.ID])
 		}
 	}
-	for _, member := range m.membershipsOf[settled.target.UserID] {
+	for _, member := range m.membershipsOf[settled.UserId] {
 		markMembership(member)
 	}
 }

@@ -70,8 +70,6 @@ type Room struct {
 	mayExcludeOwn, hasReportedDepartures bool
 	// hasLoadedHeads is set while the room's heads are the loadedHeadIDs of a membership.
 	hasLoadedHeads bool
-	// pendingRemovals have arrived, but the resolved state has yet to accept them.
-	pendingRemovals []removal
 }
 
 // AddRoom registers a loaded room. The owner then calls AddMembership for each entry of own.

@@ -31,6 +31,8 @@ type Clock struct {
 	offset int64
 	// firstReading is that of the start of the run.
 	firstReading Time
+	// hasGap is set if the run began without knowing the age of its checkpoint, as after a reboot.
+	hasGap bool
 }
 
 // GetTimeAt returns the reading at a time of the process's monotonic clock. at must not precede the start of the run
@@ -39,6 +41,14 @@ func (c *Clock) GetTimeAt(at clock.Time) Time { return Time(int64(at) + c.offset
 
 // ToClockTime is the inverse of GetTimeAt. The result may precede clock.Epoch, and may be zero or negative.
 func (c *Clock) ToClockTime(reading Time) clock.Time { return clock.Time(int64(reading) - c.offset) }
+
+// GetGapEnd returns the first reading of the run if an unknown time has preceded it, and otherwise zero.
+func (c *Clock) GetGapEnd() Time {
+	if !c.hasGap {
+		return 0
+	}
+	return c.firstReading
+}
 
 // NewCheckpoint returns the checkpoint to store with the readings up to now.
 func (c *Clock) NewCheckpoint(now clock.Time) Checkpoint {

@@ -49,6 +49,7 @@ func (s *Source) getAge(checkpoint Checkpoint, now clock.Time) time.Duration {
 
 // StartClock returns the Clock of a run that continues from stored, the latest checkpoint of its store.
 func (s *Source) StartClock(stored Checkpoint, now clock.Time) *Clock {
-	firstReading := max(stored.reading, Epoch).Add(s.getAge(stored, now))
-	return &Clock{source: s, offset: int64(firstReading) - int64(now), firstReading: firstReading}
+	age := s.getAge(stored, now)
+	firstReading := max(stored.reading, Epoch).Add(age)
+	return &Clock{source: s, offset: int64(firstReading) - int64(now), firstReading: firstReading, hasGap: age == 0}
 }

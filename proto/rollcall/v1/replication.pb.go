@@ -2802,6 +2802,85 @@ func (x *LastRemoval) GetRemovalElapsedUs() int64 {
 	return 0
 }
 
+// PendingRemoval is a stored removal that the resolved state has yet to accept or reject.
+type PendingRemoval struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoomId  string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	EventId []byte                 `protobuf:"bytes,2,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
+	// Empty for the end of the call.
+	UserId string `protobuf:"bytes,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	// The first 8 bytes of a device key, or zero for all devices of the user.
+	DeviceMarker  uint64       `protobuf:"fixed64,4,opt,name=device_marker,json=deviceMarker,proto3" json:"device_marker,omitempty"`
+	Removal       *LastRemoval `protobuf:"bytes,5,opt,name=removal,proto3" json:"removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingRemoval) Reset() {
+	*x = PendingRemoval{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRemoval) ProtoMessage() {}
+
+func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRemoval.ProtoReflect.Descriptor instead.
+func (*PendingRemoval) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *PendingRemoval) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *PendingRemoval) GetEventId() []byte {
+	if x != nil {
+		return x.EventId
+	}
+	return nil
+}
+
+func (x *PendingRemoval) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *PendingRemoval) GetDeviceMarker() uint64 {
+	if x != nil {
+		return x.DeviceMarker
+	}
+	return 0
+}
+
+func (x *PendingRemoval) GetRemoval() *LastRemoval {
+	if x != nil {
+		return x.Removal
+	}
+	return nil
+}
+
 // AccessRule suspends a user or revokes a device. A denial is in force until a rule whose writer knew it replaces it.
 // Its ID is its writer's Unix time in milliseconds, raised until it is unused.
 type AccessRule struct {
@@ -2828,7 +2907,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2919,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2932,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -2931,7 +3010,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3022,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3035,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -3200,7 +3279,13 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\vwrite_epoch\x18\x03 \x01(\v2\x17.rollcall.v1.WriteValueR\n" +
 	"writeEpoch\x124\n" +
 	"\bprevious\x18\x04 \x01(\v2\x18.rollcall.v1.LastRemovalR\bprevious\x12,\n" +
-	"\x12removal_elapsed_us\x18\x05 \x01(\x03R\x10removalElapsedUs\"\xf1\x02\n" +
+	"\x12removal_elapsed_us\x18\x05 \x01(\x03R\x10removalElapsedUs\"\xb6\x01\n" +
+	"\x0ePendingRemoval\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x19\n" +
+	"\bevent_id\x18\x02 \x01(\fR\aeventId\x12\x17\n" +
+	"\auser_id\x18\x03 \x01(\tR\x06userId\x12#\n" +
+	"\rdevice_marker\x18\x04 \x01(\x06R\fdeviceMarker\x122\n" +
+	"\aremoval\x18\x05 \x01(\v2\x18.rollcall.v1.LastRemovalR\aremoval\"\xf1\x02\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
@@ -3232,7 +3317,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -3266,18 +3351,19 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*JoinRecord)(nil),         // 29: rollcall.v1.JoinRecord
 	(*JoinTimes)(nil),          // 30: rollcall.v1.JoinTimes
 	(*LastRemoval)(nil),        // 31: rollcall.v1.LastRemoval
-	(*AccessRule)(nil),         // 32: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 33: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 34: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 35: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 36: rollcall.v1.LeaveReason
+	(*PendingRemoval)(nil),     // 32: rollcall.v1.PendingRemoval
+	(*AccessRule)(nil),         // 33: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 34: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 35: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 36: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 37: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	34, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	35, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -3293,7 +3379,7 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
 	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	35, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	36, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 23: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
@@ -3309,9 +3395,9 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	15, // 33: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	5,  // 34: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	20, // 35: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	35, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	35, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	32, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	36, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	36, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	33, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
 	26, // 39: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
 	27, // 40: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
 	29, // 41: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
@@ -3322,21 +3408,22 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	25, // 46: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
 	5,  // 47: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
 	5,  // 48: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	36, // 49: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	37, // 49: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
 	28, // 50: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
 	29, // 51: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
 	27, // 52: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
 	28, // 53: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
 	30, // 54: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	36, // 55: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	37, // 55: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
 	23, // 56: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
 	31, // 57: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	33, // 58: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	31, // 58: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	34, // 59: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3371,14 +3458,14 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[32].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
