@@ -100,6 +100,9 @@ func (s *server) serveStore(ctx context.Context) error {
 		return err
 	}
 	s.saveDirectoryCopy()
+	if err := s.checkPeerReleases(ctx, opened); err != nil {
+		return err
+	}
 	if s.nodes != nil {
 		if isCopy, err := opened.DetectNodeCopy(); err != nil {
 			return startError{error: err}
