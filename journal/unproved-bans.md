@@ -13,7 +13,7 @@ kept giving keys to the target for as long as a hostile server withheld a parent
 The roster already had unconfirmed entries, for memberships that have not resumed after a start, and SDKs of release 0.3 handle them. Only a sender who has ever been a moderator counts, or one with a chain of
 promotions from such a user. Otherwise any server of the room could mute it.
 
-At the hard limit, a server refuses new members while an unrevoked server's events wait for a parent. The condition comes from the stored events, so it outlasts a restart. Refusing for as long as the room is at the limit
+At the hard limit, a server refuses new members while events of an unrevoked server with a moderator wait for a parent. A first version counted every server's, so an outsider's waiting event closed the room. The condition comes from the stored events, so it outlasts a restart. Refusing for as long as the room is at the limit
 would never end, because a revoked server's events stay.
 
 **Cost in availability.** A server with a present or former moderator can keep keys from any member but the creator, and an end of the call from all, until it is revoked. Two colluding servers can close a room to new members on one server for as long.

@@ -83,13 +83,13 @@ func (e *Engine) fetchMissingParents(r *room) {
 	}
 }
 
-// checkSplit refuses a new member while the hard limit keeps another server's events, and so possibly a lock, out of the graph.
+// checkSplit refuses a new member while the hard limit keeps events of a server with a moderator, and so possibly a lock, out of the graph.
 func (r *room) checkSplit() error {
 	if !r.control.Usage.IsAtHardLimit() || !r.control.HasMissingParents() {
 		return nil
 	}
 	for _, remote := range r.ListRemoteOrigins() {
-		if name := remote.Peer.Name; r.engine.options.Directory.IsActive(name) && r.control.HasWaitingEvents(name) {
+		if name := remote.Peer.Name; r.engine.options.Directory.IsActive(name) && r.control.HasWaitingEvents(name) && r.getState().HasModerator(name) {
 			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 5*time.Second,
 				"room %s is at its hard limit and cannot attach events of server %s, so it admits no new member until the servers that filled it are revoked", r.ID, name)
 		}
