@@ -38,6 +38,8 @@ const (
 	CoincidentActions Profile = "coincident-actions"
 	// ShortPauses is SingleDisk with one or two runs of pauses of up to 3 s.
 	ShortPauses Profile = "short-pauses"
+	// CrashLoops is SingleDisk with overlapping crash loops of three servers, during which devices join and leave.
+	CrashLoops Profile = "crash-loops"
 )
 
 // GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
@@ -62,6 +64,9 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	}
 	if profile == ShortPauses {
 		g.addPauseRuns()
+	}
+	if profile == CrashLoops {
+		g.addOverlappingCrashLoops()
 	}
 	slices.SortStableFunc(g.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	if profile == CoincidentActions {
@@ -212,6 +217,18 @@ func (g *generator) addCrashLoop(kill scenario.Fault) {
 		g.Faults = append(g.Faults, kill)
 		kill.At += kill.For + g.drawSeconds(0.05, 7)
 	}
+}
+
+func (g *generator) addOverlappingCrashLoops() {
+	startsAt := g.drawSeconds(15, g.Duration/2)
+	for _, server := range g.Perm(g.Servers.Count)[:3] {
+		g.addCrashLoop(scenario.Fault{Kind: scenario.FaultKill, Servers: []int{server}, At: startsAt + g.drawSeconds(0, 5)})
+	}
+	group := &g.CallGroups[0]
+	group.Phases = append(group.Phases, scenario.Phase{
+		At: startsAt - 10, Action: scenario.ActionChurn, Fraction: 1, Over: 45, MeanStay: g.drawSeconds(3, 10), Arrival: scenario.ArrivalPoisson,
+	})
+	slices.SortStableFunc(group.Phases, func(a, b scenario.Phase) int { return cmp.Compare(a.At, b.At) })
 }
 
 func (g *generator) addPauseRuns() {

@@ -35,6 +35,8 @@ func TestCoincidentSchedules(t *testing.T) { simulateSeeds(t, CoincidentActions,
 
 func TestShortPauseSchedules(t *testing.T) { simulateSeeds(t, ShortPauses, Options{}) }
 
+func TestCrashLoopSchedules(t *testing.T) { simulateSeeds(t, CrashLoops, Options{}) }
+
 func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }
