@@ -6,6 +6,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -236,7 +237,7 @@ func (e *Engine) addControlEvent(r *room, added *event.Event, source eventSource
 	r.control.Add(added, graphSource)
 	e.applyGraphUpdate(r)
 	if source == fromMirror && r.control.HasWork() {
-		e.startRoomCatchUp(r)
+		e.startSync(r, roomsync.Replay, roomsync.Proofs)
 	}
 }
 

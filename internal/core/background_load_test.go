@@ -9,8 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -138,7 +138,7 @@ func TestBanDuringALoadPrecedesTheFirstSnapshotAndRead(t *testing.T) {
 
 // Server m states an event that it never sends.
 func TestCatchUpAfterALoadEndsAtItsTimeout(t *testing.T) {
-	for hasAnswered, timeout := range map[bool]time.Duration{false: limits.RecoveryTimeout, true: replication.MaxCatchUpDuration} {
+	for hasAnswered, timeout := range map[bool]time.Duration{false: limits.RecoveryTimeout, true: roomsync.FetchTimeout} {
 		runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 			a := f.servers["a"]
 			roomID, _ := f.startCall([]string{"a", "m"})

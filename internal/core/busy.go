@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -58,8 +59,11 @@ func (e *Engine) runRequest(ctx context.Context, queue lane, start func(finish f
 			results <- err
 		}
 	}
+	var request roomsync.Request
 	attempt = func() {
 		if ctx.Err() == nil {
+			request.ArrivedAt = cmp.Or(request.ArrivedAt, e.now)
+			e.request = request
 			start(finish)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/recovery"
-	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
@@ -33,7 +32,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.raiseWriteValue)
 		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleBootstrap(effect.Join, r.getCall(), err) })
 	case call.JoinRoom:
-		_, err := e.joinRoomAfterOutageWait(e.rooms[effect.Room.ID], effect)
+		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.Request)
 		e.calls.HandleRoomJoin(effect.Join, err)
 	case *call.Commit:
 		committed, err := e.commitEvent(e.rooms[effect.Room.ID], effect.Body)
@@ -189,10 +188,8 @@ func (r roomState) FindDenial(userID string) *pb.Denial             { return r.f
 func (r roomState) MayJoin(userID string) bool {
 	return !r.IsResident() || r.authorizeJoin(userID) == nil
 }
-func (r roomState) CheckIdle() error   { return r.checkIdle() }
-func (r roomState) IsResolving() bool  { return r.control.HasWork() }
-func (r roomState) IsCatchingUp() bool { return r.catchUp != nil }
-
+func (r roomState) CheckIdle() error  { return r.checkIdle() }
+func (r roomState) IsResolving() bool { return r.control.HasWork() }
 func (r roomState) FindLeave(id event.MembershipID) (reason pb.LeaveReason, eventID event.ID) {
 	if leave := r.engine.findLeave(r.room, id); leave != nil {
 		reason, eventID = leave.Reason, leave.EventID
@@ -224,12 +221,3 @@ func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
 func (r roomState) IsOmittedByPeers(id event.MembershipID) bool {
 	return r.engine.replication.IsOmittedByPeers(r.Room, id.GetPrefix())
 }
-
-func (r roomState) CheckOperation(roomsync.Operation, roomsync.Request) roomsync.Verdict {
-	if r.heal != nil {
-		return roomsync.Wait
-	}
-	return roomsync.Proceed
-}
-
-func (r roomState) RecordWait(roomsync.Operation) { r.DeferDecision() }

@@ -31,6 +31,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/resync"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -153,7 +154,10 @@ type Engine struct {
 	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
 	suspendedWriteCounts map[string]int
 
-	outageWait   outageWait
+	outages        *roomsync.Outages
+	storedSilences store.PeerSilences
+	// request is the API request that runRequest is attempting.
+	request      roomsync.Request
 	nextUnloadAt clock.Time
 	// checkpointsRequestedAt is the time of requestCheckpoints, or zero.
 	checkpointsRequestedAt, nextCheckpointAt clock.Time
@@ -197,8 +201,8 @@ func New(options Options) (*Engine, error) {
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
 		Host: callHost{e}, Recovery: e.recovery, IsProbed: e.isProbed,
 	})
-	if inherited := options.InheritedLeases; inherited != nil {
-		e.outageWait.deadline = clock.Time(inherited.AsOfUs).Add(maxFailoverWait)
+	if err := e.loadOutages(); err != nil {
+		return nil, err
 	}
 	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.replication = replication.New(replication.Options{
@@ -321,6 +325,7 @@ func (e *Engine) stop(cause error) {
 func (e *Engine) runTimers() error {
 	e.storeDueCheckpoint()
 	e.replication.Tick()
+	e.advanceSilences()
 	e.advanceResync()
 	e.executeEffects()
 	for _, timed := range slices.Collect(maps.Keys(e.timedRooms)) {
@@ -351,8 +356,6 @@ func (e *Engine) runRoomTimers(r *room) bool {
 		r.control.SearchProofs()
 		e.applyGraphUpdate(r)
 	}
-	isCatchingUp := e.advanceRoomCatchUp(r)
-	isHealing := e.advanceHeal(r)
-	isEntering, hasOutageWaiters := e.advanceEntryMarker(r), e.advanceOutageWait(r)
-	return e.advanceRosterCatchUp(r) || isEntering || hasOutageWaiters || isCatchingUp || isBehind || isHealing
+	isSyncing := e.advanceSync(r)
+	return e.advanceEntryMarker(r) || isSyncing || isBehind
 }

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -96,7 +96,7 @@ func TestBanDuringALoadAppliesWithoutTheCatchUp(t *testing.T) {
 				}
 				return true
 			})
-			time.Sleep(replication.MaxCatchUpDuration + time.Second)
+			time.Sleep(roomsync.FetchTimeout + time.Second)
 			sender.expectValidKey(name)
 			f.expectRoster(roomID, abc[1:2], "@u:b")
 		})

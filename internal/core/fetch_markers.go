@@ -11,7 +11,8 @@ import (
 )
 
 // The store and the mirrors keep the fetched part of a backlog, so they must also keep that it is only a part. Fetch markers
-// are the durable copy of room.fetchedAdmissions, and of the peers' unmet control offers while that is not empty.
+// are the durable copy of room.fetchedAdmissions and of the keys of backlogSync.unfinished. While there are such admissions,
+// a server's marker also has its unmet control offers.
 
 // maxSharedMarkerCount keeps a summary within the size of a message.
 const maxSharedMarkerCount = 1 << 15
@@ -24,9 +25,19 @@ func (e *Engine) setFetchedAdmission(r *room, userID string, isFetched bool) {
 	}
 }
 
-// writeUnmetOffers must run in each turn that adds a fetched admission or a summary.
-func (e *Engine) writeUnmetOffers(r *room) {
-	if len(r.fetchedAdmissions) == 0 && len(r.writtenOffers) == 0 || !e.recovery.HasReplayed() {
+// advanceFetchMarkers deletes the markers of the backlogs that are complete, and reports whether any remain.
+func (r *room) advanceFetchMarkers() bool {
+	if r.engine.recovery.HasReplayed() && !r.hasPendingReplay() {
+		r.removeFinishedSenders()
+	}
+	r.advanceFetchedAdmissions()
+	r.engine.writeServerMarkers(r)
+	return r.fetchedAdmissions != nil || len(r.backlog.unfinished) > 0
+}
+
+// writeServerMarkers must run in each turn that adds a fetched admission, an unfinished sender or a summary.
+func (e *Engine) writeServerMarkers(r *room) {
+	if len(r.fetchedAdmissions)+len(r.writtenOffers)+len(r.backlog.unfinished) == 0 || !e.recovery.HasReplayed() {
 		return
 	}
 	for _, remote := range r.ListRemoteOrigins() {
@@ -34,22 +45,25 @@ func (e *Engine) writeUnmetOffers(r *room) {
 		if len(r.fetchedAdmissions) > 0 {
 			targets = remote.ListUnmetControlOffers()
 		}
-		if slices.Equal(targets, r.writtenOffers[remote.Peer.Name]) {
-			continue
+		_, isUnfinished := r.backlog.unfinished[remote]
+		written, isWritten := r.writtenOffers[remote.Peer.Name]
+		if isNeeded := isUnfinished || len(targets) > 0; isNeeded != isWritten || !slices.Equal(targets, written) {
+			marker := newServerMarker(r.ID, remote.Peer.Name, targets)
+			marker.IsDeleted = !isNeeded
+			r.setWrittenOffers(marker, targets)
+			e.writeFetchMarker(marker)
 		}
-		r.setWrittenOffers(remote.Peer.Name, targets)
-		e.writeFetchMarker(newServerMarker(r.ID, remote.Peer.Name, targets))
 	}
 }
 
-func (r *room) setWrittenOffers(serverName string, targets []stream.Watermark) {
+func (r *room) setWrittenOffers(marker *pb.FetchMarker, targets []stream.Watermark) {
 	switch {
-	case len(targets) == 0:
-		delete(r.writtenOffers, serverName)
+	case marker.IsDeleted:
+		delete(r.writtenOffers, marker.Subject)
 	case r.writtenOffers == nil:
-		r.writtenOffers = map[string][]stream.Watermark{serverName: targets}
+		r.writtenOffers = map[string][]stream.Watermark{marker.Subject: targets}
 	default:
-		r.writtenOffers[serverName] = targets
+		r.writtenOffers[marker.Subject] = targets
 	}
 }
 
@@ -89,7 +103,7 @@ func (e *Engine) replayFetchMarkers(markers []*pb.FetchMarker) error {
 			r.entry.isRestored = true
 		default:
 			e.addFetchMarker(r, marker)
-			e.writeUnmetOffers(r)
+			e.writeServerMarkers(r)
 		}
 	}
 	return nil
@@ -109,7 +123,7 @@ func (e *Engine) addFetchMarker(r *room, marker *pb.FetchMarker) {
 // listFetchMarkers returns what tells a peer, which may copy the fetched part from this server, that the rest is missing.
 func (r *room) listFetchMarkers(includesUsers bool) (markers []*pb.FetchMarker) {
 	for serverName, targets := range r.writtenOffers {
-		if r.getState().HasModerator(serverName) {
+		if len(targets) > 0 && r.getState().HasModerator(serverName) {
 			markers = append(markers, newServerMarker("", serverName, targets))
 		}
 	}
@@ -137,7 +151,7 @@ func (e *Engine) adoptFetchMarkers(r *room, sender *replication.Origin, markers 
 }
 
 func newServerMarker(roomID, serverName string, targets []stream.Watermark) *pb.FetchMarker {
-	marker := &pb.FetchMarker{RoomId: roomID, Subject: serverName, IsServer: true, IsDeleted: len(targets) == 0}
+	marker := &pb.FetchMarker{RoomId: roomID, Subject: serverName, IsServer: true}
 	for _, target := range targets {
 		marker.Offers = append(marker.Offers, target.Encode())
 	}
@@ -151,9 +165,12 @@ func (e *Engine) restoreFetchMarker(r *room, marker *pb.FetchMarker) {
 	case marker.IsServer && marker.Subject == r.Own.Peer.Name:
 		r.entry = entryMarker{userID: marker.EnteringUserId, isRestored: true}
 	case marker.IsServer:
-		targets := e.decodeOffers(marker)
-		r.setWrittenOffers(marker.Subject, targets)
-		e.ensureOrigin(r, marker.Subject).RestoreControlOffers(targets)
+		targets, sender := e.decodeOffers(marker), e.ensureOrigin(r, marker.Subject)
+		r.setWrittenOffers(marker, targets)
+		sender.RestoreControlOffers(targets)
+		if delete(r.backlog.unfinished, sender); !marker.IsDeleted && len(targets) == 0 {
+			r.markUnfinished(sender)
+		}
 	case marker.IsDeleted:
 		delete(r.fetchedAdmissions, marker.Subject)
 	case r.fetchedAdmissions == nil:

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -44,7 +45,7 @@ func (e *Engine) observeGraph(control *graph.Graph) {
 	r := e.rooms[control.GetRoomID()]
 	e.applyGraphUpdate(r)
 	e.replication.HandleGraphChange(r.Room)
-	e.advanceRoomCatchUp(r)
+	e.advanceSync(r)
 	e.resumeWaiting(r.ID)
 }
 
@@ -95,7 +96,7 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 		}
 		isJoined, wasJoined := change.Current == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 		if isJoined == wasJoined {
-			mayExclude = mayExclude || change.Type == roomgraph.TypeMember && r.hasDeferredDecision()
+			mayExclude = mayExclude || change.Type == roomgraph.TypeMember && r.sync.IsAwaited(roomsync.Backlog)
 			continue
 		}
 		home := e.ensureOrigin(r, event.GetServerName(change.UserID))

@@ -70,6 +70,8 @@ type testServer struct {
 	retentionPeriod *time.Duration
 	// hasPeerClock makes a peer state the federation's time to that worker.
 	hasPeerClock bool
+	// replayDuration, unless it is zero, is the time from a start until the mirrors have been replayed.
+	replayDuration time.Duration
 	// inheritedLeases is the option of that name.
 	inheritedLeases *pb.LeaseUpdate
 	// clock replaces the federation's clock for the engine, if it is set.
@@ -188,7 +190,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		}
 	}
 	// Asking the mirrors takes a round trip.
-	time.AfterFunc(2*linkDelay, started.MarkRecovered)
+	time.AfterFunc(cmp.Or(s.replayDuration, 2*linkDelay), started.MarkRecovered)
 }
 
 // connectEdge returns an edge of core that routes no keys, and whose budget delays nothing.

@@ -11,9 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/graph"
-	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
@@ -28,16 +27,6 @@ const (
 type roomLoad struct {
 	// isPartOfStart is set if the room was active when the previous run ended.
 	isPartOfStart bool
-}
-
-// roomCatchUp is the time after a load or a replay in which the resolved state may lack a ban. The room
-// then gives no device a snapshot, and so no key, and answers no API request.
-type roomCatchUp struct {
-	startedAt clock.Time
-	// awaitsPeers repeats the server's catch-up for a room that missed it.
-	awaitsPeers bool
-	// awaitsControlEvents is set for a room that was idle, since only loaded rooms are compared when a link comes up.
-	awaitsControlEvents bool
 }
 
 // findRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
@@ -65,7 +54,7 @@ func (e *Engine) findRoom(roomID string) (*room, error) {
 	e.getWrites().SetRoomActive(roomID, true)
 	loaded := e.addRoom(roomID, stored, control)
 	if e.recovery.HasReplayed() {
-		e.startIdleRoomCatchUp(loaded)
+		e.startIdleRoomSync(loaded)
 	}
 	return loaded, nil
 }
@@ -90,6 +79,9 @@ func (e *Engine) startLoad(roomID string) *roomLoad {
 // finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
 func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	delete(e.loads, r.ID)
+	if load.isPartOfStart {
+		r.sync.MarkPartOfStart()
+	}
 	// This also keeps a replay from unloading a room that is slow to load.
 	if load.isPartOfStart || !e.recovery.HasReplayed() {
 		r.MarkOwing()
@@ -99,59 +91,15 @@ func (e *Engine) finishLoad(load *roomLoad, r *room) {
 		if load.isPartOfStart {
 			e.replication.AskFormerServers(r.Room)
 			e.inheritRoom(r)
+			e.startSync(r, roomsync.PeerEvents)
 		}
-		e.startRoomCatchUp(r).awaitsPeers = load.isPartOfStart
-		e.startIdleRoomCatchUp(r)
+		e.startSync(r, roomsync.Replay, roomsync.Proofs)
+		e.startIdleRoomSync(r)
 	}
 	e.calls.FinishLoad(r.call)
 	e.resumeWaiting(r.ID)
-	e.advanceRoomCatchUp(r)
 	e.calls.DecideResumes()
 	e.clearLoss()
-}
-
-func (e *Engine) startRoomCatchUp(r *room) *roomCatchUp {
-	if r.catchUp == nil {
-		r.catchUp = &roomCatchUp{startedAt: e.now}
-		e.markTimed(r)
-	}
-	return r.catchUp
-}
-
-// startIdleRoomCatchUp makes requests wait until the room's other participants have been heard.
-func (e *Engine) startIdleRoomCatchUp(r *room) {
-	if r.MayLackControlEvents(0) {
-		e.startRoomCatchUp(r).awaitsControlEvents = true
-		e.startRosterCatchUp(r)
-	}
-}
-
-// isAwaitingControlEvents reports whether the room admits no user, because a peer may have a ban that it lacks.
-func (r *room) isAwaitingControlEvents() bool {
-	return r.catchUp != nil && r.catchUp.awaitsControlEvents
-}
-
-func (r *room) hasPendingReplay() bool {
-	return r.catchUp != nil && r.control.HasPendingReplay()
-}
-
-// advanceRoomCatchUp reports whether the room still waits.
-func (e *Engine) advanceRoomCatchUp(r *room) bool {
-	if r.catchUp == nil {
-		return false
-	}
-	elapsed := e.now.Sub(r.catchUp.startedAt)
-	if r.hasPendingReplay() || (elapsed < limits.RecoveryTimeout && r.control.IsProving()) ||
-		(r.catchUp.awaitsPeers && r.IsCatchingUp(elapsed)) {
-		return true
-	}
-	if r.catchUp.awaitsControlEvents && (r.MayLackControlEvents(elapsed) || elapsed < limits.RecoveryTimeout && r.control.HasWork()) {
-		return true
-	}
-	r.catchUp = nil
-	e.replication.HandleGraphChange(r.Room)
-	e.resumeWaiting(r.ID)
-	return r.catchUp != nil
 }
 
 // loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.

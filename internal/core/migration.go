@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -28,7 +29,7 @@ func (e *Engine) migrateRoom(r *room) {
 	if !r.isMigrating() {
 		return
 	}
-	if !e.recovery.IsServing() || r.catchUp != nil || r.heal != nil || r.hasPendingReplay() || r.control.HasWork() || r.checkIdle() != nil {
+	if !e.recovery.IsServing() || r.isBlocked(roomsync.UseState) || r.sync.IsPending(roomsync.Backlog) || r.control.HasWork() || r.checkIdle() != nil {
 		e.markTimed(r)
 		return
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -153,7 +154,7 @@ func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
 						s.injectNoise()
 					}
 					// The room serves nobody until its catch-up has ended.
-					for release(); inspectRoom(b, s.roomID, func(r *room) bool { return r.catchUp != nil }); {
+					for release(); inspectRoom(b, s.roomID, func(r *room) bool { return r.isBlocked(roomsync.UseState) }); {
 						time.Sleep(time.Millisecond)
 					}
 					s.expectExclusions("before the fetch", s.bannedIDs)

@@ -2,13 +2,13 @@ package core
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -29,6 +29,7 @@ func (e *Engine) MarkRecovered() {
 	_ = e.update(func() error { // A stopped engine has nothing to recover.
 		e.stepRecovery(recovery.Replayed{})
 		e.replication.MarkReplayed()
+		e.outages.RecordStall(0, e.now) // The server has fetched nothing so far.
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)
@@ -59,7 +60,7 @@ func (e *Engine) inheritRoom(r *room) {
 	if published := e.options.GetPublishedRoom(r.ID); published != nil {
 		e.replication.InheritRoom(r.Room, published)
 	} else {
-		e.startRoomCatchUp(r).awaitsPeers = true
+		e.startSync(r, roomsync.PeerEvents)
 	}
 }
 
@@ -78,7 +79,6 @@ func (e *Engine) stepRecovery(input recovery.Input) {
 	}
 	if ready.IsServing {
 		e.options.Logger.Info("ready", "devices", e.calls.CountMemberships(), "absent_devices", e.calls.CountAbsentMemberships(), "rooms", len(e.rooms))
-		e.outageWait.startedAt = cmp.Or(e.outageWait.startedAt, e.now)
 		e.signalReadiness()
 		e.calls.ResumeJoins("")
 	}
@@ -104,7 +104,7 @@ func (e *Engine) detectStall(gap time.Duration) {
 			e.stepRecovery(recovery.Stalled{Duration: gap})
 			e.setCatchUpDeadlines(gap)
 		}
-		e.startStallWait(gap)
+		e.outages.RecordStall(gap, e.now)
 		e.replication.ExpireOrigins()
 	}
 }
@@ -174,9 +174,14 @@ func (e *Engine) isAwaitingPeer() bool {
 	if e.options.GetPublishedRoom != nil && !e.recovery.HasCaughtUp() {
 		return false
 	}
-	includesUnlinked := e.recovery.AwaitsUnlinkedPeers(e.now, e.getLogStatus())
+	log := e.getLogStatus()
+	includesUnlinked := e.recovery.AwaitsUnlinkedPeers(e.now, log)
+	isAwaited := func(p *replication.Peer) bool {
+		// The longer timeout covers the setup of a link. After a loss, any peer may have own events.
+		return p.IsLinked() || includesUnlinked && (log == recovery.LogTruncated || !e.outages.IsSilent(p.Name, true, e.now))
+	}
 	for _, r := range e.rooms {
-		if e.replication.IsAwaitingPeer(r.Room, includesUnlinked) {
+		if e.replication.IsAwaitingPeer(r.Room, isAwaited) {
 			return true
 		}
 	}

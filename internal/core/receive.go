@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -87,6 +88,7 @@ func (e *Engine) applyInput(from *sender, input inbound.Input) error {
 }
 
 func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, kind replication.RenewalKind, dating clock.Dating) error {
+	e.outages.RecordMessage(p.Name, e.now)
 	p.renewalLag = e.now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs)))
 	e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(p.renewalLag.Seconds())
 	return e.replication.HandleRenewal(p.Peer, renewal, kind, dating)
@@ -155,12 +157,17 @@ func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary in
 		e.adoptFetchMarkers(r, e.ensureOrigin(r, p.Name), summary.FetchMarkers)
 	}
 	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
-	if r != nil {
-		r.hasCheckedAdmissions = false
-		e.writeUnmetOffers(r)
+	e.outages.RecordMessage(p.Name, e.now)
+	if r == nil {
+		return
 	}
-	if r != nil && r.isAwaitingControlEvents() {
-		e.advanceRoomCatchUp(r)
+	r.hasCheckedAdmissions = false
+	e.writeServerMarkers(r)
+	if r.sync.FollowsOutage(e.now) && e.recovery.HasReplayed() {
+		e.startSync(r, roomsync.OutageControlEvents, roomsync.OutageEntries)
+	}
+	if r.sync.IsPending(roomsync.ControlEvents) {
+		e.advanceSync(r)
 	}
 }
 

@@ -2,9 +2,11 @@ package core
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/store"
@@ -39,7 +41,7 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 		if result.Err == nil {
 			e.joiningRooms[r] = struct{}{}
 			e.setEntryMarker(r, result.UserID)
-			e.startRosterCatchUp(r)
+			e.startSync(r, roomsync.Entries)
 		}
 		for _, request := range result.Requests {
 			request.(residentRequest)(r, result.Err)
@@ -61,7 +63,7 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 		err = r.getState().CheckVersion()
 	}
 	switch {
-	case err == nil && r.isAwaitingControlEvents():
+	case err == nil && r.sync.IsPending(roomsync.ControlEvents):
 		resume(r, newBusyError(roomID))
 	case err != nil || r.IsResident():
 		resume(r, err)
@@ -147,12 +149,20 @@ func (h roomHistory) BuildExitFilter(serverName string) (func(*event.Event) bool
 func (h roomHistory) IsSuspended(serverName string) bool {
 	return h.room.control.Usage.IsSuspended(serverName)
 }
+func (h roomHistory) HasModerator(serverName string) bool {
+	return h.room.engine.options.Directory.IsActive(serverName) && h.room.getState().HasModerator(serverName)
+}
+
 func (h roomHistory) AuthorizeJoin(userID string) error {
 	return cmp.Or(h.room.authorizeJoin(userID), h.room.checkFetchedAdmission(userID), h.room.checkSplit())
 }
 
-func (h roomHistory) DeferJoin(userID string) bool {
-	return h.room.checkFetchedAdmission(userID) != nil && h.room.DeferDecision()
+func (h roomHistory) CheckGuest(userID string) (isWaiting bool, err error) {
+	if err = h.room.checkJoin(userID, roomsync.Request{}); err == nil {
+		err = h.AuthorizeJoin(userID)
+	}
+	_, isWaiting = errors.AsType[*busyError](err)
+	return isWaiting, err
 }
 
 func (h roomHistory) ListFetchMarkers(includesUsers bool) []*pb.FetchMarker {
@@ -163,7 +173,7 @@ func (h roomHistory) HasMissingParents() bool { return h.room.control.HasMissing
 func (h roomHistory) IsResolving() bool       { return h.room.control.HasWork() }
 
 func (h roomHistory) IsStateIncomplete() bool {
-	return h.room.checkIdle() != nil || h.room.hasPendingReplay() || h.room.isAwaitingControlEvents()
+	return h.room.checkIdle() != nil || h.room.hasPendingReplay() || h.room.sync.IsPending(roomsync.ControlEvents)
 }
 
 func (h roomHistory) ListMissingParents(serverName string, countLimit int) [][]byte {

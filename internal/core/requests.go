@@ -8,8 +8,8 @@ import (
 	"maps"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -79,18 +79,27 @@ func (e requestHost) Wait(ctx context.Context, signal <-chan struct{}) error {
 }
 
 func (e requestHost) RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error {
+	var request roomsync.Request
 	for {
 		var changed chan struct{}
-		err := e.update(func() error {
+		err := e.updateWhenIdle(ctx, controlLane, func() error {
+			request.ArrivedAt = cmp.Or(request.ArrivedAt, e.now)
 			isComplete := e.recovery.IsServing()
 			for roomID := range e.calls.ListAbsentRooms {
 				isComplete = isComplete && (!isSelected(roomID) || e.requireRoster(e.rooms[roomID]) == nil)
 			}
-			if isComplete {
-				change()
-			} else {
+			if !isComplete {
 				changed = e.readinessChanged
+				return nil
 			}
+			for roomID, r := range e.rooms {
+				if isSelected(roomID) {
+					if err := r.requireOperation(roomsync.ListMembers, request); err != nil {
+						return err
+					}
+				}
+			}
+			change()
 			return nil
 		})
 		if err != nil || changed == nil {
@@ -147,12 +156,13 @@ func (e requestHost) CreateRoom(userID string) (*requests.Room, *event.Event, er
 }
 
 func (e requestHost) JoinRoom(ctx context.Context, roomID, userID string, finish func(*event.Event, error)) {
+	request := e.request
 	e.writeInResidentRoom(ctx, roomID, userID, func(r *room, err error) {
 		if err != nil {
 			finish(nil, err)
 			return
 		}
-		finish(e.joinRoomAfterOutageWait(r, call.JoinRoom{UserID: userID}))
+		finish(e.joinRoom(r, userID, request))
 	})
 }
 
@@ -165,7 +175,7 @@ func (e requestHost) SendToPeer(serverName string, message *pb.ReplicationMessag
 }
 
 func (r *room) newRequestRoom() *requests.Room {
-	return &requests.Room{Room: r.Room, RoomHost: roomState{r}, Call: r.call, Control: r.control}
+	return &requests.Room{Room: r.Room, RoomHost: requestRoom{roomState{r}}, Call: r.call, Control: r.control}
 }
 
 func (r roomState) CheckRoster() error {
@@ -184,9 +194,13 @@ func (r roomState) CommitEvent(body *pb.Event) (*event.Event, error) {
 	return committed, err
 }
 
-func (r roomState) CheckCaughtUp() error {
-	if r.catchUp != nil {
-		return newBusyError(r.ID)
-	}
-	return nil
+// requestRoom implements requests.RoomHost.
+type requestRoom struct{ roomState }
+
+func (r requestRoom) CheckOperation(operation roomsync.Operation) error {
+	return r.requireOperation(operation, r.engine.request)
+}
+
+func (r requestRoom) CheckHistory() error {
+	return cmp.Or(r.engine.checkResync(r.room), r.engine.replication.CheckHistory(r.Room))
 }

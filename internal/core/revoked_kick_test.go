@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -36,7 +37,7 @@ func (f *testFederation) revokeKickDuringCatchUp(user string, isUnattached bool)
 	}
 	a.isolate()
 	must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:c", 0))
-	inspectRoom(b, roomID, func(r *room) bool { b.engine.startRoomCatchUp(r).awaitsPeers = true; return true })
+	inspectRoom(b, roomID, func(r *room) bool { b.engine.startSync(r, roomsync.PeerEvents); return true })
 	kickedAt := time.Now()
 	c.applyMemberAction("u", roomID, device.userID, requests.ActionLeave)
 	time.Sleep(500*time.Millisecond - time.Since(kickedAt))

@@ -5,7 +5,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
-	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/paged"
@@ -27,21 +27,15 @@ type room struct {
 	control *graph.Graph
 	leaves  leaveFilter
 
-	// catchUp is nil unless a load or a replay may have left a ban unapplied.
-	catchUp *roomCatchUp
-	// heal is nil unless a backlog of control events is arriving.
-	heal *roomHeal
+	sync    roomsync.State
+	backlog backlogSync
 	// fetchedAdmissions has the users whom a part of an incomplete backlog invites or unbans, and "" if one unlocks the room.
 	fetchedAdmissions map[string]bool
-	// hasCheckedAdmissions is set if unmarkNewAdmissions has run since the last heal or summary.
+	// hasCheckedAdmissions is set if unmarkNewAdmissions has run since the last part of a backlog or summary.
 	hasCheckedAdmissions bool
 	// writtenOffers has the offers of the stored fetch markers, by server name.
 	writtenOffers map[string][]stream.Watermark
 	entry         entryMarker
-	// rosterCatchUpStartedAt is zero unless the room has just been loaded or entered, and its roster may be incomplete.
-	rosterCatchUpStartedAt clock.Time
-	// awaitedClasses has the classes for which CheckOutageEvents has made a request or a join wait.
-	awaitedClasses []event.Class
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
@@ -55,6 +49,10 @@ type room struct {
 
 func (e *Engine) addRoom(roomID string, stored store.Room, control *graph.Graph) *room {
 	r := &room{engine: e, hash: store.HashRoomID(roomID), control: control, usedAt: e.now}
+	r.sync = roomsync.New(roomFacts{r}, e.outages, e.now)
+	if !e.recovery.HasReplayed() {
+		r.sync.MarkPartOfStart()
+	}
 	r.leaves.isComplete = len(stored.Positions) == 0
 	r.Room = e.replication.AddRoom(roomID, r.hash[:], roster.New(r.getExclusion), roomHistory{r}, stored.Positions)
 	r.Roster.IsSuspect = r.isSuspect
@@ -121,7 +119,7 @@ func (e *Engine) unloadReplayedRooms() {
 		return
 	}
 	for _, r := range e.rooms {
-		if r.Own.Entries.CountEntries() == 0 && r.catchUp == nil && r.entry.userID == "" && len(r.fetchedAdmissions)+len(r.writtenOffers) == 0 && !r.IsExchanging() && r.control.CanClose() {
+		if r.Own.Entries.CountEntries() == 0 && !r.isBlocked(roomsync.UseState) && r.entry.userID == "" && len(r.fetchedAdmissions)+len(r.writtenOffers) == 0 && !r.IsExchanging() && r.control.CanClose() {
 			e.unloadRoom(r)
 		}
 	}

@@ -4,20 +4,18 @@ import (
 	"cmp"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // joinRoom makes a local user a member of the room. It returns nil if the user already is one.
-func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
-	if err := cmp.Or(r.checkIdle(), e.checkQuarantine(r.ID, userID)); err != nil {
+func (e *Engine) joinRoom(r *room, userID string, request roomsync.Request) (*event.Event, error) {
+	if err := e.checkQuarantine(r.ID, userID); err != nil {
 		return nil, err
 	}
-	if r.hasPendingReplay() {
-		return nil, newBusyError(r.ID)
-	}
-	if r.deferRoomJoin(userID) {
-		return nil, newBusyError(r.ID)
+	if err := r.checkJoin(userID, request); err != nil {
+		return nil, err
 	}
 	if r.control.HasWaitingExclusion(userID) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
@@ -25,7 +23,7 @@ func (e *Engine) joinRoom(r *room, userID string) (*event.Event, error) {
 	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, nil
 	}
-	if err := cmp.Or(r.checkFetchedAdmission(userID), r.checkSplit(), e.checkRoomCount(userID)); err != nil {
+	if err := cmp.Or(r.checkSplit(), e.checkRoomCount(userID)); err != nil {
 		return nil, err
 	}
 	e.calls.EndExcludedMembershipsOf(userID)
@@ -38,6 +36,25 @@ func (e *Engine) checkQuarantine(roomID, userID string) error {
 		return nil
 	}
 	return e.options.CheckQuarantine(roomID, userID)
+}
+
+// checkJoin fails, with a *busyError or a retryable error, unless the room is complete enough to admit or refuse userID.
+func (r *room) checkJoin(userID string, request roomsync.Request) error {
+	if err := cmp.Or(r.checkIdle(), r.requireOperation(roomsync.AdmitJoin, request)); err != nil {
+		return err
+	}
+	isJoined := r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	if r.isBlocked(roomsync.RefuseJoin) && (r.control.HasWaitingExclusion(userID) || !isJoined && r.authorizeJoin(userID) != nil) {
+		return r.requireOperation(roomsync.RefuseJoin, request)
+	}
+	if isJoined {
+		return nil
+	}
+	err := r.checkFetchedAdmission(userID)
+	if err != nil && r.deferRefusal() {
+		return newBusyError(r.ID)
+	}
+	return err
 }
 
 // checkRoomCount scans the user's rooms only if their number is unknown or may be at the limit.

@@ -88,3 +88,41 @@ func TestCallEndAfterAShortPauseEndsAnEarlierRemoteJoin(t *testing.T) {
 		f.requireCallEnd(paused, 1700*time.Millisecond)
 	})
 }
+
+// No leader serves for the 2 s for which it awaits serverB. Each one gets an EndCall.
+func TestSeriesOfFailoversWithAnUnreachablePeerStarvesNoCallEnd(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.Servers[serverB].CutPower()
+		time.Sleep(limits.LinkTimeout + time.Second)
+		const seriesDuration = 15 * time.Second
+		token := f.issueToken(serverA, creatorName)
+		for startedAt := time.Now(); time.Since(startedAt) < seriesDuration; {
+			previous := f.nodes[f.findLeaderIndex()]
+			previous.Terminate()
+			f.requireNoError(errors.Join(previous.Start(), previous.WaitUntilReady(5*time.Second)))
+			leader := f.nodes[f.findLeaderIndex()]
+			rooms := rollcallv1connect.NewRoomServiceClient(cluster.BearerClient{Client: leader.httpClient, Token: token}, leader.URL)
+			go func() { _, _ = rooms.EndCall(f.Context(), &pb.EndCallRequest{RoomId: f.roomID}) }() // The next failover can fail it.
+			time.Sleep(500 * time.Millisecond)
+		}
+		if f.devices[0].verifyResumed() == nil {
+			f.Errorf("device a0 is still in the call after %v of EndCall requests", seriesDuration)
+		}
+	})
+}
+
+func TestCallEndAfterASecondPauseEndsAnEarlierRemoteJoin(t *testing.T) {
+	for _, interval := range []time.Duration{5 * time.Second, 1500 * time.Millisecond} {
+		t.Run(interval.String(), func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				paused := f.Servers[serverA]
+				f.waitUntil(2*time.Second, f.verifyCall(f.join(serverA, "a"), f.join(serverB, "b")))
+				f.pauseServer(serverA, 1500*time.Millisecond)
+				time.Sleep(interval)
+				f.requireNoError(paused.Pause())
+				defer time.AfterFunc(1500*time.Millisecond, func() { _ = paused.Resume() }).Stop() // It cannot fail.
+				f.requireCallEnd(paused, 1700*time.Millisecond)
+			})
+		})
+	}
+}

@@ -34,7 +34,7 @@ func (m *Machine) readFacts(r *Room, j *Join) *admission.Facts {
 	}
 	facts.Room = r.getControl()
 	facts.FindReportedRemoval = func(series *pb.Expiry) pb.LeaveReason { return m.findReportedRemoval(r, series) }
-	facts.Sync.IsIncomplete, facts.Sync.MayLackRoomJoin = r.state.CheckIdle() != nil || r.state.IsCatchingUp(), m.mayAttachLostJoin(r)
+	facts.Sync.IsIncomplete, facts.Sync.MayLackRoomJoin = r.state.CheckIdle() != nil || r.mayLackBans(), m.mayAttachLostJoin(r)
 	facts.Sync.IsResolving, facts.Sync.Refusal = r.state.IsResolving(), r.state.CheckOperation(roomsync.RefuseJoin, roomsync.Request{})
 	if live := m.findDeviceMembership(r, j.UserID, j.DeviceID); live != nil {
 		facts.Live = admission.Membership{IsLive: true, Time: live.requestTime}

@@ -187,7 +187,7 @@ func (m *Machine) endIfExcluded(checked *membership) {
 // mayAttachLostJoin reports whether the room's graph may still be missing the last room join of a user whose entry
 // has been recovered, and so may apply an earlier kick or ban. The roster hides such an entry, but it must not get a leave (P6).
 func (m *Machine) mayAttachLostJoin(r *Room) bool {
-	return r.state.IsCatchingUp() || (m.recovery.HasLostEvents() && r.state.IsResolving())
+	return r.mayLackBans() || (m.recovery.HasLostEvents() && r.state.IsResolving())
 }
 
 // getOwnExclusion returns why a local membership must end, or UNSPECIFIED.

@@ -3,6 +3,7 @@ package call
 import (
 	"testing"
 
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -17,8 +18,6 @@ type replayedRoom struct {
 
 func (r *replayedRoom) HasLostEvents() bool { return true }
 func (r *replayedRoom) IsResolving() bool   { return r.isReplaying }
-func (r *replayedRoom) IsCatchingUp() bool  { return r.isReplaying }
-
 func (r *replayedRoom) GetExclusion(entry *roster.Entry) pb.LeaveReason {
 	return r.GetModeration(entry.UserID, entry.ID)
 }
@@ -48,4 +47,11 @@ func TestReplayedKickEndsAMembershipOnlyIfItOutlastsTheReplay(t *testing.T) {
 		s.EndExcludedMemberships(s.room)
 		s.expectLines(expected...)
 	}
+}
+
+func (r *replayedRoom) CheckOperation(operation roomsync.Operation, _ roomsync.Request) roomsync.Verdict {
+	if r.isReplaying && operation == roomsync.UseState {
+		return roomsync.Wait
+	}
+	return roomsync.Proceed
 }

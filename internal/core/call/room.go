@@ -29,8 +29,6 @@ type RoomState interface {
 	CheckIdle() error
 	// IsResolving reports whether stored events are still being attached.
 	IsResolving() bool
-	// IsCatchingUp reports whether the resolved state may lack a ban, so that no device may get a snapshot.
-	IsCatchingUp() bool
 	// GetExpectedRemoteCount returns the members of other servers that a peer has counted while their entries are still
 	// arriving, and otherwise 0.
 	GetExpectedRemoteCount() int
@@ -112,4 +110,9 @@ func (r *Room) deferRefusal() bool {
 		r.state.RecordWait(roomsync.RefuseJoin)
 	}
 	return isProvisional
+}
+
+// mayLackBans reports whether the resolved state may lack a ban, so that no device may get a snapshot.
+func (r *Room) mayLackBans() bool {
+	return r.state.CheckOperation(roomsync.UseState, roomsync.Request{}) != roomsync.Proceed
 }

@@ -88,7 +88,6 @@ func (*transcript) FindLastJoin(string) event.ID                            { re
 func (*transcript) MayJoin(string) bool                                     { return true }
 func (s *transcript) CheckIdle() error                                      { return s.busyError }
 func (*transcript) IsResolving() bool                                       { return false }
-func (*transcript) IsCatchingUp() bool                                      { return false }
 func (*transcript) GetExpectedRemoteCount() int                             { return 0 }
 func (*transcript) IsOmittedByPeers(event.MembershipID) bool                { return false }
 func (*transcript) GetAudience(roster.Absence) (audience roster.Audience)   { return audience }

@@ -166,15 +166,15 @@ func (m *Machine) askServer(r *Room, p *Peer) {
 func (m *Machine) admitGuest(guest *Origin, userID string) {
 	r := guest.Room
 	guest.waitingUserID = ""
-	if r.history.IsStateIncomplete() || r.history.DeferJoin(userID) {
+	isWaiting, refusal := r.history.CheckGuest(userID)
+	if isWaiting {
 		guest.waitingUserID, r.hasWaitingGuest = userID, true
 		return
 	}
 	err := newNotResidentError(m.self.Name)
 	// The guest compares an empty room with its other former servers itself. Only those are told of a new entry.
 	if r.Own.IsParticipant || r.isEmpty() && r.Own.wasAdmitted() {
-		err = r.history.AuthorizeJoin(userID)
-		if err == nil {
+		if err = refusal; err == nil {
 			guest.guestUntil = m.now.Add(guestDuration)
 			return
 		}

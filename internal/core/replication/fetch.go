@@ -292,10 +292,10 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 }
 
 // IsAwaitingPeer reports whether a participant has yet to renew the room, or to return an event of this server.
-// includesUnlinked is whether one without a link counts.
-func (m *Machine) IsAwaitingPeer(r *Room, includesUnlinked bool) bool {
+// isAwaited selects the peers that count.
+func (m *Machine) IsAwaitingPeer(r *Room, isAwaited func(*Peer) bool) bool {
 	return r.Own.IsParticipant && slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		return remote.IsParticipant && (includesUnlinked || remote.Peer.isLinked) && (!remote.Entries.IsCovered() || remote.IsOfferingOwnEvents())
+		return remote.IsParticipant && isAwaited(remote.Peer) && (!remote.Entries.IsCovered() || remote.IsOfferingOwnEvents())
 	})
 }
 

@@ -50,8 +50,9 @@ type History interface {
 	// IsSuspended reports whether the server has exceeded its quota of control events.
 	IsSuspended(serverName string) bool
 	AuthorizeJoin(userID string) error
-	// DeferJoin reports whether a backlog that is arriving may change the result of AuthorizeJoin. ResumeGuests follows.
-	DeferJoin(userID string) bool
+	// CheckGuest is AuthorizeJoin for a server that bootstraps the room. If isWaiting, ResumeGuests follows.
+	CheckGuest(userID string) (isWaiting bool, err error)
+	HasModerator(serverName string) bool
 	// ListFetchMarkers returns the fetch_markers of a summary.
 	ListFetchMarkers(includesUsers bool) []*pb.FetchMarker
 	HasMissingParents() bool

@@ -85,6 +85,8 @@ type exchange struct {
 	stated    []stream.Watermark
 	// hasSummary is set once the peer has sent a summary.
 	hasSummary bool
+	// summarizedAt is a lower bound of when the peer wrote its last summary.
+	summarizedAt clock.Time
 	// reportedMemberCount is the member_count of the peer's last answer.
 	reportedMemberCount int
 	// request is the peer's summary that this server has yet to answer. With needsControlEvents it gets that

@@ -80,7 +80,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 		m.handleRequest(sender, summary.EnteringUserId, watermarks)
 	}
 	hasSameEvents := m.collectOffers(sender, watermarks, summary.IsAnswer)
-	sender.hasSummary, sender.interruptedOffers = true, nil
+	sender.hasSummary, sender.summarizedAt, sender.interruptedOffers = true, dating.WrittenAt, nil
 	if summary.IsAnswer {
 		sender.reportedMemberCount = int(summary.MemberCount)
 	}

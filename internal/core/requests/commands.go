@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -26,7 +27,7 @@ func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, cmp.Or(r.CheckIdle(), r.CheckEntries())
+	return r, cmp.Or(r.CheckIdle(), r.CheckOperation(roomsync.ReadEvents))
 }
 
 // findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
@@ -40,10 +41,12 @@ func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
 	case r == nil:
 	case r.getState().CheckVersion() != nil:
 		err = r.getState().CheckVersion()
-	case r.CheckCaughtUp() != nil:
-		err = r.CheckCaughtUp()
+	case r.CheckOperation(roomsync.UseState) != nil:
+		err = r.CheckOperation(roomsync.UseState)
 	case r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.Control.HasWaitingExclusion(userID):
 		return r, nil
+	case r.getState().GetCreator() != "" && r.getState().HasDroppedJoin(userID):
+		err = cmp.Or(r.CheckIdle(), r.CheckOperation(roomsync.RefuseJoin))
 	default:
 		err = r.CheckIdle()
 	}
@@ -69,11 +72,11 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 			if err != nil {
 				// While the room's state is being resolved, err may be based on a stale state. The busy error
 				// makes the request run again afterwards.
-				return cmp.Or(r.CheckIdle(), r.CheckOutageEvents(event.ClassControl), err)
+				return cmp.Or(r.CheckIdle(), r.checkRefusal(err))
 			}
 			body.Sender = userID
 			if committed, err = r.CommitEvent(body); apierror.IsFinal(err) {
-				return cmp.Or(r.CheckOutageEvents(event.ClassControl), err)
+				return r.checkRefusal(err)
 			}
 			affectedServers, committedAt = append(affectedServers, r.listAffectedServers(body)...), s.host.GetTime()
 			return err
@@ -84,6 +87,14 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 		s.waitForDelivery(ctx, roomID, affectedServers, committedAt)
 	}
 	return receipt, err
+}
+
+// checkRefusal returns err, unless it is final and the room may lack an event that would change it.
+func (r *Room) checkRefusal(err error) error {
+	if !apierror.IsFinal(err) {
+		return err
+	}
+	return cmp.Or(r.CheckOperation(roomsync.RefuseRequest), err)
 }
 
 // CreateRoom creates a room whose only member is userID.
@@ -225,7 +236,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 			if targetID == userID && !r.isModerator(userID) {
 				return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is no moderator of room %s, and so must name that user_id and one device_id", userID, r.ID)
 			}
-			if err := cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
+			if err := cmp.Or(r.CheckOperation(roomsync.RemoveFromCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err
 			}
 			return r.buildRemoval(userID, targetID, deviceID), nil
@@ -234,7 +245,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", ""), cmp.Or(r.CheckEntries(), r.CheckOutageEvents(event.ClassCall))
+		return r.buildRemoval(userID, "", ""), cmp.Or(r.CheckOperation(roomsync.RemoveFromCall))
 	})
 	return attachResult(receipt, result), err
 }

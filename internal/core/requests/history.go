@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
@@ -78,7 +79,7 @@ func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequ
 		if r == nil {
 			return nil, err
 		}
-		if err := cmp.Or(r.CheckCaughtUp(), r.CheckEntries()); err != nil || r.IsUnentered() {
+		if err := r.CheckOperation(roomsync.ReadEvents); err != nil || r.IsUnentered() {
 			return nil, err
 		}
 		return r, nil

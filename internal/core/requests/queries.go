@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -18,6 +19,9 @@ import (
 func (s *Service) readRoom(ctx context.Context, roomID, userID string, read func(*Room)) error {
 	return s.host.Read(ctx, func() error {
 		r, err := s.findMemberRoom(roomID, userID)
+		if err == nil {
+			err = r.CheckOperation(roomsync.ListMembers)
+		}
 		if err == nil {
 			read(r)
 		}
@@ -39,7 +43,7 @@ func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRo
 			}
 			// A rebuilt or reloaded graph numbers its state keys differently, so the listing starts again.
 			if r.getState() != state {
-				if err := cmp.Or(r.CheckIdle(), r.CheckEntries()); err != nil {
+				if err := cmp.Or(r.CheckIdle(), r.CheckOperation(roomsync.ReadEvents), r.CheckOperation(roomsync.ListMembers)); err != nil {
 					return err
 				}
 				response, state, members = s.describeRoom(r), r.getState(), roomgraph.MemberList{}

@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/erasure"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -36,7 +37,7 @@ type Host interface {
 	// Read is like Run, but returns only when all the state that read saw is durable.
 	Read(ctx context.Context, read func() error) error
 	// RunWithRosters calls change in a turn, once the rosters of the selected rooms no longer omit members that
-	// are expected to return within seconds, as they do just after a restart.
+	// are expected to return within seconds, as they do just after a restart, and allow roomsync.ListMembers.
 	RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error
 	// Wait reads from signal, unless ctx ends or the core stops first.
 	Wait(ctx context.Context, signal <-chan struct{}) error
@@ -81,14 +82,8 @@ type RoomHost interface {
 	IsRevoked(serverName string) bool
 	// CheckIdle returns a busy error while the resolved state may lack an acknowledged event.
 	CheckIdle() error
-	// CheckCaughtUp returns a busy error while a ban may be unapplied, because the room's events are still being
-	// loaded or restored from a mirror.
-	CheckCaughtUp() error
-	// CheckEntries returns a busy error while other servers' call entries are still arriving, because the room has
-	// just been loaded or entered.
-	CheckEntries() error
-	// CheckOutageEvents returns a busy error while events of class that other servers wrote during a failover or a stall are arriving.
-	CheckOutageEvents(class event.Class) error
+	// CheckOperation returns a busy or a retryable error unless the room is complete enough for operation.
+	CheckOperation(operation roomsync.Operation) error
 	// CheckHistory returns a retryable error while the store is known to lack events of the room.
 	CheckHistory() error
 	// CheckRoster fails while the roster omits members that are expected back within seconds.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -135,7 +136,7 @@ func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.
 func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r *Room) {
 	// While the room catches up, its roster hides members that may still have a running lease. They are reported
 	// as absent, so that an SFU keeps forwarding for them.
-	isCatchingUp := r.CheckCaughtUp() != nil
+	isCatchingUp := r.CheckOperation(roomsync.UseState) != nil
 	for entry := range r.Roster.ListEntries() {
 		isOwn := entry.Origin == r.Own.Entries
 		switch {
@@ -181,7 +182,7 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 		delete(awaited, string(change.MembershipId))
 	}
 	r, _ := s.host.FindRoom(roomID)
-	if r == nil || cmp.Or(r.CheckCaughtUp(), r.CheckEntries()) != nil {
+	if r == nil || r.CheckOperation(roomsync.ReadEvents) != nil {
 		return
 	}
 	var expired []*pb.RosterChange

@@ -40,13 +40,12 @@ type Outages struct {
 	endedAt clock.Time
 	// dueAt has, by peer name, the start of the silence, shifted by the stalls since. It is in the future after a message.
 	dueAt map[string]clock.Time
-	// defaultDueAt applies to the other peers.
-	defaultDueAt clock.Time
 }
 
-// NewOutages returns the Outages of a run that begins to dial its peers at now. silences has results of GetSilence in the previous run.
+// NewOutages returns the Outages of a run that begins to dial its peers at now. silences is the previous run's
+// last ListSilences, or nil.
 func NewOutages(now clock.Time, silences map[string]time.Duration) *Outages {
-	o := &Outages{endedAt: now, dueAt: make(map[string]clock.Time), defaultDueAt: now}
+	o := &Outages{endedAt: now, dueAt: make(map[string]clock.Time)}
 	for name, silence := range silences {
 		o.dueAt[name] = now.Add(-silence)
 	}
@@ -58,26 +57,46 @@ func (o *Outages) RecordMessage(name string, now clock.Time) {
 	o.dueAt[name] = now.Add(limits.RenewalInterval)
 }
 
+// SetExpected must be called regularly for each peer. Only one that shares a loaded room is expected to renew.
+func (o *Outages) SetExpected(name string, isExpected bool, now clock.Time) {
+	if _, isKnown := o.dueAt[name]; !isExpected {
+		delete(o.dueAt, name)
+	} else if !isKnown {
+		o.dueAt[name] = now
+	}
+}
+
 // RecordStall reports that the process did not run for the duration before now.
 func (o *Outages) RecordStall(duration time.Duration, now clock.Time) {
-	o.endedAt, o.defaultDueAt = now, o.defaultDueAt.Add(duration)
+	o.endedAt = now
 	for name, dueAt := range o.dueAt {
 		o.dueAt[name] = min(dueAt.Add(duration), now)
 	}
 }
 
-// GetSilence returns at most MaxSilence.
-func (o *Outages) GetSilence(name string, now clock.Time) time.Duration {
+// getSilence returns at most MaxSilence.
+func (o *Outages) getSilence(name string, now clock.Time) time.Duration {
 	dueAt, isKnown := o.dueAt[name]
 	if !isKnown {
-		dueAt = o.defaultDueAt
+		return 0
 	}
 	return min(max(now.Sub(dueAt), 0), MaxSilence)
 }
 
+// ListSilences returns the silences that reach resolution, truncated to multiples of it.
+func (o *Outages) ListSilences(resolution time.Duration, now clock.Time) map[string]time.Duration {
+	silences := make(map[string]time.Duration)
+	for name := range o.dueAt {
+		if silence := o.getSilence(name, now).Truncate(resolution); silence > 0 {
+			silences[name] = silence
+		}
+	}
+	return silences
+}
+
 // IsSilent reports whether a peer has been silent for its whole timeout.
 func (o *Outages) IsSilent(name string, isLinked bool, now clock.Time) bool {
-	silence := o.GetSilence(name, now)
+	silence := o.getSilence(name, now)
 	return silence >= MaxSilence || !isLinked && silence >= AnswerTimeout
 }
 

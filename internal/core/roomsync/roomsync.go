@@ -76,6 +76,9 @@ func New(facts Facts, outages *Outages, loadedAt clock.Time) State {
 	return State{facts: facts, outages: outages, loadedAt: loadedAt}
 }
 
+// MarkPartOfStart applies the outage that began this run to a room whose load has outlasted it.
+func (s *State) MarkPartOfStart() { s.loadedAt = 0 }
+
 // Start makes reason pending until an Advance ends it. If it is pending already, its deadline moves only for a Backlog
 // for which nothing waits yet. So no peer can prolong a wait.
 func (s *State) Start(reason Reason, now clock.Time) {

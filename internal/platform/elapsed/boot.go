@@ -33,3 +33,6 @@ func ReadBoot() Boot {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", kernelID, hostName, offsets))
 	return Boot{ID: binary.BigEndian.Uint64(digest[:]), UptimeAtEpoch: clock.GetUptimeAtEpoch()}
 }
+
+// GetBootID returns the ID of the process's boot. The age of a reading from the same boot includes all downtime.
+func (c *Clock) GetBootID() uint64 { return c.source.boot.ID }

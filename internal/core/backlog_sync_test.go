@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -34,7 +35,7 @@ func (f *testFederation) stallLinks(delay time.Duration) {
 	}
 }
 
-func TestReversedRestrictionEndsNoDeviceDuringAHeal(t *testing.T) {
+func TestReversedRestrictionEndsNoDeviceDuringABacklog(t *testing.T) {
 	ctx := context.Background()
 	setJoinRule := func(rule pb.JoinRule) func(*testServer, string) {
 		return func(a *testServer, roomID string) { must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", rule)) }
@@ -101,7 +102,7 @@ func TestReversedRestrictionEndsNoDeviceDuringAHeal(t *testing.T) {
 	}
 }
 
-func TestJoinDuringAHealWaitsForAnUnlock(t *testing.T) {
+func TestJoinDuringABacklogWaitsForAnUnlock(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
 		roomID := f.startModeratedRoom()
@@ -121,8 +122,8 @@ func TestJoinDuringAHealWaitsForAnUnlock(t *testing.T) {
 	})
 }
 
-func TestRestrictionThatStandsEndsADeviceDuringAnEndlessHeal(t *testing.T) {
-	for name, hidingLimit := range map[string]time.Duration{"ban": 0, "lock and ban": 0, "lock": maxDeferral + 2*tickInterval} {
+func TestRestrictionThatStandsEndsADeviceDuringAnEndlessBacklog(t *testing.T) {
+	for name, hidingLimit := range map[string]time.Duration{"ban": 0, "lock and ban": 0, "lock": roomsync.FetchTimeout + 2*tickInterval} {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc, func(f *testFederation) {
 				const delay = 4 * time.Second
@@ -151,7 +152,7 @@ func TestRestrictionThatStandsEndsADeviceDuringAnEndlessHeal(t *testing.T) {
 				if userIDs := bob.getView().userIDs; slices.Contains(userIDs, "@guest:b") {
 					t.Errorf("%v after the event arrived, the roster is %v", hidingLimit, userIDs)
 				}
-				time.Sleep(maxDeferral + 2*tickInterval - hidingLimit)
+				time.Sleep(roomsync.FetchTimeout + 2*tickInterval - hidingLimit)
 				if reason := guest.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
 					t.Errorf("the guest's end reason is %v, expected REMOVED_FROM_ROOM", reason)
 				}
@@ -167,4 +168,86 @@ func (d *testDevice) rejoinAfterEnd() *testDevice {
 	next.previousPublicKey = d.publicKey
 	next.connect(false)
 	return next
+}
+
+// startReversedLockBacklog joins a guest on b after a has locked the room for lockDuration. It returns 1 s after the lock
+// has reached b, and the unlock follows the lock by lockDuration.
+func (f *testFederation) startReversedLockBacklog(lockDuration time.Duration) (roomID string, guest *testDevice) {
+	a, b := f.servers["a"], f.servers["b"]
+	roomID = f.startModeratedRoom()
+	b.join("bob", roomID)
+	time.Sleep(time.Second)
+	f.stallLinks(lockDuration + 2*time.Second)
+	must(a.engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
+	for index := range int(lockDuration / time.Second) {
+		a.applyMemberAction("owner", roomID, fmt.Sprintf("@u%d:a", index), requests.ActionInvite)
+		time.Sleep(time.Second)
+	}
+	must(a.engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_PUBLIC))
+	guest = b.join("guest", roomID)
+	time.Sleep(time.Second)
+	f.stallLinks(0)
+	time.Sleep(2 * time.Second)
+	return roomID, guest
+}
+
+// expectAutomaticRejoin requires guest to have ended reversibly, and its rejoin to succeed once the unlock has arrived.
+func (f *testFederation) expectAutomaticRejoin(roomID string, guest *testDevice) {
+	time.Sleep(15 * time.Second)
+	f.expectJoinRule(roomID, abc[:2], pb.JoinRule_JOIN_RULE_PUBLIC)
+	f.servers["b"].expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	if reason := guest.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		f.t.Fatalf("the guest's device ended with %v, expected LEASE_EXPIRED", reason)
+	}
+	rejoined := guest.rejoinAfterEnd()
+	time.Sleep(time.Second)
+	if view := rejoined.getView(); !slices.Contains(view.userIDs, "@guest:b") || !slices.Contains(f.servers["a"].listUsers(roomID), "@guest:b") {
+		f.t.Errorf("the rejoin has the members %v, the reply %v and the end reason %v", view.userIDs, view.lastReply, view.endReason)
+	}
+}
+
+func TestBacklogTimeoutRefusesNothingForGood(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, guest := f.startReversedLockBacklog(3 * roomsync.FetchTimeout)
+		time.Sleep(roomsync.FetchTimeout)
+		f.expectRoster(roomID, []string{"b"}, "@bob:b")
+		expectErrorCode(f.t, f.servers["b"].joinRoom("visitor", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
+		time.Sleep(roomsync.FetchTimeout)
+		f.expectAutomaticRejoin(roomID, guest)
+	})
+}
+
+// restartWithinBacklog leaves b with the lock, without the unlock and without links.
+func (f *testFederation) restartWithinBacklog() (roomID string, guest *testDevice) {
+	roomID, guest = f.startReversedLockBacklog(backlogDuration)
+	f.expectJoinRule(roomID, []string{"b"}, pb.JoinRule_JOIN_RULE_INVITE)
+	f.servers["b"].restart()
+	f.servers["b"].isolate()
+	time.Sleep(2500 * time.Millisecond)
+	guest.connect(true)
+	time.Sleep(1500 * time.Millisecond)
+	return roomID, guest
+}
+
+func TestUnfinishedBacklogOutlastsARestart(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, guest := f.restartWithinBacklog()
+		early := guest.rejoinAfterEnd()
+		time.Sleep(time.Second)
+		if view := early.getView(); view.lastReply.GetError().GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || view.endReason != 0 {
+			f.t.Errorf("the early rejoin has the reply %v and the end reason %v, expected UNAVAILABLE", view.lastReply, view.endReason)
+		}
+		f.connect("a", "b")
+		f.expectAutomaticRejoin(roomID, guest)
+	})
+}
+
+func TestRevocationFinishesABacklog(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		roomID, _ := f.restartWithinBacklog()
+		expectErrorCode(f.t, f.servers["b"].joinRoom("visitor", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
+		f.revokeServer("a")
+		time.Sleep(time.Second)
+		expectErrorCode(f.t, f.servers["b"].joinRoom("visitor", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+	})
 }

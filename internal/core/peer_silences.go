@@ -1,0 +1,51 @@
+package core
+
+import (
+	"maps"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// The store has the peers' silences, so that the next run continues their timeouts. See journal/room-sync.md.
+
+const (
+	// silenceResolution bounds the writes while a silence grows.
+	silenceResolution = 250 * time.Millisecond
+	// maxSilencesAge is the greatest age of the stored silences that a run continues. A peer that has returned since is
+	// then within the allowance of P3. After a longer downtime every peer is awaited.
+	maxSilencesAge = limits.ConvergenceTimeout
+	// silencesRefreshInterval is the time between two writes of unchanged silences.
+	silencesRefreshInterval = 3 * time.Second
+)
+
+// loadOutages must run before Options.InheritedLeases is cleared.
+func (e *Engine) loadOutages() (err error) {
+	e.storedSilences, err = e.options.Store.ReadPeerSilences()
+	silences := e.storedSilences.ByName
+	// The elapsed clock omits the downtime of a reboot.
+	isAgeKnown := e.options.InheritedLeases != nil || e.storedSilences.BootID == e.elapsedClock.GetBootID()
+	if !isAgeKnown || e.getElapsedTime().Sub(e.storedSilences.ObservedAt) > maxSilencesAge {
+		silences = nil
+	}
+	e.outages = roomsync.NewOutages(e.now, silences)
+	return err
+}
+
+// advanceSilences runs at each tick. It writes nothing while every peer renews.
+func (e *Engine) advanceSilences() {
+	for p := range e.replication.ListPeers() {
+		// A room that is still loading may have any peer.
+		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.loads) == 0 {
+			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.now)
+		}
+	}
+	silences, now := e.outages.ListSilences(silenceResolution, e.now), e.getElapsedTime()
+	isDue := len(silences) > 0 && now.Sub(e.storedSilences.ObservedAt) >= silencesRefreshInterval
+	if e.recovery.HasReplayed() && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
+		e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: now, BootID: e.elapsedClock.GetBootID()}
+		e.getWrites().PutPeerSilences(e.storedSilences)
+	}
+}
