@@ -21,7 +21,7 @@ for (const failure of ["close", "error", "constructor"]) {
     } as unknown as typeof WebSocket;
     const { call, clock, socket } = await joinCall({ WebSocket: RefusingWebSocket }, sockets);
     context.after(() => call.close());
-    socket.deliver({ case: "resumeMark", value: { text: "hidden-value", isSubdomain: true } });
+    socket.deliver({ case: "resumeMark", value: { text: "hidden-value", isSubdomain: failure === "constructor" } });
     await clock.advance(0);
     for (let count = 0; count < 5; count++) {
       sockets.at(-1)?.dispatchEvent(new Event(failure === "error" ? "error" : "close"));
