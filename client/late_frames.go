@@ -76,7 +76,7 @@ func (h heldMembers) holdKeys(records []byte) {
 	for record := range slices.Chunk(records, limits.KeyRecordSize) {
 		handle := binary.BigEndian.Uint32(record)
 		if held, isHeld := h[handle]; isHeld {
-			keys := append(held.keys, record...)
+			keys := slices.Concat(held.keys, record)
 			h[handle] = heldMember{held.member, keys[max(len(keys)-maxHeldKeysSize, 0):]}
 		}
 	}

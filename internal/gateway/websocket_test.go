@@ -42,7 +42,7 @@ func TestCloseFrameStatus(t *testing.T) {
 				_, err = socket.Write(ws.MustCompileFrame(test.frame))
 				var frame ws.Frame
 				for err == nil && frame.Header.OpCode != ws.OpClose {
-					frame, err = ws.ReadFrame(input)
+					frame, err = ws.ReadFrame(input) //nolint:staticcheck // The peer is this test's gateway.
 				}
 				if status, _ := ws.ParseCloseFrameData(frame.Payload); status != test.expected {
 					t.Errorf("got the close status %d and the error %v, expected %d", status, err, test.expected)

@@ -83,7 +83,8 @@ func TestCloseFrameStatus(t *testing.T) {
 		_ = socket.ReadMessage(new(bytes.Buffer), 2)
 		socket.WriteClose()
 		writeErr := socket.WriteBinary([]byte("late"))
-		frame, err := ws.ReadFrame(&output)
+		header, err := ws.ReadHeader(&output)
+		frame := ws.Frame{Header: header, Payload: output.Bytes()}
 		status, _ := ws.ParseCloseFrameData(ws.UnmaskFrame(frame).Payload)
 		if err != nil || frame.Header.OpCode != ws.OpClose || status != test.expected || writeErr == nil {
 			t.Errorf("%s: got status %d, error %v and a later write with error %v, expected status %d and no write", name, status, err, writeErr, test.expected)

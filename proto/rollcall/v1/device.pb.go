@@ -373,7 +373,7 @@ type Join struct {
 	// joins of one device that `age_ms` cannot, because they are closer than their network delays.
 	DecidedAtUs int64 `protobuf:"varint,13,opt,name=decided_at_us,json=decidedAtUs,proto3" json:"decided_at_us,omitempty"`
 	// The version of the device's roster, or an empty one if it has none. Setting it also says that the
-	// device applies a change of a member's origin from a delta. Without it, no message has a version.
+	// device applies a change of a member's origin from a delta. Without it, such a change comes as a snapshot.
 	RosterVersion *RosterVersion `protobuf:"bytes,15,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
 	// The age of the membership's latest `keep_alive_at_us`, at least 1, or zero if it has had none. A server that has lost
 	// events with its disk ends the membership if that was 20 s or more before its start, because the lease may have fired.

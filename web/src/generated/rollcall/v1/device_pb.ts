@@ -245,7 +245,7 @@ export type Join = Message<"rollcall.v1.Join"> & {
 
   /**
    * The version of the device's roster, or an empty one if it has none. Setting it also says that the
-   * device applies a change of a member's origin from a delta. Without it, no message has a version.
+   * device applies a change of a member's origin from a delta. Without it, such a change comes as a snapshot.
    *
    * @generated from field: rollcall.v1.RosterVersion roster_version = 15;
    */
