@@ -41,6 +41,12 @@ func TestModerationActsAcrossServers(t *testing.T) {
 	call.expectRemoval(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, func() { moderate("remove", targetID, "--device", "phone") }, phone)
 	call.expectRemoval(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, func() { moderate("remove", targetID) }, tablet)
 
+	t.Log("Any member hangs up their own device.")
+	phone = call.addDevice(targetHome, "target", "phone")
+	call.expectRemoval(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, func() {
+		newServerShell(t, targetHome).runCommand("room", "remove", call.roomID, targetID, "--device", "phone", "--as", "target")
+	}, phone)
+
 	t.Log("A kicked user needs an invitation to return to a locked room.")
 	phone = call.addDevice(targetHome, "target", "phone")
 	moderate("lock")

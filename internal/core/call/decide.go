@@ -1,6 +1,8 @@
 package call
 
 import (
+	"errors"
+
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -67,7 +69,9 @@ func (m *Machine) decideJoin(r *Room, j *Join, facts *admission.Facts) bool {
 	case admission.ServerIsFull:
 		m.addEffect(JoinShed)
 	case admission.IsOutsideRoom:
-		decision.Err = decision.Err.(*apierror.Error).WithDenial(r.state.FindDenial(j.UserID))
+		if refusal, isRefusal := errors.AsType[*apierror.Error](decision.Err); isRefusal {
+			decision.Err = refusal.WithDenial(r.state.FindDenial(j.UserID))
+		}
 	}
 	switch {
 	case decision.Outcome == admission.Wait:

@@ -75,18 +75,13 @@ func newLeaveEvent(userID, deviceID string, publicKey []byte, reason pb.LeaveRea
 	return &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: &pb.CallLeave{DeviceId: deviceID, PublicKey: publicKey, Reason: reason}}}
 }
 
-// findLeave, hasLeave and isJoined may be called on a nil room.
+// findLeave and isJoined may be called on a nil room.
 
 func (r *Room) findLeave(id event.MembershipID) (reason pb.LeaveReason, eventID event.ID) {
 	if r != nil {
 		reason, eventID = r.state.FindLeave(id)
 	}
 	return reason, eventID
-}
-
-func (r *Room) hasLeave(id event.MembershipID) bool {
-	reason, _ := r.findLeave(id)
-	return reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 }
 
 func (r *Room) isJoined(userID string) bool {

@@ -44,12 +44,12 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, removedAt 
 	added := &pb.PendingRemoval{
 		RoomId: r.ID, EventId: observed.ID[:], UserId: target.UserID, DeviceMarker: target.DeviceMarker, Removal: &pb.LastRemoval{Reason: reason, RemovalElapsedUs: int64(removedAt)},
 	}
-	pending := append(m.pendingRemovals[r.ID], added)
-	if m.addEffect(SetRemovalPending{added, true}); len(pending) > maxPendingRemovalCount {
+	pending := m.pendingRemovals[r.ID]
+	if m.addEffect(SetRemovalPending{added, true}); len(pending) >= maxPendingRemovalCount {
 		m.addEffect(SetRemovalPending{pending[0], false})
 		pending = pending[1:]
 	}
-	m.pendingRemovals[r.ID] = pending
+	m.pendingRemovals[r.ID] = append(pending, added)
 }
 
 // settleRemovals stores the pending removals that have taken effect, even if an invite or an unban has followed, and
