@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](room-version-2-migration.md).
+
 # A concurrently banned moderator's promotion stays
 
 **Found by** a model acting as tester, with random forks, and then on three real servers.
@@ -10,4 +12,4 @@ Repetitions restore events that lost, but [nothing removes one that version 2 ke
 
 **Open.** No fix was tried, for lack of time. The resolution must match that of release 0.2, so a server would have to write a demotion that no user has requested.
 
-**Test.** `TestBanRevokesAConcurrentPromotionThatALaterLevelChangeCopies`, [expected to fail](../test/known-issues/version-2-fork-misjudges-events).
+**Test.** `TestBanRevokesAConcurrentPromotionThatALaterLevelChangeCopies`, expected to fail.

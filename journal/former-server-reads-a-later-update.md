@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](room-version-2-migration.md).
+
 # A former server read an update from after its exit
 
 **Found by** a model, as a lead from reading [an earlier fix](update-after-a-lock-ends-at-a-restart.md), which caused it.
@@ -11,6 +13,6 @@ that update from a server that had entered the room later (R10).
 
 **Rejected, by reasoning.** Adding the exit to the kept parents. An exit after the lock descends from it, so the entry looks like a join of the locked room all the same.
 
-**Cost.** Each update of such a device scans the control graph once for each former server. After an exit, [a restart ends the updated device again](../test/known-issues/exit-enforces-an-old-kick), because R10 outweighs a kept membership.
+**Cost.** Each update of such a device scans the control graph once for each former server. After an exit, a restart ends the updated device again, because R10 outweighs a kept membership.
 
 **Test.** `TestFormerServerFetchesNoLaterUpdateOfAnUnrecordedJoin`.

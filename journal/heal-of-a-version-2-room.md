@@ -28,7 +28,7 @@ showed it, in one of 120 seeds that were run with every room kept at version 2. 
 
 ## What remains
 
-[The known issue](../test/known-issues/heal-of-a-version-2-room/README.md) is an event that only a server of release 0.2, or one without a member, could repeat. The resolution cannot change while that release computes
+The known issue is an event that only a server of release 0.2, or one without a member, could repeat. The resolution cannot change while that release computes
 it too, and only a server can sign for its users. Another server could write the value for one of its own moderators, but that user has made no such decision, and a room need not have one. Upgraded servers
 [refuse the users](reverted-lock-admits-users.md) whom the event forbids. A kick by release 0.2 can also lose to a concurrent repetition of its target's join, as it can to any concurrent join.
 

@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](room-version-2-migration.md).
+
 # A kick undoes its target's earlier invite in a fork
 
 **Found by** a model acting as tester, with random forks, and then on three real servers.
@@ -9,4 +11,4 @@ Without the fork, or in version 3, it stays.
 
 **Open.** No fix was tried, for lack of time. A member must invite the user again.
 
-**Test.** `TestInviteSurvivesItsSendersLaterKickAndAConcurrentRename`, [expected to fail](../test/known-issues/version-2-fork-misjudges-events).
+**Test.** `TestInviteSurvivesItsSendersLaterKickAndAConcurrentRename`, expected to fail.

@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](room-version-2-migration.md).
+
 # A concurrent promotion undoes a ban from before the fork
 
 **Found by** a model acting as tester, with random forks, and then on three real servers.
@@ -9,4 +11,4 @@ whose upgraded server still refused the join. Without the second ban, or in vers
 
 **Open.** No fix was tried, for lack of time. The owner's server could repeat the ban, but [a repetition in another user's name](resignation-undoes-a-ban.md) has caused faults of its own.
 
-**Test.** `TestSecondBanSurvivesAConcurrentPromotionOfItsTarget`, [expected to fail](../test/known-issues/version-2-fork-misjudges-events).
+**Test.** `TestSecondBanSurvivesAConcurrentPromotionOfItsTarget`, expected to fail.

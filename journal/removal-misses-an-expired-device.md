@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](room-version-2-migration.md).
+
 # A device whose lease had fired could not be removed
 
 **Found by** a model, as a lead without a test.
@@ -19,4 +21,4 @@
 A model tester showed that the removal of one expired device was acknowledged, and the device still rejoined there. That release ignores the target's marker, but refuses a rejoin whose previous membership a removal names.
 So in a room of version 2, the removal now also names the device's last 16 ended memberships. That costs [a shared scan](device-removals-stall-the-server.md) of up to 16,384 events of each call stream of the home server. The test is `TestRemovalNamesAnExpiredMembershipForVersion02`.
 
-[It stays open](../test/known-issues/old-home-ignores-a-device-removal) for a membership that the scan does not find. A count marker would reach that one, but would also refuse the rejoins of the user's other devices.
+It stays open for a membership that the scan does not find. A count marker would reach that one, but would also refuse the rejoins of the user's other devices.

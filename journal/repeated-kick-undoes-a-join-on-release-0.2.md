@@ -2,7 +2,7 @@ Superseded by [the migration of room version 2](room-version-2-migration.md).
 
 # A repeated kick undoes a later join on a server of release 0.2
 
-**Found by** a model tester, on real servers, in 12 of 12 rooms of version 2. It is [open](../test/known-issues/repeated-kick-ejects-a-release-user).
+**Found by** a model tester, on real servers, in 12 of 12 rooms of version 2. It is open.
 
 **How it showed.** A heal undid a kick while its server was down. The kicked user, on a server of release 0.2, joined the room and the call again.
 The kick's server returned and repeated it, and the device ended with `REMOVED_FROM_ROOM` (P6).

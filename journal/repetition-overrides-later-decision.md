@@ -23,7 +23,7 @@ Superseded by [the migration of room version 2](room-version-2-migration.md).
 
 **Cost.** 35 bytes in each repetition, and an entry in memory for it. A reverted kick holds the baseline as a ban does, and each event about its target starts a search.
 
-**What remains.** The resolution of version 2 cannot change, so a superseded repetition can be in force until the reversal's server has merged it, and a repeated ban or kick then [ends its target's call](../test/known-issues/repeated-ban-ends-a-call), unless that happens within the same heal.
+**What remains.** The resolution of version 2 cannot change, so a superseded repetition can be in force until the reversal's server has merged it, and a repeated ban or kick then ends its target's call, unless that happens within the same heal.
 A server of release 0.2 repeats no reversal, and acknowledges requests by the resolved state alone.
 
 **Failed attempt.** The server of the superseded repetition signed the unban and the invite again, in the name of the ban's sender. The device then rejoined while the unban's server was cut off. But that gives the unban an authority

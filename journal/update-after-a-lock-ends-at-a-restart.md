@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](room-version-2-migration.md).
+
 # A device that was updated after its server's lock ended at the next start
 
 **Found by** a model developer, as a lead in [an earlier fix](upgrade-enforces-an-old-kick.md).
@@ -8,6 +10,6 @@
 
 **Fix.** The update of an entry that such a kick spares keeps its parents, [unless a server has left since](former-server-reads-a-later-update.md). For every ordering, that equals a device that sent no update.
 
-**Cost.** One read for each update of such a user. An update that release 0.2 wrote after the lock [still ends the device](../test/known-issues/lock-enforces-an-old-kick).
+**Cost.** One read for each update of such a user. An update that release 0.2 wrote after the lock still ends the device.
 
 **Test.** `TestRestartEndsNoUnrecordedJoinThatWasUpdatedAfterAnOwnLock`.

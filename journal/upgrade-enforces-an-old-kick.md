@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](room-version-2-migration.md).
+
 # An upgrade ejected a device for a kick that preceded its join
 
 **Found by** a model tester, on real servers, in 6 of 6 rooms. A heal undid a kick, and its target joined again on a server of release 0.2. After that server's upgrade, the device ended with `REMOVED_FROM_ROOM` and the user's reads were refused (P6).
@@ -13,7 +15,7 @@ A real server that was upgraded from release 0.2 refused the rejoin without this
 
 **Locks.** Any lock then ended the device. A lock of the entry's own server has a known order, so the entry now stays if the room was public at the kick, and each later lock is that server's and follows the entry. A new kick still ends it.
 
-**What remains.** [Another server's lock enforces the kick](../test/known-issues/lock-enforces-an-old-kick). It names no call event, so a join before it looks like one on the other side of a cut, which the lock must drop.
+**What remains.** Another server's lock enforces the kick. It names no call event, so a join before it looks like one on the other side of a cut, which the lock must drop.
 After any lock, the user's requests and rejoins are refused. An entry that [release 0.2 updated](update-after-a-lock-ends-at-a-restart.md) after a lock ends at the upgrade, because it then looks like a join that release 0.2 admitted to the locked room.
 
 **Tests.** `TestOwnLockEnforcesNoKickThatPrecedesAnUnrecordedJoin`, `TestRevertedKickEndsAnUnrecordedJoinOfALockedRoom`, `TestRevertedKickForbidsNoRejoinAfterAnUnrecordedJoin`, `TestStoredRevertedKickForbidsTheRejoinOfAnEarlierMembership`, `TestRevertedKickSparesAJoinThatRelease02DidNotRecord`, `TestRevertedBanEndsAJoinThatRelease02DidNotRecord` and `TestStoredRevertedKickEndsAnEarlierMembership`.

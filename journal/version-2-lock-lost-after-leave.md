@@ -9,6 +9,6 @@ Superseded by [the migration of room version 2](room-version-2-migration.md).
 **Fix.** The server joins such a sender, repeats the event and writes the leave again, in one commit. A lost lock leaves the room public, so the join is permitted. Every other failed repetition is logged.
 
 **Cost.** The room's history has a join and a leave that the user did not request, with a reason that says so. A sender who was removed or demoted, or a server without a member in the room, still repeats nothing:
-[the known issue](../test/known-issues/heal-of-a-version-2-room/README.md).
+the known issue.
 
 **Test.** `TestLockIsRepeatedAfterItsSenderHasLeft` in `internal/core`.

@@ -367,11 +367,10 @@ type Event struct {
 	// Set in a call event if a mirror has stated its time since the origin's start. An event without it, such as one of
 	// release 0.2, expires only with the events before it in its stream.
 	IsDateConfirmed bool `protobuf:"varint,31,opt,name=is_date_confirmed,json=isDateConfirmed,proto3" json:"is_date_confirmed,omitempty"`
-	// Set in a control event of a room that was created with version 2, if the origin has nothing left to repeat there.
-	// The origin repeats what a resolution of version 2 undoes from this event on. Other servers ignore it.
+	// Set by release 0.3 in a control event of a room of version 2. From that event on, its origin enforces what version 3
+	// would keep, so a migration must lift none of that.
 	IsBaseline bool `protobuf:"varint,13,opt,name=is_baseline,json=isBaseline,proto3" json:"is_baseline,omitempty"`
-	// Set in a control event that a server wrote to repeat another: that event's ID. It affects only what servers repeat
-	// and refuse later. Authorisation and state resolution ignore it.
+	// Set by release 0.3 in a control event that repeats another: that event's ID. Authorisation and state resolution ignore it.
 	RepeatedEvent []byte `protobuf:"bytes,25,opt,name=repeated_event,json=repeatedEvent,proto3" json:"repeated_event,omitempty"`
 	// Types that are valid to be assigned to Content:
 	//

@@ -114,7 +114,7 @@ type LinkHello struct {
 	WallTimeMs int64 `protobuf:"varint,20,opt,name=wall_time_ms,json=wallTimeMs,proto3" json:"wall_time_ms,omitempty"`
 	// The latest room version that the writer's release supports. Zero means 2.
 	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
-	// Another node of the writer's server may lack `room_version`.
+	// Set by release 0.3 if another node of its server may lack `room_version`, or is down. It is ignored.
 	HasOlderNodes bool `protobuf:"varint,31,opt,name=has_older_nodes,json=hasOlderNodes,proto3" json:"has_older_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,14 +5,12 @@
 package rollcallv1connect
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
+	v1 "github.com/rollcall/rollcall/proto/rollcall/v1"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
-
-	v1 "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -77,6 +75,7 @@ type RoomServiceClient interface {
 	CreateRoom(context.Context, *v1.CreateRoomRequest) (*v1.CreateRoomResponse, error)
 	JoinRoom(context.Context, *v1.JoinRoomRequest) (*v1.JoinRoomResponse, error)
 	LeaveRoom(context.Context, *v1.LeaveRoomRequest) (*v1.LeaveRoomResponse, error)
+	// InviteUser needs the power level of a moderator.
 	InviteUser(context.Context, *v1.InviteUserRequest) (*v1.InviteUserResponse, error)
 	KickUser(context.Context, *v1.KickUserRequest) (*v1.KickUserResponse, error)
 	BanUser(context.Context, *v1.BanUserRequest) (*v1.BanUserResponse, error)
@@ -376,6 +375,7 @@ type RoomServiceHandler interface {
 	CreateRoom(context.Context, *v1.CreateRoomRequest) (*v1.CreateRoomResponse, error)
 	JoinRoom(context.Context, *v1.JoinRoomRequest) (*v1.JoinRoomResponse, error)
 	LeaveRoom(context.Context, *v1.LeaveRoomRequest) (*v1.LeaveRoomResponse, error)
+	// InviteUser needs the power level of a moderator.
 	InviteUser(context.Context, *v1.InviteUserRequest) (*v1.InviteUserResponse, error)
 	KickUser(context.Context, *v1.KickUserRequest) (*v1.KickUserResponse, error)
 	BanUser(context.Context, *v1.BanUserRequest) (*v1.BanUserResponse, error)

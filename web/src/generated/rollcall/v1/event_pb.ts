@@ -168,16 +168,15 @@ export type Event = Message<"rollcall.v1.Event"> & {
   isDateConfirmed: boolean;
 
   /**
-   * Set in a control event of a room that was created with version 2, if the origin has nothing left to repeat there.
-   * The origin repeats what a resolution of version 2 undoes from this event on. Other servers ignore it.
+   * Set by release 0.3 in a control event of a room of version 2. From that event on, its origin enforces what version 3
+   * would keep, so a migration must lift none of that.
    *
    * @generated from field: bool is_baseline = 13;
    */
   isBaseline: boolean;
 
   /**
-   * Set in a control event that a server wrote to repeat another: that event's ID. It affects only what servers repeat
-   * and refuse later. Authorisation and state resolution ignore it.
+   * Set by release 0.3 in a control event that repeats another: that event's ID. Authorisation and state resolution ignore it.
    *
    * @generated from field: bytes repeated_event = 25;
    */

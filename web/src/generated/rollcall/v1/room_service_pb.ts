@@ -938,6 +938,8 @@ export const RoomService: GenService<{
     output: typeof LeaveRoomResponseSchema;
   },
   /**
+   * InviteUser needs the power level of a moderator.
+   *
    * @generated from rpc rollcall.v1.RoomService.InviteUser
    */
   inviteUser: {
