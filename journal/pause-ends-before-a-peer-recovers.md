@@ -1,5 +1,7 @@
 # After a pause, a new stream adds the leavers of a starting peer
 
+Superseded by [the state machine of a room's completeness](room-sync.md).
+
 **Found by** a model acting as tester, with a history checker on real processes.
 
 **How it showed.** A server was paused for 12 s. Another, whose members had left meanwhile, restarted 1.7 s before the pause ended, with its second mirror down.
@@ -9,4 +11,4 @@ A new `WatchRosters` stream on the first listed the leavers 6 to 19 s after thei
 
 **Open.** No fix was tried, for lack of time. The paused server could await a linked peer for longer, which would delay its own devices' resumes.
 
-**Test.** `TestPausedServerAwaitsTheLeavesOfAStartingPeer`, [expected to fail](../test/known-issues/pause-ends-before-a-peer-recovers).
+**Test.** `TestPausedServerAwaitsTheLeavesOfAStartingPeer`, expected to fail.

@@ -28,14 +28,15 @@ wait, or to fail with a retryable error. A deadline never causes a final refusal
 
 **Cost in availability.**
 
-- After a start, a failover or a pause, joins, removals from the call and roster reads wait for the peers. That is up to 1 s after a short pause, 2 s for a peer that has just become
+- After a start, a failover or a pause, joins, roster reads and changes of the room wait for the peers. That is up to 1 s after a short pause, 2 s for a peer that has just become
   unreachable, and 6 s for one that is starting. Bans, kicks, locks, leaves and resumes do not wait for it.
 - If a server with a moderator dies within a backlog, users whom the fetched part excludes get `UNAVAILABLE` instead of `FORBIDDEN` until it returns or is revoked.
 - After a load or an outage, joins fail as `UNAVAILABLE` while the fetch of such a server's control events lasts beyond 8 s.
 - A peer that returns during an outage of under 10 s, after it had timed out, is not awaited until its first message.
 - While a peer is silent, the server writes one row every 3 s.
 
-**What stays final.** A restriction whose reversal no reachable server has, or has named. That equals a restriction that stands.
+**What stays final.** A restriction whose reversal no reachable server has, or has named. That equals a restriction that stands. And once a link is lost
+or a peer has timed out, joins that the present state allows are admitted, as in any cut.
 
 **Tests.** The table tests and two random tests of `core/roomsync`. In the simulation, without the change, `TestRepeatedPauseSchedules` failed on 11 of 24 seeds and
 `TestLongBacklogSchedules` on 6 of 24. A first version of the latter let the guest join before the unlock was written. The rules then drop that join for good, so it failed with the change too.

@@ -148,12 +148,12 @@ func TestOutsiderStoresABoundedNumberOfEvents(t *testing.T) {
 		heads, countBefore := a.listHeads(roomID), a.countEvents()
 		for range 2 {
 			outsider := m.newForger(roomID)
-			must(0, f.injectEvents("m", "a", roomID, outsider.signJoins(replication.MaxOutsiderEventCount+1, heads...)...))
+			must(0, f.injectEvents("m", "a", roomID, outsider.signJoins(replication.MaxNonMemberEventCount+1, heads...)...))
 			outsider.sequence = 0
 			must(0, f.injectEvents("m", "a", roomID, outsider.signJoins(1, heads...)...))
 		}
-		if count := a.countEvents() - countBefore; count != replication.MaxOutsiderEventCount {
-			t.Errorf("%v events were stored, expected %d", count, replication.MaxOutsiderEventCount)
+		if count := a.countEvents() - countBefore; count != replication.MaxNonMemberEventCount {
+			t.Errorf("%v events were stored, expected %d", count, replication.MaxNonMemberEventCount)
 		}
 	})
 }

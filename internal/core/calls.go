@@ -186,7 +186,7 @@ func (r roomState) GetGraph() call.Graph                            { return r.g
 func (r roomState) GetExclusion(entry *roster.Entry) pb.LeaveReason { return r.getExclusion(entry) }
 func (r roomState) FindDenial(userID string) *pb.Denial             { return r.findRoomDenial(userID) }
 func (r roomState) MayJoin(userID string) bool {
-	return !r.IsResident() || r.authorizeJoin(userID) == nil
+	return !r.HasCurrentGraph() || r.authorizeJoin(userID) == nil
 }
 func (r roomState) CheckIdle() error  { return r.checkIdle() }
 func (r roomState) IsResolving() bool { return r.control.HasWork() }

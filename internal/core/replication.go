@@ -65,7 +65,7 @@ func (e *Engine) withResidentRoom(roomID, userID string, resume residentRequest)
 	switch {
 	case err == nil && r.sync.IsPending(roomsync.ControlEvents):
 		resume(r, newBusyError(roomID))
-	case err != nil || r.IsResident():
+	case err != nil || r.HasCurrentGraph():
 		resume(r, err)
 	case r.hasPendingReplay():
 		resume(r, newBusyError(roomID))
@@ -157,7 +157,7 @@ func (h roomHistory) AuthorizeJoin(userID string) error {
 	return cmp.Or(h.room.authorizeJoin(userID), h.room.checkFetchedAdmission(userID), h.room.checkSplit())
 }
 
-func (h roomHistory) CheckGuest(userID string) (isWaiting bool, err error) {
+func (h roomHistory) CheckBootstrap(userID string) (isWaiting bool, err error) {
 	if err = h.room.checkJoin(userID, roomsync.Request{}); err == nil {
 		err = h.AuthorizeJoin(userID)
 	}

@@ -74,7 +74,7 @@ func (e *Engine) advanceSync(r *room) bool {
 		e.markDirty(r)
 	}
 	hasMarkers := r.advanceFetchMarkers()
-	e.replication.ResumeGuests(r.Room)
+	e.replication.ResumeBootstrappingPeers(r.Room)
 	if isChanged || ended&roomsync.LoadReasons != 0 {
 		e.resumeWaiting(r.ID)
 	}

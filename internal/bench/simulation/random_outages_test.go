@@ -73,7 +73,7 @@ func (s outageSchedule) drawDecision() (write func(), verify func() error) {
 		return err
 	}
 	var remote *device
-	switch s.IntN(4) {
+	switch s.IntN(5) {
 	case 0:
 		return func() { remote = s.join(serverA, "joiner") }, func() error {
 			err := s.retryRequest(func(ctx context.Context) error {
@@ -102,6 +102,15 @@ func (s outageSchedule) drawDecision() (write func(), verify func() error) {
 				}
 				return nil
 			}
+	case 3:
+		return func() { s.setJoinRule(pb.JoinRule_JOIN_RULE_INVITE) }, func() error {
+			err := s.retryRequest(func(ctx context.Context) error {
+				_, err := s.newRoomClient(serverB, "b").SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: s.roomID, JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC})
+				return err
+			})
+			time.Sleep(limits.ConvergenceTimeout)
+			return errors.Join(err, s.retryRequest(joinRoom))
+		}
 	}
 	s.setJoinRule(pb.JoinRule_JOIN_RULE_INVITE)
 	time.Sleep(time.Second)

@@ -27,7 +27,7 @@ type membership struct {
 	isNew bool
 	// isEnding is set once a Commit of its leave has been requested.
 	isEnding bool
-	// isRemovalProvisional is set if that leave is a provisional removal (heal.go).
+	// isRemovalProvisional is set if that leave is a provisional removal (provisional.go).
 	isRemovalProvisional bool
 	// isUnresumed is set while the disk may have lost the membership's leave (resume.go).
 	isUnresumed bool

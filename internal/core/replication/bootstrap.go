@@ -24,9 +24,9 @@ const (
 	BootstrapTimeout = 6 * time.Second
 	// bootstrapRetryDelay is the hint after BootstrapTimeout.
 	bootstrapRetryDelay = 500 * time.Millisecond
-	// guestDuration is how long a resident sends a room's events to a bootstrapping server whose join has not
+	// bootstrapAccessDuration is how long a resident sends a room's events to a bootstrapping server whose join has not
 	// arrived.
-	guestDuration = 30 * time.Second
+	bootstrapAccessDuration = 30 * time.Second
 )
 
 // bootstrapPhase is the progress of a bootstrap.
@@ -162,50 +162,50 @@ func (m *Machine) askServer(r *Room, p *Peer) {
 	m.MarkDirty(r)
 }
 
-// admitGuest lets a bootstrapping server read the room if userID, on whose behalf it asks, may join.
-func (m *Machine) admitGuest(guest *Origin, userID string) {
-	r := guest.Room
-	guest.waitingUserID = ""
-	isWaiting, refusal := r.history.CheckGuest(userID)
+// admitBootstrappingPeer lets a bootstrapping server read the room if userID, on whose behalf it asks, may join.
+func (m *Machine) admitBootstrappingPeer(requester *Origin, userID string) {
+	r := requester.Room
+	requester.waitingUserID = ""
+	isWaiting, refusal := r.history.CheckBootstrap(userID)
 	if isWaiting {
-		guest.waitingUserID, r.hasWaitingGuest = userID, true
+		requester.waitingUserID, r.hasWaitingBootstrap = userID, true
 		return
 	}
 	err := newNotResidentError(m.self.Name)
-	// The guest compares an empty room with its other former servers itself. Only those are told of a new entry.
+	// The bootstrapping peer compares an empty room with its other former servers itself. Only those are told of a new entry.
 	if r.Own.IsParticipant || r.isEmpty() && r.Own.wasAdmitted() {
 		if err = refusal; err == nil {
-			guest.guestUntil = m.now.Add(guestDuration)
+			requester.bootstrapAccessUntil = m.now.Add(bootstrapAccessDuration)
 			return
 		}
 	}
-	if !r.Own.IsParticipant && guest.wasAdmitted() && guest.request != nil {
-		// Either copy may be the newer one, so the guest judges the user by both.
+	if !r.Own.IsParticipant && requester.wasAdmitted() && requester.request != nil {
+		// Either copy may be the newer one, so the bootstrapping peer judges the user by both.
 		err = newNotResidentError(m.self.Name)
-		m.sendControlEvents(guest, guest.request.watermarks)
-		m.sendFinalSummary(guest, true, false)
+		m.sendControlEvents(requester, requester.request.watermarks)
+		m.sendFinalSummary(requester, true, false)
 	}
-	guest.request, guest.isPushing, guest.guestUntil = nil, false, 0
-	m.sendRefusal(guest.Peer, r.ID, userID, err)
+	requester.request, requester.isPushing, requester.bootstrapAccessUntil = nil, false, 0
+	m.sendRefusal(requester.Peer, r.ID, userID, err)
 }
 
 // HandleGraphChange must be called after each job of the room's control graph. It continues the bootstraps that
 // waited for the resolved state.
 func (m *Machine) HandleGraphChange(r *Room) {
-	m.ResumeGuests(r)
+	m.ResumeBootstrappingPeers(r)
 	m.checkBootstrap(r)
 	m.MarkDirty(r)
 }
 
-// ResumeGuests decides again on the bootstrapping servers whose admission waits.
-func (m *Machine) ResumeGuests(r *Room) {
-	if r.hasWaitingGuest {
-		r.hasWaitingGuest = false
-		for _, guest := range r.ListRemoteOrigins() {
-			if guest.IsParticipant {
-				guest.waitingUserID = "" // Another resident has admitted it.
-			} else if userID := guest.waitingUserID; userID != "" {
-				m.admitGuest(guest, userID)
+// ResumeBootstrappingPeers decides again on the bootstrapping servers whose admission waits.
+func (m *Machine) ResumeBootstrappingPeers(r *Room) {
+	if r.hasWaitingBootstrap {
+		r.hasWaitingBootstrap = false
+		for _, requester := range r.ListRemoteOrigins() {
+			if requester.IsParticipant {
+				requester.waitingUserID = "" // Another resident has admitted it.
+			} else if userID := requester.waitingUserID; userID != "" {
+				m.admitBootstrappingPeer(requester, userID)
 			}
 		}
 		m.MarkDirty(r)

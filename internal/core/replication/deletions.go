@@ -89,7 +89,7 @@ func (m *Machine) AddDeletion(writer *Origin, position *stream.Position, ranges 
 // events, whose entries end with their leases anyway.
 func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) (changes []DeletionChange, ended []*event.Event) {
 	r := sender.Room
-	if !r.history.IsCreated() || !m.hasReplayed || sender.isOutsider() {
+	if !r.history.IsCreated() || !m.hasReplayed || sender.isNonMember() {
 		return nil, nil
 	}
 	isLacked := func(deletion *stream.Deletion) bool {

@@ -8,8 +8,8 @@
 // two servers' digests of it differ.
 //
 // A participant is a server with a joined user, and a resident is one whose copy of the room is current. To
-// bootstrap a room is to fetch it from a resident, which treats the new server as a guest until its join arrives.
-// An outsider has never had a user in the room.
+// bootstrap a room is to fetch it from a resident, which lets the new server read it until its join arrives.
+// A non-member server has never had a user in the room.
 //
 // The machine does no I/O, reads no clock and starts no goroutine. Its owner, package core, calls
 // [Machine.SetTime], passes verified messages and ticks to the methods, and executes the effects that

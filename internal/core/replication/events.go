@@ -7,8 +7,8 @@ import (
 	"github.com/rollcall/rollcall/internal/stream"
 )
 
-// MaxOutsiderEventCount bounds what a server can push into a room to which it was never admitted.
-const MaxOutsiderEventCount = 256
+// MaxNonMemberEventCount bounds what a server can push into a room to which it was never admitted.
+const MaxNonMemberEventCount = 256
 
 // Arrival is an event between BeginEvent and FinishEvent.
 type Arrival struct {
@@ -121,14 +121,14 @@ func (m *Machine) HandleEvents(sender *Origin, events []*event.Event, isFetched 
 			continue
 		}
 		isSendersOwn := received.Stream.Origin == sender.Peer.Name
-		isGuest := isSendersOwn && !sender.IsParticipant && m.MayRead(sender)
-		isAllowed := !isSendersOwn || !sender.isOutsider() || sender.isWithinOutsiderQuota(received, isFetched)
+		isBootstrapping := isSendersOwn && !sender.IsParticipant && m.MayRead(sender)
+		isAllowed := !isSendersOwn || !sender.isNonMember() || sender.isWithinNonMemberQuota(received, isFetched)
 		// Until the mirrors are replayed, a pushed event is not stored. It only raises the sender's watermark, and
 		// is fetched afterwards.
 		isNew := apply(received, isAllowed && m.hasReplayed)
 		hasNewEvent = hasNewEvent || isNew
-		if isNew && isGuest && received.Stream.Class == event.ClassControl {
-			// Forward a guest's join, so that servers that bootstrap at the same time learn of each other.
+		if isNew && isBootstrapping && received.Stream.Class == event.ClassControl {
+			// Forward a bootstrapping peer's join, so that servers that bootstrap at the same time learn of each other.
 			m.PushEvent(r, received)
 		}
 		if isSendersOwn && !isFetched && sender.hasStated {
@@ -172,7 +172,7 @@ func (m *Machine) ApplyCheckpoint(sender *Origin, watermarks []stream.Watermark,
 			streamCount++
 		}
 	}
-	if !sender.Room.history.IsCreated() || sender.isOutsider() || streamCount > stream.MaxStreamsPerOrigin {
+	if !sender.Room.history.IsCreated() || sender.isNonMember() || streamCount > stream.MaxStreamsPerOrigin {
 		return
 	}
 	m.detachOrigin(sender)
@@ -187,24 +187,24 @@ func (m *Machine) ApplyCheckpoint(sender *Origin, watermarks []stream.Watermark,
 	m.MarkDirty(sender.Room)
 }
 
-// isOutsider reports whether no event shows that a server may write to the room, although its join may be waiting
+// isNonMember reports whether no event shows that a server may write to the room, although its join may be waiting
 // for a parent. It is false while this server bootstraps the room, because its own graph is incomplete then.
-func (o *Origin) isOutsider() bool {
+func (o *Origin) isNonMember() bool {
 	return !o.wasAdmitted() && (o.Room.bootstrap == nil || o.Room.bootstrap.phase != bootstrapFetching)
 }
 
-// isWithinOutsiderQuota admits an outsider's first small events, one for each sequence number. Of those that were
+// isWithinNonMemberQuota admits a non-member server's first small events, one for each sequence number. Of those that were
 // fetched it admits only the first of each control stream, one of which is the server's join. They have a quota of the
 // same size beyond the pushed ones, which therefore cannot keep that join out.
-func (o *Origin) isWithinOutsiderQuota(candidate *event.Event, isFetched bool) bool {
+func (o *Origin) isWithinNonMemberQuota(candidate *event.Event, isFetched bool) bool {
 	var eventCount uint64
 	for _, position := range o.Streams {
 		eventCount += position.Complete
 	}
 	isNext := candidate.Body.Sequence == o.Streams.GetWatermark(candidate.Stream).Complete+1
-	hasCapacity := eventCount < MaxOutsiderEventCount
+	hasCapacity := eventCount < MaxNonMemberEventCount
 	if isFetched {
-		hasCapacity = eventCount < 2*MaxOutsiderEventCount && candidate.Body.Sequence == 1 && candidate.Stream.Class == event.ClassControl
+		hasCapacity = eventCount < 2*MaxNonMemberEventCount && candidate.Body.Sequence == 1 && candidate.Stream.Class == event.ClassControl
 	}
 	return isNext && hasCapacity && len(candidate.Signed.Body) <= event.MaxSmallEventSize
 }

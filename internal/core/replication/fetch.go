@@ -130,7 +130,7 @@ func (m *Machine) addOffer(sender *Origin, offer historyOffer, delay time.Durati
 
 // askForOmittedOffers asks for another summary once the offers that were kept are met.
 func (m *Machine) askForOmittedOffers(source *Origin) {
-	if !source.hasOmittedOffers || source.hasAskedForOmittedOffers || len(source.offers) > 0 || source.isOutsider() {
+	if !source.hasOmittedOffers || source.hasAskedForOmittedOffers || len(source.offers) > 0 || source.isNonMember() {
 		return
 	}
 	source.hasAskedForOmittedOffers, source.needsAnswer = true, true
@@ -205,12 +205,12 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 	return hasOffers
 }
 
-// selectOffers returns the offers to request next. An outsider may be a server that joined while this one was away, and
+// selectOffers returns the offers to request next. A non-member server may be a server that joined while this one was away, and
 // its other events would fill each page only to be refused. So it is asked for other servers' control events, which
 // include the parents of its join, and then for the beginnings of its own control streams. The rest is offered again
 // once its join is attached.
 func (o *Origin) selectOffers() []historyOffer {
-	if !o.isOutsider() {
+	if !o.isNonMember() {
 		return o.offers
 	}
 	var parents, beginnings []historyOffer

@@ -119,11 +119,11 @@ func (r *Room) isEmpty() bool {
 
 // mayHaveEntered reports whether the server of o can have joined a room that is empty in this server's copy.
 func (o *Origin) mayHaveEntered() bool {
-	return o.wasAdmitted() || o.isAwaitingWatermarks || o.guestUntil != 0
+	return o.wasAdmitted() || o.isAwaitingWatermarks || o.bootstrapAccessUntil != 0
 }
 
-// IsResident reports whether the server's copy of the control graph is current: peers keep it so, or no other server
+// HasCurrentGraph reports whether the server's copy of the control graph is current: peers keep it so, or no other server
 // can have changed it.
-func (r *Room) IsResident() bool {
+func (r *Room) HasCurrentGraph() bool {
 	return r.Own.IsParticipant || (r.isEmpty() && !slices.ContainsFunc(r.ListRemoteOrigins(), (*Origin).mayHaveEntered))
 }

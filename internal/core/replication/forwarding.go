@@ -10,7 +10,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// forwardingDelay is how long after its link came up a forwarder's renewals wait. The same heal
+// forwardingDelay is how long after its link came up a forwarder's renewals wait. The same reconnection
 // may bring up the origin's link one redial later, with a leave that the forwarder has not seen.
 const forwardingDelay = 2 * limits.RedialInterval
 

@@ -50,8 +50,8 @@ type History interface {
 	// IsSuspended reports whether the server has exceeded its quota of control events.
 	IsSuspended(serverName string) bool
 	AuthorizeJoin(userID string) error
-	// CheckGuest is AuthorizeJoin for a server that bootstraps the room. If isWaiting, ResumeGuests follows.
-	CheckGuest(userID string) (isWaiting bool, err error)
+	// CheckBootstrap is AuthorizeJoin for a server that bootstraps the room. If isWaiting, ResumeBootstrappingPeers follows.
+	CheckBootstrap(userID string) (isWaiting bool, err error)
 	HasModerator(serverName string) bool
 	// ListFetchMarkers returns the fetch_markers of a summary.
 	ListFetchMarkers(includesUsers bool) []*pb.FetchMarker

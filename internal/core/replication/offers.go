@@ -15,7 +15,7 @@ func (r *Room) IsFetchingControlEvents() bool {
 // IsFetchingEventsOf reports whether a server that was admitted to the room has named events of serverName that this one lacks.
 func (r *Room) IsFetchingEventsOf(serverName string) bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		return !remote.isOutsider() && slices.ContainsFunc(remote.offers, func(offer historyOffer) bool {
+		return !remote.isNonMember() && slices.ContainsFunc(remote.offers, func(offer historyOffer) bool {
 			_, isUnmet := r.getCursor(offer)
 			return isUnmet && offer.stream.Origin == serverName
 		})
@@ -24,11 +24,11 @@ func (r *Room) IsFetchingEventsOf(serverName string) bool {
 
 // HasUnfetchedControlEvents reports whether o has named control events that this server lacks, on this link or the last.
 func (o *Origin) HasUnfetchedControlEvents() bool {
-	return o.isOfferingControlEvents() || !o.isOutsider() && slices.ContainsFunc(o.interruptedOffers, o.Room.isUnmetControlOffer)
+	return o.isOfferingControlEvents() || !o.isNonMember() && slices.ContainsFunc(o.interruptedOffers, o.Room.isUnmetControlOffer)
 }
 
 func (o *Origin) isOfferingControlEvents() bool {
-	return !o.isOutsider() && (o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetControlOffer))
+	return !o.isNonMember() && (o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetControlOffer))
 }
 
 func (r *Room) isUnmetControlOffer(offer historyOffer) bool {
@@ -39,7 +39,7 @@ func (r *Room) isUnmetControlOffer(offer historyOffer) bool {
 // ListUnmetControlOffers returns the positions that make HasUnfetchedControlEvents true.
 func (o *Origin) ListUnmetControlOffers() (targets []stream.Watermark) {
 	for _, offer := range slices.Concat(o.offers, o.interruptedOffers) {
-		if !o.isOutsider() && o.Room.isUnmetControlOffer(offer) {
+		if !o.isNonMember() && o.Room.isUnmetControlOffer(offer) {
 			targets = append(targets, stream.Watermark{Stream: offer.stream, Complete: offer.target, Applied: offer.target})
 		}
 	}

@@ -135,7 +135,7 @@ func (m *Machine) HandleLinkDown(p *Peer) {
 	clear(p.postponed[:])
 	for shared := range p.origins {
 		m.detachOrigin(shared)
-		mayHaveJoined := m.now < shared.guestUntil && !shared.Room.Own.IsParticipant
+		mayHaveJoined := m.now < shared.bootstrapAccessUntil && !shared.Room.Own.IsParticipant
 		if len(shared.offers) > 0 {
 			shared.interruptedOffers = shared.offers
 		}

@@ -46,7 +46,7 @@ func (o *Origin) hasControlBacklog() bool {
 	isControl := func(offer historyOffer) bool {
 		return offer.stream.Class == event.ClassControl && o.Room.isUnmetBacklog(offer)
 	}
-	return !o.isOutsider() && (o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, isControl))
+	return !o.isNonMember() && (o.hasOmittedControlOffers || slices.ContainsFunc(o.offers, isControl))
 }
 
 // lacksStatedEvents reports whether the peer has stated own events that are being fetched.
@@ -130,10 +130,10 @@ func (r *Room) isUnmetBacklog(offer historyOffer) bool {
 	return offer.isBacklog && isUnmet
 }
 
-// hasBacklog reports whether any events are being fetched from the peer. Nothing waits for an outsider, since any
+// hasBacklog reports whether any events are being fetched from the peer. Nothing waits for a non-member server, since any
 // server that knows the room's ID can name events.
 func (o *Origin) hasBacklog() bool {
-	return !o.isOutsider() && (o.hasOmittedOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetBacklog))
+	return !o.isNonMember() && (o.hasOmittedOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetBacklog))
 }
 
 // hasBacklogOf reports whether events that the server originName signed may be being fetched from any peer.

@@ -121,7 +121,7 @@ func (o *Origin) wasAdmitted() bool {
 
 // MayRead reports whether a server is sent the room's events.
 func (m *Machine) MayRead(o *Origin) bool {
-	return o.IsParticipant || m.now < o.guestUntil
+	return o.IsParticipant || m.now < o.bootstrapAccessUntil
 }
 
 func newNotResidentError(serverName string) error {

@@ -34,8 +34,8 @@ type Room struct {
 	changedPositions map[*stream.Position]struct{}
 	// hashingIndex is the index in Origins at which advanceDigests stopped.
 	hashingIndex int
-	// hasWaitingGuest is set if an origin may have a waitingUserID.
-	hasWaitingGuest, isDirty bool
+	// hasWaitingBootstrap is set if an origin may have a waitingUserID.
+	hasWaitingBootstrap, isDirty bool
 	// mayOweEvents is set if a peer may lack an event that it would get only from this server's exchange.
 	mayOweEvents bool
 }
@@ -95,8 +95,8 @@ type exchange struct {
 	needsControlEvents bool
 	// refusedOrigins is the refused_origins of the next summary.
 	refusedOrigins []string
-	// guestUntil lets a bootstrapping server read the room before its join arrives.
-	guestUntil clock.Time
+	// bootstrapAccessUntil lets a bootstrapping server read the room before its join arrives.
+	bootstrapAccessUntil clock.Time
 	// waitingUserID is the user of a bootstrapping server whose admission waits for the resolved state.
 	waitingUserID string
 	// needsSummary makes the next seal send a summary, and needsAnswer makes that summary ask for an answer.
@@ -266,7 +266,7 @@ func (m *Machine) updateParticipant(o *Origin, isParticipant bool) {
 	}
 	o.IsParticipant = isParticipant
 	if isParticipant {
-		o.guestUntil = 0
+		o.bootstrapAccessUntil = 0
 		o.Peer.sharedRoomCount++
 		m.RetainLink(o.Peer)
 	} else {

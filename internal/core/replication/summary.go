@@ -103,7 +103,7 @@ func (m *Machine) handleRequest(sender *Origin, enteringUserID string, watermark
 	m.MarkDirty(sender.Room)
 	sender.needsControlEvents = enteringUserID == ""
 	if !sender.IsParticipant && enteringUserID != "" {
-		m.admitGuest(sender, enteringUserID)
+		m.admitBootstrappingPeer(sender, enteringUserID)
 	}
 }
 

@@ -74,7 +74,7 @@ func (s *transcript) AuthorizeJoin(string) error            { return s.joinError
 func (*transcript) HasMissingParents() bool                 { return false }
 func (*transcript) ListMissingParents(string, int) [][]byte { return nil }
 func (*transcript) HasModerator(string) bool                { return false }
-func (s *transcript) CheckGuest(userID string) (bool, error) {
+func (s *transcript) CheckBootstrap(userID string) (bool, error) {
 	return s.IsStateIncomplete(), s.AuthorizeJoin(userID)
 }
 func (*transcript) ListFetchMarkers(bool) []*pb.FetchMarker               { return nil }

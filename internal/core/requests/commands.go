@@ -74,6 +74,11 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 				// makes the request run again afterwards.
 				return cmp.Or(r.CheckIdle(), r.checkRefusal(err))
 			}
+			if !isExclusion(body) {
+				if err := r.CheckOperation(roomsync.ChangeRoom); err != nil {
+					return err
+				}
+			}
 			body.Sender = userID
 			if committed, err = r.CommitEvent(body); apierror.IsFinal(err) {
 				return r.checkRefusal(err)
@@ -87,6 +92,13 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 		s.waitForDelivery(ctx, roomID, affectedServers, committedAt)
 	}
 	return receipt, err
+}
+
+// isExclusion reports whether body is a ban, a kick, a leave or a lock.
+func isExclusion(body *pb.Event) bool {
+	membership := body.GetMember().GetMembership()
+	return membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN || body.GetJoinRules().GetJoinRule() == pb.JoinRule_JOIN_RULE_INVITE ||
+		membership == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && body.Intent != pb.Intent_INTENT_UNBAN
 }
 
 // checkRefusal returns err, unless it is final and the room may lack an event that would change it.
