@@ -71,7 +71,7 @@ func TestModerationActsAcrossServers(t *testing.T) {
 
 	t.Log("The call ends for everyone, and the history has every reason.")
 	call.expectRemoval(pb.LeaveReason_LEAVE_REASON_CALL_ENDED, func() { moderate("end") }, slices.Clone(call.settled)...)
-	expectedCounts := map[string]int{"removed_from_call": 2, "removed_from_room": 3, "call_ended": 3}
+	expectedCounts := map[string]int{"removed_from_call": 3, "removed_from_room": 3, "call_ended": 3}
 	waitUntil(t, convergenceLimit, func() error {
 		var rows []struct {
 			LeaveReason string `json:"leave_reason"`
