@@ -8,6 +8,9 @@ whose clock was ahead disclosed later stays.
 
 **Retention.** Each call event without `is_date_confirmed` gets one row: its arrival on the [elapsed clock](elapsed-clock.md). It expires one period later. The stored reference time went too, since it only improved dates that no longer count.
 
+That alone failed two tests on real processes, in which all clocks agree that 100 days have passed: the elapsed clock misses such a downtime, and a stay from a server's first second is unconfirmed.
+So after new arrivals the server stores one *bound*, a confirmed time that follows them. They also expire one period after that bound.
+
 An event from before format 6 usually has no row. The options were:
 
 | Option | Result |
@@ -19,7 +22,7 @@ An event from before format 6 usually has no row. The options were:
 **Former servers.** A peer serves other origins' call events only up to a recorded read limit, or the part of it that its mirrors kept. The first plan also deleted the comparison of control parents. But a server that
 entered the room after the exit has no limit, so one disk loss would then have failed the former server's exports for good. The parents stay, and decide only whether a peer reports that it withholds something.
 
-**Cost in availability.** An unconfirmed stay that arrives late, or is restored, is kept for up to one more period, and a reboot's downtime is added. A restored former server's exports fail if
+**Cost in availability.** An unconfirmed stay that arrives late, or is restored, is kept for up to one more period, and without peers a reboot's downtime is added. A restored former server's exports fail if
 [no peer has its limit](../test/known-issues/exit-without-a-read-limit), or a revoked server had relayed a stay. Under right clocks, release 0.3 served those stays by their dates.
 
 **Tests.** `TestUnconfirmedStayLastsOnePeriodFromItsArrival` and `TestNoClockDisclosesAStayToAFormerServer` draw wrong clocks and faults. The second first passed on the old code too: its later stay was by a new user, whose

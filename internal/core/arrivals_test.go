@@ -138,3 +138,21 @@ func TestStayWithoutAnArrivalExpiresByItsDateAndItsStream(t *testing.T) {
 		}
 	})
 }
+
+func TestConfirmedTimeCountsTheDowntimeOfAReboot(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, roomID := f.servers["a"], f.shareRoom("a")
+		a.visitCall("u", roomID)
+		a.retentionPeriod, a.hasPeerClock = new(arrivalTestPeriod), true
+		a.restart()
+		for _, expectedCount := range []int{2, 0} {
+			time.Sleep(5 * time.Second)
+			a.createRoom() // Its commit syncs the bound.
+			a.reboot()
+			time.Sleep(arrivalTestPeriod * 3 / 4)
+			a.start()
+			time.Sleep(5 * time.Second)
+			f.expectCallEventCounts(roomID, a.getUserID("u"), map[string]int{"a": expectedCount})
+		}
+	})
+}

@@ -112,11 +112,16 @@ type TimeReference struct {
 	countedAt clock.Time
 }
 
+func (r TimeReference) getTimeAt(now clock.Time) (_ time.Time, isConfirmed bool) {
+	return r.counted.Add(now.Sub(r.countedAt)), !r.counted.IsZero()
+}
+
 // ConfirmEvent marks whether a peer's clock has checked the date of body, a new call event. It sets ConfirmedAtMs if
 // CreatedAtMs is too early.
 func (r TimeReference) ConfirmEvent(body *pb.Event, now clock.Time) {
-	body.IsDateUnconfirmed, body.IsDateConfirmed = r.counted.IsZero(), !r.counted.IsZero()
-	if confirmed := r.counted.Add(now.Sub(r.countedAt)); body.IsDateConfirmed && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
+	confirmed, isConfirmed := r.getTimeAt(now)
+	body.IsDateUnconfirmed, body.IsDateConfirmed = !isConfirmed, isConfirmed
+	if isConfirmed && confirmed.Sub(time.UnixMilli(body.CreatedAtMs)) > maxClockDifference {
 		body.ConfirmedAtMs = confirmed.UnixMilli()
 	}
 }

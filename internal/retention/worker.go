@@ -71,6 +71,8 @@ type Worker struct {
 	// purged has the erasures that are done on this node, and wait for the others, oldest first. That wait is logged at warnAt.
 	purged []purgedErasures
 	warnAt clock.Time
+	// boundedArrival is the latest arrival for which this run has stored a bound.
+	boundedArrival elapsed.Time
 	// unfinished is the result of the last sweep.
 	unfinished map[*pb.Erasure]bool
 	retryDelay time.Duration
@@ -118,6 +120,9 @@ func (w *Worker) runCycle(ctx context.Context) error {
 		return err
 	}
 	w.Engine.SetTimeReference(w.ConfirmedClock.reference)
+	if err := w.boundArrivals(); err != nil {
+		return err
+	}
 	if isBehind && w.Period != 0 {
 		w.Logger.Warn("no mirror confirms the wall clock, so stays expire by an earlier time", "confirmed_time", now, "wall_time", w.Clock.WallTime())
 	}
@@ -211,9 +216,9 @@ func (w *Worker) planSweep(pending []*pb.Erasure, now time.Time) (*sweep, error)
 		return nil, err
 	}
 	sweptAt, err := w.Store.ReadSweepTime()
-	if s.now.Sub(sweptAt).Abs() >= w.getCycleInterval() {
+	if err == nil && s.now.Sub(sweptAt).Abs() >= w.getCycleInterval() {
 		s.expiredBeforeMs = s.now.Add(-w.Period).UnixMilli()
-		s.arrivedBefore = w.ElapsedClock.GetTimeAt(w.Clock.Now()).Add(-w.Period)
+		s.arrivedBefore, err = w.computeArrivedBefore(s.expiredBeforeMs)
 		s.maxConfirmedAtMs = max(w.ConfirmedClock.counted.UnixMilli(), w.Clock.WallTime().UnixMilli()) + w.Period.Milliseconds()
 	}
 	return s, err

@@ -62,6 +62,7 @@ func TestMigrationKeepsTheArrivalsOfRelease03(t *testing.T) {
 		batch.putRow([]byte("h/"+kind+"/"+string(id[:len(id)/2])), []byte("1000"))
 		if index < 2 {
 			expected[string(encodeArrivalKey(id))] = string(binary.BigEndian.AppendUint64(nil, uint64(elapsed.Epoch)))
+			expected[latestArrivalKey] = expected[string(encodeArrivalKey(id))]
 		}
 	}
 	requireNoError(t, errors.Join(s.Apply(batch), s.Migrate(time.Now())))
