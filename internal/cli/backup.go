@@ -13,6 +13,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/store"
@@ -80,7 +81,8 @@ func (r *backupReader) Read(buffer []byte) (int, error) {
 
 type restoreCommand struct {
 	configFlag
-	File string `arg:"" help:"The archive of 'rollcall backup', or - for standard input."`
+	File    string `arg:"" help:"The archive of 'rollcall backup', or - for standard input."`
+	NoPeers bool   `help:"State that the federation has had no other server, so that no mirror has later events."`
 }
 
 func (c *restoreCommand) Run(console *Console) error {
@@ -98,11 +100,30 @@ func (c *restoreCommand) Run(console *Console) error {
 		archive = file
 	}
 	check := func(restored *store.Store) error { return checkArchiveOwner(restored, loaded, secrets) }
-	if err := store.Restore(store.Options{Directory: loaded.DataDirectory}, bufio.NewReader(archive), check); err != nil {
+	if err := store.Restore(store.Options{Directory: loaded.DataDirectory}, bufio.NewReader(archive), check, func(*store.Store) error { return c.checkPeers(loaded) }); err != nil {
 		return err
 	}
 	console.printLine("Restored server %s in %s. When the server starts, it fetches newer events from its mirrors and peers, and is ready once its mirrors have answered.", loaded.ServerName, loaded.DataDirectory)
 	return nil
+}
+
+// checkPeers refuses an unpacked archive with which the server would wait for no mirror, unless directory_file shows that no
+// version has been installed since the backup.
+func (c *restoreCommand) checkPeers(loaded config.Config) error {
+	identityPath := filepath.Join(loaded.DataDirectory, directory.IdentityFileName)
+	identity, _ := os.ReadFile(identityPath) // The archives of release 0.3 lack it.
+	if err := os.RemoveAll(identityPath); err != nil || c.NoPeers {
+		return err
+	}
+	current, err := loaded.ReadDirectory()
+	if err != nil {
+		return err
+	}
+	if len(mirror.ChooseMirrors(current, loaded.ServerName)) > 0 || len(identity) > 0 && string(identity) == loaded.GetDirectoryLocation().ReadFileIdentity() {
+		return nil
+	}
+	return fmt.Errorf("neither the backup nor %s lists another server, so this server would not fetch later events, such as bans, from a mirror; "+
+		"replace that file with the federation's newest directory, or pass --no-peers if there is no other server", loaded.Federation.DirectoryFile)
 }
 
 // checkArchiveOwner refuses the unpacked archive of another server.

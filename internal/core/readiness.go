@@ -234,10 +234,10 @@ func (e *Engine) newUnreadyError(awaited string) error {
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", e.options.ServerName, awaited)
 }
 
-// canListUnresumed reports whether the API may list the members of r whose leaves the disk could have lost. Without
-// another server to compare with, it waits for their resumes, but not beyond P3's 10 s unless a loss is evident.
+// canListUnresumed reports whether the API may list the members of r whose leaves the disk could have lost. After a known loss
+// it waits for their resumes. Otherwise it does so only without another server to compare with, and not beyond P3's 10 s.
 func (e *Engine) canListUnresumed(r *replication.Room) bool {
-	return !r.LacksOwnEvents() && (e.replication.HasWitness(r) || e.recovery.IsGraceProlonged() && e.getLogStatus() != recovery.LogTruncated)
+	return !r.LacksOwnEvents() && e.getLogStatus() != recovery.LogTruncated && (e.replication.HasWitness(r) || e.recovery.IsGraceProlonged())
 }
 
 // requireRoster fails while the API would omit members of r that are expected back within seconds. After a disk loss,

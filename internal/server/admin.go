@@ -122,6 +122,7 @@ func (s adminService) CreateBackup(_ context.Context, _ *pb.CreateBackupRequest,
 	// A read-only directory_file lacks the later versions, which may list the mirrors or revoke a server.
 	installed := s.Directory.Get()
 	attachments := []store.Attachment{{Name: directory.FallbackFileName, Content: installed.EncodeFile()}, {Name: store.ServerNameFileName, Content: []byte(s.Config.ServerName)}}
+	attachments = append(attachments, store.Attachment{Name: directory.IdentityFileName, Content: []byte(s.Config.GetDirectoryLocation().ReadFileIdentity())})
 	for _, retained := range installed.ListRetained() {
 		attachments = append(attachments, store.Attachment{Name: retained.GetRetainedFileName(), Content: retained.EncodeFile()})
 	}

@@ -7,6 +7,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -45,6 +46,8 @@ type Options struct {
 	Directory string
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
+	// BootID is recorded by Create. It defaults to that of this machine.
+	BootID uint64
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 }
@@ -91,7 +94,7 @@ func Create(options Options) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.putCreationBootID(elapsed.ReadBoot().ID), s.writeFormat(false), s.Close())
+	return errors.Join(s.putCreationBootID(cmp.Or(options.BootID, elapsed.ReadBoot().ID)), s.writeFormat(false), s.Close())
 }
 
 // Open opens the database in options.Directory. If there is none, it makes one for which

@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
 
@@ -163,9 +164,9 @@ func TestLostHangUpThatNoOtherServerShowsIsNotListedAgain(t *testing.T) {
 }
 
 // P3: only the mirrors have the leaver's join, and nobody has its leave.
-func TestWipedServerListsOnlyTheAbsentMembersThatAPeerShows(t *testing.T) {
-	const nonMirror = 3
-	simulateRoom(t, 4, func(f *fixture) {
+func TestWipedServerListsNoAbsentMember(t *testing.T) {
+	const nonMirror = 4
+	simulateRoom(t, 5, func(f *fixture) {
 		missing, b := f.join(serverA, "missing"), f.join(nonMirror, "b")
 		f.waitUntil(10*time.Second, f.verifyCall(missing, b))
 		f.cutServer(nonMirror)
@@ -181,10 +182,17 @@ func TestWipedServerListsOnlyTheAbsentMembersThatAPeerShows(t *testing.T) {
 			f.Fatalf("the leaver has %d entries and %d leaves, expected 1 and 0", entryCounts["leaver"], leaveCounts["leaver"])
 		}
 		f.requireThroughout(4*time.Second, func() error {
-			for _, reader := range []*device{b, missing} {
-				if roster, err := f.readRoster(reader); !slices.Equal(roster, []string{"b", "missing"}) {
-					return errors.Join(err, fmt.Errorf("the roster of server %d is %v, expected [b missing]", reader.server, roster))
-				}
+			if roster, err := f.readRoster(b); !slices.Equal(roster, []string{"b", "missing"}) {
+				return errors.Join(err, fmt.Errorf("the roster of the peer is %v, expected [b missing]", roster))
+			}
+			if roster, err := f.readRoster(missing); getRefusal(err).GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE {
+				return errors.Join(err, fmt.Errorf("the roster of the wiped server is %v, expected UNAVAILABLE", roster))
+			}
+			return nil
+		})
+		f.waitUntil(limits.ConvergenceTimeout-limits.MaxListingDelay-4*time.Second, func() error {
+			if roster, err := f.readRoster(missing); !slices.Equal(roster, []string{"b"}) {
+				return errors.Join(err, fmt.Errorf("the roster of the wiped server is %v, expected [b]", roster))
 			}
 			return nil
 		})

@@ -26,7 +26,7 @@ type Profile string
 const (
 	// SingleDisk lets one server lose its disk, so that another copy of each mirrored event survives (P1).
 	SingleDisk Profile = "single-disk"
-	// MultiDisk lets any servers lose their disks, except a server and both its mirrors. It caps links down to 64 kbit/s.
+	// MultiDisk lets any servers lose their disks, except a server and its first two mirrors. It caps links down to 64 kbit/s.
 	MultiDisk Profile = "multi-disk"
 	// SeveralNodes is SingleDisk with one or two servers of three or five nodes. Most faults hit one of their nodes.
 	// A server has its majority, or gets all its nodes back at once.
@@ -38,6 +38,8 @@ const (
 	CoincidentActions Profile = "coincident-actions"
 	// ShortPauses is SingleDisk with one or two runs of pauses of up to 3 s.
 	ShortPauses Profile = "short-pauses"
+	// Snapshots is SingleDisk with a reboot onto a snapshot of the disk, after which some or all mirrors are unreachable.
+	Snapshots Profile = "snapshots"
 	// CrashLoops is SingleDisk with overlapping crash loops of three servers, during which devices join and leave.
 	CrashLoops Profile = "crash-loops"
 )
@@ -61,6 +63,9 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 		if (profile == SeveralNodes || profile == CoincidentActions) && mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {
 			g.Faults = g.Faults[:earlierCount]
 		}
+	}
+	if profile == Snapshots {
+		g.addSnapshot()
 	}
 	if profile == ShortPauses {
 		g.addPauseRuns()
@@ -193,7 +198,7 @@ func (g *generator) addFault() {
 	g.Faults = append(g.Faults, added)
 }
 
-// mayDestroyLog reports whether, with added, a server and both its mirrors lose their disks. No promise
+// mayDestroyLog reports whether, with added, a server and its first two mirrors lose their disks. No promise
 // covers that server's rooms and users then.
 func (g *generator) mayDestroyLog(added scenario.Fault) bool {
 	count := g.Servers.Count
@@ -209,6 +214,33 @@ func (g *generator) mayDestroyLog(added scenario.Fault) bool {
 		}
 	}
 	return false
+}
+
+// addSnapshot bans users between the snapshot and the reboot. One mirror may miss the bans, and the others may be down or cut off afterwards.
+func (g *generator) addSnapshot() {
+	rollback := scenario.Fault{
+		Kind: scenario.FaultRollback, Servers: []int{g.diskVictim}, IsPowerLoss: true, At: g.drawSeconds(45, g.Duration-30), For: g.drawLength(), Age: g.drawSeconds(5, 40),
+	}
+	g.Faults = append(g.Faults, rollback)
+	for index := range g.CallGroups {
+		group := &g.CallGroups[index]
+		for _, action := range []scenario.Action{scenario.ActionKick, scenario.ActionLeave} {
+			group.Phases = append(group.Phases, scenario.Phase{At: rollback.At - g.drawSeconds(0.5, rollback.Age), Action: action, Fraction: 0.3, Arrival: scenario.ArrivalPoisson})
+		}
+		slices.SortStableFunc(group.Phases, func(a, b scenario.Phase) int { return cmp.Compare(a.At, b.At) })
+	}
+	for index, offset := range g.Perm(min(3, g.Servers.Count-1)) {
+		outage := scenario.Fault{
+			Kind: selectOne(g, scenario.FaultKill, scenario.FaultPartition), Servers: []int{(g.diskVictim + 1 + offset) % g.Servers.Count},
+			At: rollback.At, For: rollback.For + g.drawSeconds(5, 40),
+		}
+		if index == 0 && g.Servers.Count > 3 && g.IntN(2) == 0 {
+			outage.At, outage.For = rollback.At-rollback.Age-1, rollback.Age+1
+		}
+		if g.IntN(5) > 0 {
+			g.Faults = append(g.Faults, outage)
+		}
+	}
 }
 
 func (g *generator) addCrashLoop(kill scenario.Fault) {

@@ -37,6 +37,8 @@ func TestShortPauseSchedules(t *testing.T) { simulateSeeds(t, ShortPauses, Optio
 
 func TestCrashLoopSchedules(t *testing.T) { simulateSeeds(t, CrashLoops, Options{}) }
 
+func TestSnapshotSchedules(t *testing.T) { simulateSeeds(t, Snapshots, Options{}) }
+
 func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
 }

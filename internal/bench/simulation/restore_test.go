@@ -96,7 +96,7 @@ func TestServerThatKnowsOfADiskLossWaitsForEveryMirror(t *testing.T) {
 			f.restartServer(serverA, restoreFirstCopy)
 		},
 		"rollback that the stale mirror shows late": func(f *fixture) {
-			f.Servers[nonMirror].CutPower()
+			f.Servers[nonMirror].Crash()
 			f.restartServer(serverA, restoreFirstCopy)
 			f.overrideWait(f.Servers[serverA])
 			time.Sleep(time.Minute)

@@ -85,6 +85,7 @@ func newServer(f *Federation, identity *cluster.Server) (*Server, error) {
 		files:      vfs.NewCrashableMem(),
 		copies:     map[int]*vfs.MemFS{},
 	}
+	s.boot()
 	s.httpClient = &http.Client{Transport: &http.Transport{DialContext: s.dialAPI, IdleConnTimeout: idleConnectionTimeout}}
 	s.SetSyncDelay(f.drawDuration(0, maxSyncDelay))
 	if len(identity.Nodes) > 1 {
@@ -95,7 +96,11 @@ func newServer(f *Federation, identity *cluster.Server) (*Server, error) {
 	if identity.NodeIndex > 0 {
 		return s, nil
 	}
-	return s, store.Create(store.Options{Directory: identity.Config.DataDirectory, FS: s.files})
+	return s, store.Create(store.Options{Directory: identity.Config.DataDirectory, FS: s.files, BootID: s.bootID})
+}
+
+func (s *Server) boot() {
+	s.bootID, s.bootedAt, s.marker = elapsed.NewUnknownBoot().ID, time.Now(), &marker.Marker{}
 }
 
 // dialAPI opens a connection that breaks when the process dies, even in a power loss: an observer
@@ -125,7 +130,7 @@ func (s *Server) Start() error {
 	termination, terminate := context.WithCancel(context.Background())
 	started := &process{ctx: ctx, cancel: cancel, terminate: terminate, exited: make(chan struct{}), clock: f.newClock(s.host, s.wallOffset)}
 	if s.bootID == 0 {
-		s.bootID, s.bootedAt, s.marker = elapsed.NewUnknownBoot().ID, time.Now(), &marker.Marker{}
+		s.boot()
 	}
 	options := server.Options{
 		Boot:        elapsed.Boot{ID: s.bootID, UptimeAtEpoch: time.Since(s.bootedAt) - started.clock.Now().Sub(clock.Epoch)},

@@ -18,12 +18,12 @@ const DepartureReasonMask = 0xf
 
 // departure names a local membership whose leave a device has seen.
 //
-// A server that reaches no mirror cannot tell a rollback from a restart, and P6 makes it accept
+// A leave that no mirror has can be lost with the disk, and P6 makes the server accept
 // resumes. A device that was disconnected when its leave was recorded would get its membership back,
 // and new keys with it, which P4 forbids. The other
 // devices of the call hold the only reachable copy of such a leave, and report it when they
 // resume. Any account could send a report, so it counts only with the proof that this server sent with the
-// removal. Earlier SDKs return no proof, and their reports count only if the server has other evidence of a loss.
+// removal.
 type departure struct {
 	roomID string
 	prefix uint64
@@ -101,15 +101,9 @@ func (m *Machine) addDepartures(roomID, userID string, reports ...departureRepor
 		return
 	}
 	for _, report := range reports {
-		reported := departure{roomID, report.prefix}
-		reason := m.reportedDepartures[reported]
-		if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-			reason = m.verifyReport(report)
-		}
-		isProven := reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
-		// Reports without a proof can fill only half of the map.
-		if count := len(m.reportedDepartures); count < maxReportedDepartureCount/2 || (isProven && count < maxReportedDepartureCount) {
-			m.reportedDepartures[reported] = reason
+		if reason := m.verifyReport(report); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && len(m.reportedDepartures) < maxReportedDepartureCount {
+			reported := departure{roomID, report.prefix}
+			m.reportedDepartures[reported] = cmp.Or(m.reportedDepartures[reported], reason)
 		}
 	}
 	if r != nil {
@@ -133,14 +127,10 @@ func (m *Machine) findReportedLeave(member *membership) pb.LeaveReason {
 	if reason := m.findReportedRemoval(member.room, member.predecessor); reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 		return reason
 	}
-	reason, isReported := m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}]
-	if !isReported || member.isNew {
+	if member.isNew {
 		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	}
-	if isKnown, isIntact := m.host.GetLogStatus(); isKnown && !isIntact {
-		return cmp.Or(reason, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
-	}
-	return reason
+	return m.reportedDepartures[departure{member.room.ID, member.entry.ID.GetPrefix()}]
 }
 
 // findReportedRemoval returns the reason of a proven report that a moderator or the operator ended the membership of expiry or

@@ -1,15 +1,12 @@
-//go:build knownissues
-
 package test
 
 import (
-	"context"
 	"os"
+	"strings"
 	"testing"
-	"time"
 )
 
-// P1: the mirror has the ban, so the restored server must stay unready or refuse the user.
+// P1: the mirror has the ban, and neither the backup nor directory_file lists that mirror.
 func TestRestoreOfABackupWithoutPeersKeepsALaterBan(t *testing.T) {
 	authority := shell{t: t, directory: t.TempDir(), executable: executable}
 	authorityKey := authority.runCommand("directory", "create")
@@ -19,6 +16,12 @@ func TestRestoreOfABackupWithoutPeersKeepsALaterBan(t *testing.T) {
 	mounted := readFile(t, north.resolvePath("directory.toml"))
 	roomID := north.runCommand("room", "create", "Council", "--public", "--as", "alice")
 	north.runCommand("backup", "backup.tar")
+	// While directory_file is the file that the backup saw, no peer can have been added.
+	requireSuccess(t, north.process.Stop())
+	requireSuccess(t, os.RemoveAll(north.resolvePath("data")))
+	north.runCommand("restore", "backup.tar")
+	requireSuccess(t, north.process.Start())
+	north.waitUntilReady()
 
 	south := newOperator(t, "south.test", authority, authorityKey)
 	north.publishDirectory()
@@ -30,17 +33,21 @@ func TestRestoreOfABackupWithoutPeersKeepsALaterBan(t *testing.T) {
 	requireSuccess(t, south.process.Stop())
 	requireSuccess(t, north.process.Stop())
 
+	newest := readFile(t, north.resolvePath("directory.toml"))
 	// A read-only directory_file would still have this content.
 	requireSuccess(t, os.WriteFile(north.resolvePath("directory.toml"), []byte(mounted), 0o644))
 	requireSuccess(t, os.RemoveAll(north.resolvePath("data")))
+	if _, err := north.tryCommand("restore", "backup.tar"); err == nil || !strings.Contains(err.Error(), "--no-peers") {
+		t.Fatalf("restore returned %v, expected a refusal that names --no-peers", err)
+	}
+	north.runCommand("restore", "backup.tar", "--no-peers")
+
+	requireSuccess(t, os.RemoveAll(north.resolvePath("data")))
+	requireSuccess(t, os.WriteFile(north.resolvePath("directory.toml"), []byte(newest), 0o644))
 	north.runCommand("restore", "backup.tar")
 	requireSuccess(t, north.process.Start())
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	if north.process.WaitUntilReady(ctx) != nil {
-		requireSuccess(t, south.process.Start())
-		north.waitUntilReady()
-	}
+	requireSuccess(t, south.process.Start())
+	north.waitUntilReady()
 	if _, err := north.tryCommand("room", "join", roomID, "--as", "mallory"); err == nil {
 		t.Error("the restored server admitted the banned user")
 	}

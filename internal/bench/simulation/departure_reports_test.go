@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package simulation
 
 import (
@@ -9,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -43,5 +42,19 @@ func TestServerListsNoLeaverBeforeItsWitnessResumes(t *testing.T) {
 		if slices.Contains(rosterBeforeResume, "leaver") {
 			f.Errorf("the server listed the leaver before the witness resumed: roster %v", rosterBeforeResume)
 		}
+	})
+}
+
+// P6: the report has no proof.
+func TestFalseDepartureReportAfterADiskLossEndsNoMembership(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a := f.join(serverA, "a")
+		f.restartServer(serverA, (*Server).WipeData)
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(5 * time.Second))
+		report := f.newJoin(0)
+		report.GetJoin().IsResume, report.GetJoin().DepartedPrefixes = true, []uint64{a.GetMembershipID().GetPrefix()}
+		f.requireNoError(f.connectRawDevice(serverA, "reporter").send(report))
+		time.Sleep(limits.LeaseDelay)
+		f.requireSameMembership(a)
 	})
 }
