@@ -29,7 +29,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	case call.MarkDirty:
 		e.markDirty(e.rooms[effect.Room.ID])
 	case call.BootstrapRoom:
-		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.raiseWriteValue)
+		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.accounts.RaiseWriteValue)
 		e.withResidentRoom(effect.RoomID, effect.UserID, func(r *room, err error) { e.calls.HandleBootstrap(effect.Join, r.getCall(), err) })
 	case call.JoinRoom:
 		_, err := e.joinRoom(e.rooms[effect.Room.ID], effect.UserID, effect.Request)
@@ -123,7 +123,7 @@ type callHost struct{ engine *Engine }
 func (h callHost) CheckReady() error { return h.engine.requireReady() }
 func (h callHost) CheckLoad() error  { return h.engine.checkLoad() }
 func (h callHost) CheckAccess(userID, deviceID string) error {
-	return h.engine.requestHooks.CheckAccess(userID, deviceID)
+	return h.engine.accounts.CheckAccess(userID, deviceID)
 }
 
 func (h callHost) FindRoom(roomID string) (*call.Room, error) {

@@ -24,8 +24,8 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/core/call"
-	"github.com/rollcall/rollcall/internal/core/erasure"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -146,13 +146,10 @@ type Engine struct {
 	calls         *call.Machine
 	edges         map[*call.Edge]*EdgeLink
 	requestHooks  requests.Hooks
-	erasures      *erasure.Table
+	accounts      *account.Table
+	erasures      *account.Erasures
 	resync        *resync.Table
 	timeReference retention.TimeReference
-	// roomCountBounds has an upper bound of the rooms of each user who has joined one since the last unloading.
-	roomCountBounds map[string]int
-	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
-	suspendedWriteCounts map[string]int
 
 	outages        *roomsync.Outages
 	storedSilences store.PeerSilences
@@ -187,12 +184,9 @@ func New(options Options) (*Engine, error) {
 		edges:        make(map[*call.Edge]*EdgeLink),
 
 		readinessChanged:  make(chan struct{}),
-		roomCountBounds:   make(map[string]int),
 		revokedUnitCounts: make(map[store.RoomHash]int),
 		loads:             make(map[string]*roomLoad),
 		waiting:           make(map[string][]func()),
-
-		suspendedWriteCounts: make(map[string]int),
 	}
 	e.nextCheckpointAt = e.now.Add(maxCheckpointInterval)
 	e.pipeline = e.newPipeline()
@@ -218,11 +212,16 @@ func New(options Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load erasures: %w", err)
 	}
-	e.erasures = erasure.New(erasure.Options{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.pipeline}, erasures)
-	e.Service, e.requestHooks = requests.New(requests.Options{
-		ServerName: options.ServerName, Host: requestHost{e}, Calls: e.calls, Erasures: e.erasures, Pipeline: e.pipeline, Clock: options.Clock,
-		GetSigningKey: options.GetSigningKey, GetLogDepth: options.GetLogDepth,
+	e.accounts = account.New(account.Options{
+		Host: requestHost{e}, Pipeline: e.pipeline, Clock: options.Clock, RowCache: options.Store.GetRowCache(),
+		MaxRoomsPerUser: options.Limits.MaxRoomsPerUser, GetLogDepth: options.GetLogDepth,
+		EnforceAccess: func(userID string) { e.calls.RecheckUser(userID); e.calls.DisconnectDeniedDevices(userID) },
 	}, rules)
+	e.erasures = account.NewErasures(account.ErasureOptions{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.pipeline}, erasures)
+	e.Service, e.requestHooks = requests.New(requests.Options{
+		ServerName: options.ServerName, Host: requestHost{e}, Calls: e.calls, Accounts: e.accounts, Erasures: e.erasures, Pipeline: e.pipeline, Clock: options.Clock,
+		GetSigningKey: options.GetSigningKey,
+	})
 	e.startLoop()
 	if err := e.loadActiveRooms(); err != nil {
 		e.Close()
@@ -340,7 +339,7 @@ func (e *Engine) runTimers() error {
 		e.executeEffects()
 		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
 		e.unloadIdleRooms()
-		e.roomCountBounds = make(map[string]int) // A cleared map keeps the capacity of its largest burst.
+		e.accounts.ClearRoomCounts()
 	}
 	e.graphs.RunTimers()
 	e.calls.Tick()

@@ -102,10 +102,7 @@ func (e *Engine) applyStateChanges(r *room, changes []roomgraph.Change) {
 		home := e.ensureOrigin(r, event.GetServerName(change.UserID))
 		e.replication.SetParticipant(home, r.getState().HasServer(home.Peer.Name))
 		if home == r.Own {
-			e.getWrites().SetRoomJoined(change.UserID, r.hash, isJoined)
-			if _, isKnown := e.roomCountBounds[change.UserID]; isKnown && isJoined {
-				e.roomCountBounds[change.UserID]++
-			}
+			e.accounts.SetRoomJoined(change.UserID, r.hash, isJoined)
 		}
 		mayExclude = mayExclude || wasJoined
 		e.admitEligible(home)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -59,7 +59,7 @@ func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
 				a, now := f.servers["a"], f.clock.WallTime()
 				f.startCall(abc[:1])
 				reinstatement := wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: now.Add(time.Hour).UnixMilli()}}})
-				records := [][]byte{requests.AddLogDepth(reinstatement, depth), requests.AddLogDepth(encodeAccessRecord(true, now.UnixMilli(), 0), restoredDepth)}
+				records := [][]byte{account.AddLogDepth(reinstatement, depth), account.AddLogDepth(encodeAccessRecord(true, now.UnixMilli(), 0), restoredDepth)}
 				must(0, a.engine.Replay(records[order[0]], records[order[1]]))
 				if !a.isAnyAccessDenied() {
 					t.Errorf("depth %d, order %v: the reinstatement has undone the suspension", depth, order)
@@ -67,4 +67,28 @@ func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The first replay repeats the reinstatement, which the second then has.
+func TestReinstatementThatOutlastedAReplayOutlastsADiskLoss(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a, lost := f.servers["a"], encodeAccessRecord(true, f.clock.WallTime().UnixMilli(), 0)
+		f.startCall(abc[:1])
+		a.setAccess("@u:a", true)
+		a.setAccess("@u:a", false)
+		must(0, a.engine.options.Store.Sync())
+		a.crash()
+		records := [][]byte{lost}
+		a.observeLogRecord = func(payload []byte) { records = append(records, payload) }
+		a.start()
+		must(0, a.engine.Replay(lost))
+		time.Sleep(5 * time.Second)
+		a.crash()
+		a.observeLogRecord = nil
+		a.start()
+		a.restartWithEmptyDisk()
+		if a.replayLate(records...); a.isAnyAccessDenied() {
+			t.Error("the lost suspension has undone the later reinstatement")
+		}
+	})
 }

@@ -33,6 +33,7 @@ func (e *Engine) MarkRecovered() {
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
 		e.getWrites()
 		e.getLogRecord(0)
+		e.accounts.MarkReplayed()
 		e.erasures.MarkReplayed()
 		e.markAllDirty()
 		for _, r := range e.rooms {

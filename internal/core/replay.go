@@ -68,7 +68,7 @@ func (e *Engine) replayGroup(group []replayedRecord) error {
 }
 
 func (e *Engine) applyRecord(record replayedRecord) error {
-	e.replayWriteValues(record.WriteValues)
+	e.accounts.ReplayWriteValues(record.WriteValues)
 	if err := e.replayFetchMarkers(record.FetchMarkers); err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (e *Engine) applyRecord(record replayedRecord) error {
 		e.applyEvent(r, replayed, fromMirror)
 	}
 	for _, rule := range record.AccessRules {
-		e.requestHooks.ApplyAccessRule(rule)
+		e.accounts.ReplayAccessRule(rule)
 	}
 	for _, deletion := range record.Deletions {
 		if err := e.replayDeletion(deletion); err != nil {

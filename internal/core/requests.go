@@ -138,7 +138,7 @@ func (e requestHost) ListRooms(isSelected func(roomID string) bool) iter.Seq[*re
 func (e requestHost) ListLoadingRooms() iter.Seq[string] { return maps.Keys(e.loads) }
 
 func (e requestHost) CreateRoom(userID string) (*requests.Room, *event.Event, error) {
-	if err := e.checkRoomCount(userID); err != nil {
+	if err := e.accounts.CheckRoomCount(userID); err != nil {
 		return nil, nil, err
 	}
 	content := &pb.RoomCreate{RoomVersion: e.selectRoomVersion(), Nonce: make([]byte, 16)}
@@ -203,4 +203,27 @@ func (r requestRoom) CheckOperation(operation roomsync.Operation) error {
 
 func (r requestRoom) CheckHistory() error {
 	return cmp.Or(r.engine.checkResync(r.room), r.engine.replication.CheckHistory(r.Room))
+}
+
+// admitWrite is account.Table.AdmitWrite, whose result is void if the store has failed.
+func (e *Engine) admitWrite(ctx context.Context) error {
+	err := e.accounts.AdmitWrite(ctx)
+	return cmp.Or(e.err, err)
+}
+
+// RefuseSupersededWrite returns the refusal of the API write of ctx, whose epoch is stale. That is
+// writeepoch.ErrSuperseded, after which a client repeats the write, only if the store lacks its request ID.
+func (e *Engine) RefuseSupersededWrite(ctx context.Context) error {
+	_, err := requestHost{e}.Write(ctx, func(finish func(*event.Event, error)) { finish(nil, writeepoch.ErrSuperseded) })
+	return err
+}
+
+// writeInResidentRoom is withResidentRoom for the API write of ctx, which a later one may supersede during a bootstrap.
+func (e *Engine) writeInResidentRoom(ctx context.Context, roomID, userID string, resume residentRequest) {
+	e.withResidentRoom(roomID, userID, func(r *room, err error) {
+		if err == nil {
+			err = e.admitWrite(ctx)
+		}
+		resume(r, err)
+	})
 }

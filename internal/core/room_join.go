@@ -23,7 +23,7 @@ func (e *Engine) joinRoom(r *room, userID string, request roomsync.Request) (*ev
 	if r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
 		return nil, nil
 	}
-	if err := cmp.Or(r.checkSplit(), e.checkRoomCount(userID)); err != nil {
+	if err := cmp.Or(r.checkSplit(), e.accounts.CheckRoomCount(userID)); err != nil {
 		return nil, err
 	}
 	e.calls.EndExcludedMembershipsOf(userID)
@@ -55,21 +55,4 @@ func (r *room) checkJoin(userID string, request roomsync.Request) error {
 		return newBusyError(r.ID)
 	}
 	return err
-}
-
-// checkRoomCount scans the user's rooms only if their number is unknown or may be at the limit.
-func (e *Engine) checkRoomCount(userID string) error {
-	if bound, isKnown := e.roomCountBounds[userID]; isKnown && bound < e.options.Limits.MaxRoomsPerUser {
-		return nil
-	}
-	if bound, isKnown := e.options.Store.GetRowCache().FindRoomCountBound(userID); isKnown && bound < e.options.Limits.MaxRoomsPerUser {
-		return nil
-	}
-	roomCount, err := e.getStore().CountJoinedRooms(userID)
-	e.roomCountBounds[userID] = roomCount
-	e.checkStore(err)
-	if roomCount >= e.options.Limits.MaxRoomsPerUser {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s is in %d rooms, which is max_rooms_per_user", userID, roomCount)
-	}
-	return nil
 }

@@ -17,8 +17,8 @@ import (
 
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core"
+	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/core/preload"
-	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -280,7 +280,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Directory:        s.Directory,
 		Require:          r.network.Require,
 		Replay:           func(payloads ...[]byte) error { return r.engine.Replay(payloads...) },
-		AddDepth:         requests.AddLogDepth,
+		AddDepth:         account.AddLogDepth,
 		Clock:            s.Clock,
 		Logger:           s.Logger,
 		Registerer:       r.registry,

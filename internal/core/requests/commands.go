@@ -33,7 +33,7 @@ func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 // findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
 // to its graph. Any other user gets the same error whether or not the room exists.
 func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
-	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.host.CheckReady(), s.checkAccess(userID, "")); err != nil {
+	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.host.CheckReady(), s.options.Accounts.CheckAccess(userID, "")); err != nil {
 		return nil, err
 	}
 	r, err := s.host.FindRoom(roomID)
@@ -126,7 +126,7 @@ func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule 
 		}
 	}
 	receipt, err = s.commitRequest(ctx, func() (*event.Event, error) {
-		if err := cmp.Or(s.checkAccess(userID, ""), s.host.CheckLoad()); err != nil {
+		if err := cmp.Or(s.options.Accounts.CheckAccess(userID, ""), s.host.CheckLoad()); err != nil {
 			return nil, err
 		}
 		r, create, err := s.host.CreateRoom(userID)
@@ -150,7 +150,7 @@ func (s *Service) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Rece
 		return nil, apierror.WrapInvalidArgument(err)
 	}
 	return s.host.Write(ctx, func(finish func(*event.Event, error)) {
-		if err := cmp.Or(s.checkAccess(userID, ""), s.host.CheckLoad()); err != nil {
+		if err := cmp.Or(s.options.Accounts.CheckAccess(userID, ""), s.host.CheckLoad()); err != nil {
 			finish(nil, err)
 			return
 		}

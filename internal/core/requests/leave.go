@@ -17,7 +17,7 @@ func (s *Service) LeaveRoom(ctx context.Context, roomID, userID string) (*pb.Rec
 		return receipt, leaveErr
 	}
 	receipt, err := s.host.Write(ctx, func(finish func(*event.Event, error)) {
-		if err := s.checkAccess(userID, ""); err != nil {
+		if err := s.options.Accounts.CheckAccess(userID, ""); err != nil {
 			finish(nil, err)
 			return
 		}

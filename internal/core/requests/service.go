@@ -1,5 +1,5 @@
 // Package requests executes the requests of the HTTP API. It resolves their targets, builds their events and
-// responses, and keeps the state that only they need: access rules, roster watchers and roster queries.
+// responses, and keeps the state that only they need: roster watchers and roster queries.
 //
 // That work runs in turns. A turn is the handling of one input by the core's event loop, which has exclusive
 // access to the core's state. A room that is being loaded or resolved in the background returns a busy error, and
@@ -12,8 +12,8 @@ import (
 	"iter"
 
 	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/core/call"
-	"github.com/rollcall/rollcall/internal/core/erasure"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
@@ -99,44 +99,35 @@ type Options struct {
 	ServerName string
 	Host       Host
 	Calls      *call.Machine
-	Erasures   *erasure.Table
+	Accounts   *account.Table
+	Erasures   *account.Erasures
 	Pipeline   *commit.Pipeline
 	Clock      clock.Clock
 	// GetSigningKey returns the key from which that of the page tokens is derived.
 	GetSigningKey func() ed25519.PrivateKey
-	// GetLogDepth is nil, or returns the AccessRule.LogDepth of a new decision.
-	GetLogDepth func() uint64
 }
 
 // Service executes requests. Its exported methods are safe for concurrent use.
 type Service struct {
-	options     Options
-	host        Host
-	accessRules map[accessKey]accessRule
-	watchers    map[*watcher]struct{}
-	queries     map[uint64]*rosterQuery
-	queryCount  uint64
+	options    Options
+	host       Host
+	watchers   map[*watcher]struct{}
+	queries    map[uint64]*rosterQuery
+	queryCount uint64
 }
 
 // Hooks are what the core calls in its own turns.
 type Hooks struct {
-	// CheckAccess refuses a suspended user, and a revoked device unless deviceID is empty.
-	CheckAccess func(userID, deviceID string) error
-	// ApplyAccessRule applies a rule from the mirror log.
-	ApplyAccessRule func(*pb.AccessRule)
 	// NotifyWatchers passes the roster changes of a room to its watchers, once the open batch is durable.
 	NotifyWatchers func(roomID string, changes []roster.Change)
 	// HandleRosterReport records the answer of the server serverName to a roster query.
 	HandleRosterReport func(serverName string, report *pb.RosterReport)
 }
 
-// New returns a Service that enforces rules, the stored access rules.
-func New(options Options, rules []*pb.AccessRule) (*Service, Hooks) {
+// New returns a Service and its Hooks.
+func New(options Options) (*Service, Hooks) {
 	s := &Service{
-		options: options, host: options.Host, accessRules: make(map[accessKey]accessRule), watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
+		options: options, host: options.Host, watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
 	}
-	for _, rule := range rules {
-		s.accessRules[accessKey{rule.UserId, rule.DeviceId}] = accessRule{AccessRule: rule}
-	}
-	return s, Hooks{s.checkAccess, s.replayAccessRule, s.notifyWatchers, s.handleRosterReport}
+	return s, Hooks{s.notifyWatchers, s.handleRosterReport}
 }

@@ -1,4 +1,4 @@
-package requests
+package account
 
 import (
 	"math/rand/v2"
@@ -57,10 +57,10 @@ func TestAccessHistoryIsBoundedAndRevivesNoDenial(t *testing.T) {
 
 // A clock that was ahead gave the rule of version 0.2 a revision above the local decision.
 func TestRuleOfVersion02FollowsALocalDecisionOnlyInADeeperSegment(t *testing.T) {
-	local := accessRule{AccessRule: &pb.AccessRule{IsDenied: true, LocalDecision: &pb.AccessDecision{Id: 10, LogDepth: 3}}}
+	local := &pb.AccessRule{IsDenied: true, LocalDecision: &pb.AccessDecision{Id: 10, LogDepth: 3}}
 	for depth, expected := range map[uint64]bool{2: true, 3: true, 4: false} {
-		if actual := local.isLaterThan(decodeAccessHistory(&pb.AccessRule{Revision: 100, LogDepth: depth})); actual != expected {
-			t.Errorf("depth %d: isLaterThan is %t, expected %t", depth, actual, expected)
+		if actual := isLocalDecisionLater(local, decodeAccessHistory(&pb.AccessRule{Revision: 100, LogDepth: depth})); actual != expected {
+			t.Errorf("depth %d: isLocalDecisionLater is %t, expected %t", depth, actual, expected)
 		}
 	}
 }

@@ -1,7 +1,4 @@
-// Package erasure tracks erasures. An erasure is a server's request that every server delete the call events that
-// one of its users sent before a given time. The package stores them, sends this server's requests to its peers,
-// and collects their confirmations. Package retention does the deleting.
-package erasure
+package account
 
 import (
 	"maps"
@@ -26,18 +23,19 @@ func getErasureKey(erasure *pb.Erasure) erasureKey {
 	return erasureKey{erasure.Origin, retention.UserHash(erasure.UserHash)}
 }
 
-// Options are the dependencies of a Table.
-type Options struct {
+// ErasureOptions are the dependencies of Erasures.
+type ErasureOptions struct {
 	ServerName  string
 	Directory   *directory.Holder
 	Replication *replication.Machine
 	Pipeline    *commit.Pipeline
 }
 
-// Table keeps every erasure permanently, because a server that has not erased the events can send them again. Its
+// Erasures tracks the requests that every server delete the call events that a user sent before a given time. It sends this
+// server's requests and collects their confirmations; package retention deletes. It keeps every erasure permanently, because a server that has not erased the events can send them again. Its
 // methods must be called from the core's event loop.
-type Table struct {
-	options Options
+type Erasures struct {
+	options ErasureOptions
 	byKey   map[erasureKey]*pb.Erasure
 	// pending has a copy of each erasure that is not done. The copy is replaced whenever the erasure must be
 	// repeated, so that FinishErasure can detect that by comparing pointers.
@@ -54,9 +52,9 @@ type Table struct {
 	oldestArrivalMs *int64
 }
 
-// New returns a Table with the stored erasures.
-func New(options Options, stored []*pb.Erasure) *Table {
-	t := &Table{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
+// NewErasures returns a table with the stored erasures.
+func NewErasures(options ErasureOptions, stored []*pb.Erasure) *Erasures {
+	t := &Erasures{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
 	for _, erasure := range stored {
 		t.addErasure(erasure)
 	}
@@ -64,18 +62,18 @@ func New(options Options, stored []*pb.Erasure) *Table {
 }
 
 // FindOwn returns the erasure of the local user userID, or nil.
-func (t *Table) FindOwn(userID string) *pb.Erasure {
+func (t *Erasures) FindOwn(userID string) *pb.Erasure {
 	return t.byKey[erasureKey{t.options.ServerName, retention.HashUserID(userID)}]
 }
 
 // EraseUser starts the erasure of the events of the local user userID up to untilMs.
-func (t *Table) EraseUser(userID string, untilMs int64) {
+func (t *Erasures) EraseUser(userID string, untilMs int64) {
 	userHash := retention.HashUserID(userID)
 	t.commitErasure(&pb.Erasure{Origin: t.options.ServerName, UserHash: userHash[:], BeforeMs: max(untilMs, t.FindOwn(userID).GetBeforeMs()) + 1})
 }
 
 // ExemptEvent keeps an earlier erasure from covering body, a new event of a local user.
-func (t *Table) ExemptEvent(body *pb.Event) {
+func (t *Erasures) ExemptEvent(body *pb.Event) {
 	if event.GetClass(body) == event.ClassCall && body.CreatedAtMs < t.latestBeforeMs[t.options.ServerName] {
 		if beforeMs := t.FindOwn(body.Sender).GetBeforeMs(); body.CreatedAtMs < beforeMs {
 			body.ErasedBeforeMs = beforeMs
@@ -85,14 +83,14 @@ func (t *Table) ExemptEvent(body *pb.Event) {
 
 // ListUnasked returns the active servers that an erasure of this server has not been sent to, because they have
 // entered the directory since.
-func (t *Table) ListUnasked(erasure *pb.Erasure) []string {
+func (t *Erasures) ListUnasked(erasure *pb.Erasure) []string {
 	return slices.DeleteFunc(t.options.Directory.ListActive(), func(name string) bool {
 		return name == t.options.ServerName || slices.Contains(erasure.ConfirmedServers, name) || slices.Contains(erasure.UnconfirmedServers, name)
 	})
 }
 
 // AskNewServers sends this server's erasures to the servers that have entered the directory.
-func (t *Table) AskNewServers() {
+func (t *Erasures) AskNewServers() {
 	current := t.options.Directory.Get()
 	if current == t.askedDirectory {
 		return
@@ -106,7 +104,7 @@ func (t *Table) AskNewServers() {
 }
 
 // askServers sends an erasure of this server to each server of ListUnasked, and reports whether there was one.
-func (t *Table) askServers(erasure *pb.Erasure) bool {
+func (t *Erasures) askServers(erasure *pb.Erasure) bool {
 	if erasure.Origin != t.options.ServerName {
 		return false
 	}
@@ -122,10 +120,10 @@ func (t *Table) askServers(erasure *pb.Erasure) bool {
 
 // ListPending returns the erasures that are not done. An erasure that has changed since an earlier call is
 // returned as a new pointer.
-func (t *Table) ListPending() []*pb.Erasure { return slices.Collect(maps.Values(t.pending)) }
+func (t *Erasures) ListPending() []*pb.Erasure { return slices.Collect(maps.Values(t.pending)) }
 
 // FinishErasure confirms an erasure of ListPending, unless it has changed since.
-func (t *Table) FinishErasure(finished *pb.Erasure) {
+func (t *Erasures) FinishErasure(finished *pb.Erasure) {
 	if key := getErasureKey(finished); t.pending[key] == finished {
 		delete(t.pending, key)
 		t.byKey[key].IsDone = true
@@ -136,7 +134,7 @@ func (t *Table) FinishErasure(finished *pb.Erasure) {
 
 // addErasure adds or replaces an erasure in memory, and keeps a link open to each server that has not confirmed
 // it.
-func (t *Table) addErasure(added *pb.Erasure) {
+func (t *Erasures) addErasure(added *pb.Erasure) {
 	key := getErasureKey(added)
 	for _, name := range added.UnconfirmedServers {
 		t.options.Replication.RetainLink(t.options.Replication.EnsurePeer(name))
@@ -151,7 +149,7 @@ func (t *Table) addErasure(added *pb.Erasure) {
 }
 
 // ApplyErasure starts an erasure, unless one that covers it is known. It reports whether it did.
-func (t *Table) ApplyErasure(requested *pb.Erasure) bool {
+func (t *Erasures) ApplyErasure(requested *pb.Erasure) bool {
 	if requested.BeforeMs <= t.byKey[getErasureKey(requested)].GetBeforeMs() {
 		return false
 	}
@@ -162,7 +160,7 @@ func (t *Table) ApplyErasure(requested *pb.Erasure) bool {
 	return true
 }
 
-func (t *Table) commitErasure(requested *pb.Erasure) {
+func (t *Erasures) commitErasure(requested *pb.Erasure) {
 	isNew := t.ApplyErasure(requested)
 	if isNew {
 		record := t.options.Pipeline.GetLogRecord(proto.Size(requested))
@@ -172,7 +170,7 @@ func (t *Table) commitErasure(requested *pb.Erasure) {
 
 // ObserveEvent must be called for each newly stored event. If an erasure covers the event, that erasure becomes
 // pending again.
-func (t *Table) ObserveEvent(stored *event.Event) {
+func (t *Erasures) ObserveEvent(stored *event.Event) {
 	datedAtMs := max(stored.Body.CreatedAtMs, stored.Body.ConfirmedAtMs)
 	if stored.Stream.Class == event.ClassCall && stored.Body.IsDateConfirmed && (t.oldestArrivalMs == nil || datedAtMs < *t.oldestArrivalMs) {
 		t.oldestArrivalMs = new(datedAtMs)
@@ -189,19 +187,19 @@ func (t *Table) ObserveEvent(stored *event.Event) {
 }
 
 // TakeOldestArrivalMs returns the earliest confirmed date of the call events that were stored since the last call, or nil.
-func (t *Table) TakeOldestArrivalMs() (oldestMs *int64) {
+func (t *Erasures) TakeOldestArrivalMs() (oldestMs *int64) {
 	oldestMs, t.oldestArrivalMs = t.oldestArrivalMs, nil
 	return oldestMs
 }
 
-func (t *Table) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
+func (t *Erasures) sendRequest(p *replication.Peer, erasure *pb.Erasure) {
 	request := &pb.Erasure{UserHash: erasure.UserHash, BeforeMs: erasure.BeforeMs}
 	t.options.Replication.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureRequest{ErasureRequest: request}})
 }
 
 // RepeatRequests sends p every request, and must be called when the link to p comes up. A server that has
 // confirmed one gets it too, because a restore from a backup may have undone it there.
-func (t *Table) RepeatRequests(p *replication.Peer) {
+func (t *Erasures) RepeatRequests(p *replication.Peer) {
 	for _, erasure := range t.byKey {
 		if erasure.Origin == t.options.ServerName {
 			t.sendRequest(p, erasure)
@@ -209,7 +207,7 @@ func (t *Table) RepeatRequests(p *replication.Peer) {
 	}
 }
 
-func (t *Table) confirmErasure(erasure *pb.Erasure) {
+func (t *Erasures) confirmErasure(erasure *pb.Erasure) {
 	if erasure.IsDone {
 		confirmation := &pb.Erasure{UserHash: erasure.UserHash, BeforeMs: erasure.BeforeMs}
 		t.options.Replication.SendToPeer(t.options.Replication.EnsurePeer(erasure.Origin), &pb.ReplicationMessage{Body: &pb.ReplicationMessage_ErasureConfirmation{ErasureConfirmation: confirmation}})
@@ -217,7 +215,7 @@ func (t *Table) confirmErasure(erasure *pb.Erasure) {
 }
 
 // HandleRequest applies the request to the events that p has signed, and to no others.
-func (t *Table) HandleRequest(p *replication.Peer, request *pb.Erasure) {
+func (t *Erasures) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 	erasure := &pb.Erasure{Origin: p.Name, UserHash: request.UserHash, BeforeMs: request.BeforeMs}
 	if t.hasReplayed {
 		t.commitErasure(erasure)
@@ -232,7 +230,7 @@ func (t *Table) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 }
 
 // MarkReplayed records that recovery from the mirrors has ended, and handles the requests that waited for it.
-func (t *Table) MarkReplayed() {
+func (t *Erasures) MarkReplayed() {
 	t.hasReplayed = true
 	for _, erasure := range t.deferred {
 		t.HandleRequest(t.options.Replication.EnsurePeer(erasure.Origin), erasure)
@@ -241,7 +239,7 @@ func (t *Table) MarkReplayed() {
 }
 
 // HandleConfirmation records that p has erased the events of a local user.
-func (t *Table) HandleConfirmation(p *replication.Peer, confirmation *pb.Erasure) {
+func (t *Erasures) HandleConfirmation(p *replication.Peer, confirmation *pb.Erasure) {
 	erasure := t.byKey[erasureKey{t.options.ServerName, retention.UserHash(confirmation.UserHash)}]
 	index := slices.Index(erasure.GetUnconfirmedServers(), p.Name)
 	if index < 0 || confirmation.BeforeMs < erasure.BeforeMs {

@@ -1,0 +1,54 @@
+// Package account has the core's state that belongs to a user and spans rooms: suspensions and revoked devices, the limit on
+// rooms, the order of API writes, and erasures. Its methods must be called from the core's event loop.
+package account
+
+import (
+	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Host is the core, as a Table sees it.
+type Host interface {
+	// GetStore returns the store with every write so far visible. CheckStore stops the core unless err is nil.
+	GetStore() *store.Store
+	CheckStore(err error)
+}
+
+// Options are the dependencies of a Table.
+type Options struct {
+	Host            Host
+	Pipeline        *commit.Pipeline
+	Clock           clock.Clock
+	RowCache        *store.RowCache
+	MaxRoomsPerUser int
+	// GetLogDepth is nil, or returns the AccessRule.LogDepth of a new decision.
+	GetLogDepth func() uint64
+	// EnforceAccess follows each change of a user's rules.
+	EnforceAccess func(userID string)
+}
+
+// Table is the accounts of the local users.
+type Table struct {
+	options     Options
+	accessRules map[accessKey]*pb.AccessRule
+	// unloggedKeys has the rules for MarkReplayed.
+	unloggedKeys map[accessKey]bool
+	// roomCountBounds has an upper bound of the rooms of each user who has joined one since ClearRoomCounts.
+	roomCountBounds map[string]int
+	// suspendedWriteCounts has the number of writes that this run has recorded for each suspended user.
+	suspendedWriteCounts map[string]int
+}
+
+// New returns a Table that enforces rules, the stored access rules.
+func New(options Options, rules []*pb.AccessRule) *Table {
+	t := &Table{
+		options: options, unloggedKeys: make(map[accessKey]bool), accessRules: make(map[accessKey]*pb.AccessRule),
+		roomCountBounds: make(map[string]int), suspendedWriteCounts: make(map[string]int),
+	}
+	for _, rule := range rules {
+		t.accessRules[accessKey{rule.UserId, rule.DeviceId}] = rule
+	}
+	return t
+}
