@@ -63,7 +63,7 @@ type RosterChange struct {
 type Receipt struct {
 	MembershipID MembershipID
 	EventID      []byte
-	// IsMirrored is false when no mirror was reachable, so the event may exist on one disk only.
+	// IsMirrored is false when too few mirrors were reachable, so the event may exist on one disk only.
 	IsMirrored bool
 }
 

@@ -20,6 +20,6 @@ voters are unmarked and none of those has a longer log, because one of them has 
 **Cost.** One field in the messages between nodes, and one fsync on each node that inherits the mark. If an election needs the vote of a copy, the server waits for a mirror that is
 down, until the operator accepts the loss. A copy that has caught up with a verified leader costs nothing.
 
-**Not covered.** A node of release 0.2 neither detects a copy nor reads the mark, so a copy is then [an undetected rollback](../test/known-issues/rollback-without-a-witness).
+**Not covered.** A node of release 0.2 neither detects a copy nor reads the mark, so a copy is then an undetected rollback.
 
 **Tests.** `TestStaleOriginalThatCopiesElectWaitsForItsMirrors` in `test/`, `TestStaleOriginalThatCopiesElectInheritsTheirMark` and `TestMajorityOfOriginalsDoesNotInheritTheMarkOfACopy`.

@@ -1,5 +1,7 @@
 # A failover restarted a join's wait for a mirror
 
+Superseded in part by [mirror-quorums](mirror-quorums.md).
+
 **Found by** a model tester's checker, on real processes.
 
 **How it showed.** A server of three nodes lost its links to the other servers, and its leader was killed 5 s after a join. The join took 12.2 s (P8).

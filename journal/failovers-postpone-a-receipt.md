@@ -1,5 +1,7 @@
 # Failovers postpone a join's receipt while no mirror is reachable
 
+Superseded in part by [mirror-quorums](mirror-quorums.md).
+
 **Found by** a model acting as tester, on real processes.
 
 **Symptom.** With the only mirror down and a leader killed every 7 s, a join's receipt took over 16 s, and 23.6 s with one more kill (P8).
@@ -8,4 +10,4 @@
 
 **Status.** Open. No fix was tried, for lack of time. Keeping the expired deadline would acknowledge every such join unmirrored, even if a mirror is about to link. A leader could instead pass the duration of the mirror's silence to the next.
 
-**Test.** `TestSeriesOfFailoversDoesNotRestartTheWaitOfAJoinForAMirror`, which is [expected to fail](../test/known-issues/failovers-postpone-a-receipt).
+**Test.** `TestSeriesOfFailoversDoesNotRestartTheWaitOfAJoinForAMirror`, which is expected to fail.

@@ -1,5 +1,7 @@
 # A server lists a departed member until a device reports its lost leave
 
+Superseded in part by [mirror-quorums](mirror-quorums.md).
+
 This is open.
 
 **Found by** a model acting as tester, in a random schedule on real servers, and reduced by a model developer.
@@ -13,4 +15,4 @@ The known issues had named only the case in which no device saw the leave.
 **No fix was built.** Before the report, the server has the same disk and messages as if the member were live and had yet to resume. It could list no unresumed member after evidence of a loss. Its API would then
 omit live members that its peers show, or refuse reads for up to 9 s, after every disk loss. A snapshot leaves no such evidence, so there it would have to do that at every start.
 
-**Test.** `test/known-issues/leaver-listed-before-a-report`.
+**Test.** `TestServerListsNoLeaverBeforeItsWitnessResumes`.

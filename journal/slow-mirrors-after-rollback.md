@@ -1,5 +1,7 @@
 # A rolled-back server served before its slow mirrors had answered
 
+Superseded in part by [mirror-quorums](mirror-quorums.md).
+
 **Found by** the simulation (seed 11100013), and shown on real processes by a model tester.
 
 **How it showed.** At a round trip of 900 ms, a rolled-back server listed a member again whose ban was acknowledged and mirrored.
@@ -32,7 +34,7 @@ that has responded has not refused, for at most 5.25 s. Resuming the calls after
 **Cost.** A start takes up to 5 s longer if a mirror is distant, or answers a dial and then fails, and 3.25 s longer if both mirrors are down in a larger federation.
 Beside one dead mirror it takes up to 0.5 s longer, or 3.25 s if another server is distant or runs release 0.2, which sends no refusal. Each start dials every server once.
 
-**What remains.** A rollback is [undetectable](../test/known-issues/rollback-without-a-witness) while no path reaches a server with a newer record. The disk and every message are then those of a plain restart
+**What remains.** A rollback is undetectable while no path reaches a server with a newer record. The disk and every message are then those of a plain restart
 beside a dead mirror, in which the server must serve (P5, P6). So no fix is possible without state outside the disk. A relay can also refuse falsely.
 
 **Tests.** The `TestRolledBackServerWaitsFor…` and `TestRestartBesideADeadMirrorAndADistantServerKeepsMemberships` in the simulation, `TestRefusalsEndTheWaitForADeadMirror`, and `TestRecoveryWaitsForTheInventoryOfASlowMirror`.

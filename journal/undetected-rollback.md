@@ -1,5 +1,7 @@
 # A rollback that no mirror could show revived a membership
 
+Superseded in part by [mirror-quorums](mirror-quorums.md).
+
 **Found by** the developers, who [argued](lost-leaves.md#what-no-design-can-do) that it cannot be detected, and by simulation seed 7520409. A model tester showed it on real servers.
 
 **How it showed.** An isolated server fired a lease and was rolled back. The device resumed, and got keys after the heal (P4).

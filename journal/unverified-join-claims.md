@@ -1,5 +1,7 @@
 # The server believed what a Join claimed
 
+Superseded in part by [mirror-quorums](mirror-quorums.md).
+
 **Found by** the developers, who listed both cases in the threat model. Each needs only an ordinary account.
 
 ## Reports of departures

@@ -8,7 +8,7 @@ import (
 
 type acceptLossCommand struct {
 	adminFlags
-	Servers []string `arg:"" optional:"" name:"server" help:"The servers for which the restore waits, as 'rollcall status' names them. Events that only they have, bans included, are lost."`
+	Servers []string `arg:"" optional:"" name:"server" help:"The servers for which the start waits, as 'rollcall status' names them. Events that only they have, bans included, are lost."`
 	Empty   bool     `help:"Let the restore end with an empty database."`
 }
 
@@ -21,9 +21,9 @@ func (c *acceptLossCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	console.printLine("Accepted. Once the server is ready, repeat its recent bans and suspensions.")
+	console.printLine("Accepted. If the disk was lost or rolled back, wait until the server is ready and repeat its recent bans and suspensions.")
 	if response.RemainingWait != "" {
-		console.printNotice("The restore goes on: %s.", response.RemainingWait)
+		console.printNotice("The wait goes on: %s.", response.RemainingWait)
 	}
 	return nil
 }

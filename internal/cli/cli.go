@@ -66,7 +66,7 @@ type commands struct {
 	Device     deviceCommand     `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
 	Backup     backupCommand     `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`
 	Restore    restoreCommand    `cmd:"" group:"Operate a server" help:"Recreate the database of a stopped server from a backup."`
-	AcceptLoss acceptLossCommand `cmd:"" group:"Operate a server" help:"End a restore that waits for a mirror which is gone for good."`
+	AcceptLoss acceptLossCommand `cmd:"" group:"Operate a server" help:"End a start's wait for mirrors that cannot answer."`
 
 	Version versionCommand `cmd:"" help:"Print the version."`
 }

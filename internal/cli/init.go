@@ -38,7 +38,7 @@ type initCommand struct {
 	CertificateFile string            `type:"path" placeholder:"FILE" and:"certificate" xor:"tls" help:"A PEM certificate chain for the device port. Without it, a self-signed one is created."`
 	PrivateKeyFile  string            `type:"path" placeholder:"FILE" and:"certificate" help:"The certificate's private key."`
 	BehindProxy     bool              `xor:"tls" help:"Speak plain HTTP on 127.0.0.1, to a reverse proxy that terminates TLS."`
-	DatabaseOnly    bool              `help:"Only create an empty database, for an existing server that has neither a backup nor a mirror."`
+	DatabaseOnly    bool              `help:"Only create an empty database, for a first start on an empty volume, or a server that has neither a backup nor a mirror."`
 }
 
 func (c *initCommand) Run(console *Console) error {

@@ -63,7 +63,7 @@ func (c *Console) checkReceipt(response receiptResponse, err error) error {
 		c.printNotice("Warning: applied to %s, of which the server had no matching record. Check the spelling.", strings.Join(result.UserIds, " and "))
 	}
 	if !response.GetReceipt().GetIsMirrored() {
-		c.printNotice("Saved on this server's disk only: no mirror was reachable.")
+		c.printNotice("Saved, but possibly on this server's disk only: too few mirrors were reachable.")
 	}
 	return nil
 }

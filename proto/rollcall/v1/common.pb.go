@@ -362,7 +362,7 @@ type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The event that recorded the change.
 	EventId []byte `protobuf:"bytes,1,opt,name=event_id,json=eventId,proto3" json:"event_id,omitempty"`
-	// False when no mirror was reachable or none answered in time, so the event may exist on one disk only.
+	// False when too few mirrors answered in time, so the event may exist on one disk only. A join needs one, and a ban or a leave two.
 	IsMirrored bool `protobuf:"varint,2,opt,name=is_mirrored,json=isMirrored,proto3" json:"is_mirrored,omitempty"`
 	// Set for a request that names a user or ends a call.
 	Moderation    *ModerationResult `protobuf:"bytes,3,opt,name=moderation,proto3" json:"moderation,omitempty"`

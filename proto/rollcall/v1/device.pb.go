@@ -357,7 +357,7 @@ type Join struct {
 	IsRejoin bool `protobuf:"varint,8,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
 	// On a resume: the first 8 bytes, big-endian, of the IDs of the last 256 memberships of this server
 	// that the device saw removed. A server that has just started ends those that it still has, because
-	// its disk has lost their leaves. It needs `departure_proofs` for that, or other evidence of the loss.
+	// its disk has lost their leaves. It needs `departure_proofs` for that.
 	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
 	// The age of the membership's last snapshot or delta with a confirmation, or of its first Join if it
 	// has had none. Without `lease_age_ms`, the server assumes that the lease began 4 s before that.

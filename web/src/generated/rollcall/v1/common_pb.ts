@@ -123,7 +123,7 @@ export type Receipt = Message<"rollcall.v1.Receipt"> & {
   eventId: Uint8Array;
 
   /**
-   * False when no mirror was reachable or none answered in time, so the event may exist on one disk only.
+   * False when too few mirrors answered in time, so the event may exist on one disk only. A join needs one, and a ban or a leave two.
    *
    * @generated from field: bool is_mirrored = 2;
    */

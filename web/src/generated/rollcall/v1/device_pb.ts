@@ -204,7 +204,7 @@ export type Join = Message<"rollcall.v1.Join"> & {
   /**
    * On a resume: the first 8 bytes, big-endian, of the IDs of the last 256 memberships of this server
    * that the device saw removed. A server that has just started ends those that it still has, because
-   * its disk has lost their leaves. It needs `departure_proofs` for that, or other evidence of the loss.
+   * its disk has lost their leaves. It needs `departure_proofs` for that.
    *
    * @generated from field: repeated fixed64 departed_prefixes = 9;
    */
