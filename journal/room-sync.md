@@ -19,8 +19,10 @@ wait, or to fail with a retryable error. A deadline never causes a final refusal
 - *An unfinished backlog is durable.* It lasts until its sender has renewed behind its last restriction. Until then a dropped or kicked device gets
   `LEASE_EXPIRED`, and its rejoin `UNAVAILABLE`.
 
-**Options that failed.** Both were refuted by reading the code and the known tests, and were not built.
+**Options that failed.** The first was built. The others were refuted by reading the code and the known tests.
 
+- *Write the silences whenever they change.* With fsyncs of 2.5 s, those writes kept a new leader's commits busy, and `TestSlowDisksElectALeaderAndKeepTheCall` failed in 10 of 30 runs
+  instead of none. They now stop for 10 s after a slow commit.
 - *Store when the peer fell silent, and count from that reading.* The server's own downtime then counts as the peer's silence. After two crashes, a healthy peer
   with a new ban is not awaited. So the store has durations. A run discards them if they are over 10 s old, or if the machine has rebooted, since the elapsed clock omits that downtime.
 - *Take only named events as "known to be missing".* In both tests of the reversed lock nothing is named: the unlock waits in the link's queue, and the only

@@ -153,6 +153,8 @@ type Engine struct {
 
 	outages        *roomsync.Outages
 	storedSilences store.PeerSilences
+	// nextSilencesWriteAt is in the future after a slow commit.
+	nextSilencesWriteAt clock.Time
 	// request is the API request that runRequest is attempting.
 	request      roomsync.Request
 	nextUnloadAt clock.Time

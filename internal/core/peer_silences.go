@@ -42,9 +42,13 @@ func (e *Engine) advanceSilences() {
 			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.now)
 		}
 	}
+	if e.pipeline.GetSyncDuration(e.now) >= silenceResolution {
+		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.
+		e.nextSilencesWriteAt = e.now.Add(maxSilencesAge)
+	}
 	silences, now := e.outages.ListSilences(silenceResolution, e.now), e.getElapsedTime()
 	isDue := len(silences) > 0 && now.Sub(e.storedSilences.ObservedAt) >= silencesRefreshInterval
-	if e.recovery.HasReplayed() && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
+	if e.recovery.HasReplayed() && e.now >= e.nextSilencesWriteAt && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
 		e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: now, BootID: e.elapsedClock.GetBootID()}
 		e.getWrites().PutPeerSilences(e.storedSilences)
 	}
