@@ -28,3 +28,31 @@ func TestOperatorAcceptsTheLossOfAMirror(t *testing.T) {
 	operator.runCommand("accept-loss", gone.Name)
 	operator.waitForOutput("On one server", "room", "show", roomID, "--as", "owner")
 }
+
+func TestOnlyARebootWaitsForTheOnlyMirror(t *testing.T) {
+	t.Parallel()
+	servers := launchFederation(t, 2).Servers
+	owner, mirror, operator := servers[0], servers[1], newServerShell(t, servers[0])
+	restart := func(runtimeDirectory string) {
+		owner.Kill()
+		owner.Environment = []string{"RUNTIME_DIRECTORY=" + runtimeDirectory}
+		requireSuccess(t, owner.Start())
+	}
+	roomID := operator.runCommand("room", "create", "On one server", "--as", "owner")
+	requireRoom := func() { operator.waitForOutput("On one server", "room", "show", roomID, "--as", "owner") }
+	mirror.Kill()
+	restart("")
+	requireRoom()
+
+	// A reboot empties the runtime directory.
+	runtimeDirectory := t.TempDir()
+	restart(runtimeDirectory)
+	waitUntil(t, stepTimeout, func() error {
+		_, err := operator.tryCommand("status")
+		return checkContains(fmt.Sprint(err), "rollcall accept-loss "+mirror.Name)
+	})
+	operator.runCommand("accept-loss", mirror.Name)
+	requireRoom()
+	restart(runtimeDirectory)
+	requireRoom()
+}

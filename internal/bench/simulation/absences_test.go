@@ -21,13 +21,21 @@ func TestMissingDeviceMutesNobodyAfterAPauseOrARestart(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, roundTrip := range []scenario.Milliseconds{0, 60, 300} {
-		t.Run(fmt.Sprintf("device round trip of %v ms", roundTrip), func(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip scenario.Milliseconds
+		hasWipe   bool
+	}{{0, false}, {60, false}, {300, false}, {0, true}, {60, true}, {300, true}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			s, err := scenario.Parse(content)
 			if err != nil {
 				t.Fatal(err)
 			}
-			s.Seed, s.Network.DeviceRoundTrip = *firstSeed, roundTrip
+			s.Seed, s.Network.DeviceRoundTrip = *firstSeed, test.roundTrip
+			// After a disk loss, the missing device's room is not listed until the grace period has ended.
+			maxConvergence := limits.GracePeriod + 500*time.Millisecond
+			if !test.hasWipe {
+				s.Faults, maxConvergence = slices.DeleteFunc(s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.FaultWipe }), 3*time.Second
+			}
 			simulate(t, Options{Seed: s.Seed, ServerCount: s.Servers.Count}, func(f *fixture) {
 				result, err := f.Play(f.Context(), s)
 				f.requireNoError(err)
@@ -35,8 +43,8 @@ func TestMissingDeviceMutesNobodyAfterAPauseOrARestart(t *testing.T) {
 				if len(report.ViolationsByRule) > 0 || report.Frames.Withheld > 0 || report.Frames.Sent == 0 {
 					f.Errorf("violations %v and frames %+v, expected no violation and no withheld frame", report.ViolationsByRule, report.Frames)
 				}
-				if convergence := report.HealToConvergence.Summarize(); convergence.Max > 3000 {
-					f.Errorf("convergence took %.0f ms, expected at most 3,000", convergence.Max)
+				if convergence := report.HealToConvergence.Summarize(); convergence.Max > float64(maxConvergence.Milliseconds()) {
+					f.Errorf("convergence took %.0f ms, expected at most %v", convergence.Max, maxConvergence)
 				}
 			})
 		})
