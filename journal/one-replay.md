@@ -32,11 +32,13 @@ A leader starts the next run inside its term, like a failover without the electi
 
 ## Cost
 
-- One interruption of the whole server for each source that returns late. It lasts as long as a start's load and the replay.
+- One interruption of the whole server for each source that returns late. It lasts as long as a start's load and the replay. In one simulated run with three
+  nodes, where computation takes no time, the edges' confirmations paused for 116 ms. It was not measured on a large server.
 - A room whose graph is slow to attach the records has no roster meanwhile, so its senders withhold frames.
 - A hostile mirror that is the only holder of lost records can release them one at a time, with an interruption for each. The log names it, and a revocation ends that.
 - An erased stay that a node returns enters the log until the compaction that its replay requests. Release 0.3 filtered it first.
 
 ## Tests
 
-`TestSlowReplayEnforcesOnlyItsOutcome` and `TestSlowReplayHidesNoRemoteUserWhoseBanItLifts` hold the graph for 30 s. `TestLostBranchSchedules` loses and returns random branches.
+`TestSlowReplayEnforcesOnlyItsOutcome` and `TestSlowReplayHidesNoRemoteUserWhoseBanItLifts` hold the graph for 30 s. `TestLostBranchSchedules` loses and returns random branches. It passed 250 new seeds, and failed
+when a returning node or `node detach` applied the whole log, and when the quarantine refused no join.

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/rollcall/rollcall/internal/bench/cluster"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -142,6 +143,15 @@ func TestAcknowledgedBanBeyondTheCommitIndexAdmitsNobody(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulateNodes(t, func(f *nodeFixture) {
 				rolledBack, holder, userID := f.nodes[0], f.nodes[1], f.formatUserID(serverA, "banned")
+				// The receipt then precedes the holder's sync of its commit index, which follows the commit by at least 50 ms.
+				for _, server := range slices.Concat(f.nodes, f.Servers) {
+					server.SetSyncDelay(0)
+				}
+				for _, owner := range f.nodes {
+					for _, mirror := range f.Servers[serverB:] {
+						f.Network.SetConditions(owner.Name, mirror.Name, memnet.Conditions{Latency: time.Millisecond})
+					}
+				}
 				f.commitOnTwoNodes(0)
 				response, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
 				f.requireNoError(err)
