@@ -74,8 +74,8 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 				// makes the request run again afterwards.
 				return cmp.Or(r.CheckIdle(), r.checkRefusal(err))
 			}
-			if !isExclusion(body) {
-				if err := r.CheckOperation(roomsync.ChangeRoom); err != nil {
+			if mayGrantAccess(body) {
+				if err := r.CheckOperation(roomsync.GrantAccess); err != nil {
 					return err
 				}
 			}
@@ -94,11 +94,10 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 	return receipt, err
 }
 
-// isExclusion reports whether body is a ban, a kick, a leave or a lock.
-func isExclusion(body *pb.Event) bool {
-	membership := body.GetMember().GetMembership()
-	return membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN || body.GetJoinRules().GetJoinRule() == pb.JoinRule_JOIN_RULE_INVITE ||
-		membership == pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE && body.Intent != pb.Intent_INTENT_UNBAN
+// mayGrantAccess reports whether body is an invite, an unban, an unlock or a change of a level.
+func mayGrantAccess(body *pb.Event) bool {
+	return body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE || body.Intent == pb.Intent_INTENT_UNBAN ||
+		body.GetJoinRules().GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC || body.GetPowerLevels() != nil
 }
 
 // checkRefusal returns err, unless it is final and the room may lack an event that would change it.

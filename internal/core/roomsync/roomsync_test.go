@@ -88,7 +88,7 @@ func TestVerdicts(t *testing.T) {
 		"control events":        {ControlEvents, []Operation{UseState, ReadEvents, AdmitJoin}, []Operation{AdmitJoin, RefuseRequest}},
 		"entries":               {Entries, []Operation{ReadEvents, RemoveFromCall}, nil},
 		"backlog":               {Backlog, []Operation{RefuseJoin}, nil},
-		"outage control events": {OutageControlEvents, []Operation{AdmitJoin, RemoveFromCall, ChangeRoom, RefuseRequest}, []Operation{AdmitJoin, RefuseRequest}},
+		"outage control events": {OutageControlEvents, []Operation{AdmitJoin, RemoveFromCall, GrantAccess, RefuseRequest}, []Operation{AdmitJoin, RefuseRequest}},
 		"outage entries":        {OutageEntries, []Operation{ListMembers, RemoveFromCall}, []Operation{ListMembers, RefuseRequest}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -60,8 +60,8 @@ const (
 	RefuseJoin
 	// RemoveFromCall writes a removal or the end of the call, which names the known memberships.
 	RemoveFromCall
-	// ChangeRoom writes any other control event than a ban, kick, lock or leave. An unseen restriction would be concurrent with it, and win.
-	ChangeRoom
+	// GrantAccess writes an invite, unban, unlock or level. An unseen restriction would be concurrent with it, and win.
+	GrantAccess
 	// RefuseRequest refuses a moderator's request for good because of the room's state.
 	RefuseRequest
 	operationCount
@@ -76,6 +76,6 @@ var rules = [operationCount]struct{ waitsFor, retriesFor Reasons }{
 	AdmitJoin:      {waitsFor: 1<<Replay | 1<<ControlEvents | outageControlReasons, retriesFor: missingReasons},
 	RefuseJoin:     {waitsFor: 1 << Backlog, retriesFor: 1 << UnfinishedBacklog},
 	RemoveFromCall: {waitsFor: 1<<Entries | outageControlReasons | 1<<OutageEntries},
-	ChangeRoom:     {waitsFor: outageControlReasons},
+	GrantAccess:    {waitsFor: outageControlReasons},
 	RefuseRequest:  {waitsFor: outageControlReasons, retriesFor: missingReasons | 1<<OutageEntries | 1<<UnfinishedBacklog},
 }
