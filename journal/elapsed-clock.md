@@ -11,7 +11,7 @@ A run continues from the stored checkpoint, and adds what it can prove about tha
 | Case | Counted |
 | --- | --- |
 | A crash or a restart in the same boot, on Linux | All of the downtime, from the uptime |
-| A failover | The time since the new leader saw the checkpoint, which it polls every 100 ms |
+| A failover | The time since the new leader saw the checkpoint, which it polls every 100 ms. The leader writes one when a node's edge attaches: without that, a node that had been down missed 7 s in `TestJoinOrderSchedules` |
 | A reboot, or a move to another machine | Nothing since the checkpoint |
 
 The boot's ID includes the host name and the offsets of the time namespace, since clones of a running virtual machine share the kernel's ID.

@@ -28,6 +28,9 @@ func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch))
 	_ = e.submit(&task{lane: commitLane, needsCommit: true, change: func() error {
 		link.edge = e.calls.AddEdge(digests)
 		e.edges[link.edge] = link
+		if e.options.HasOtherNodes {
+			e.getWrites() // A node that returns needs a new checkpoint of the elapsed clock, or it would miss its absence as a leader.
+		}
 		return nil
 	}})
 	return link
