@@ -11,7 +11,7 @@ Rejoins keep [their baseline](rejoin-invariant.md), and use no clock at all.
 - A removal's time is an unsigned field of its `SignedEvent`, so the store, the mirrored log and every path that sends events have it. Each frame states the offset of the sender's elapsed clock, from which the receiver computes the age.
 - The receiver subtracts that age from the arrival, or from the frame's echoed time plus 1 s if that is earlier. Without the second bound, a receiver that was paused would date the removal at its resumption.
 - A removal without an age, as from release 0.3, counts from its arrival. In a room that is being entered or replayed it counts as old, or every past end of the call would refuse the entering join.
-- The date is late by the link's delay, so the receipt waits for a roster report from each linked server that it concerns, for at most that 1 s.
+- The date is late by the link's delay, so the receipt waits for a roster report from each server that it concerns, for at most that 1 s. The first version skipped servers without a link, and a model acting as tester saw a restarting one refuse a join that followed the receipt.
 - A removal that waits for its parents is stored as pending. Release 0.3 forgot its date at a restart, and admitted the delayed join.
 - `admission.DecideJoin` is pure. The edge's goroutine pins its rows in `store.RowCache`, which every write updates, so no version check is needed.
 
@@ -41,7 +41,7 @@ Rejoins keep [their baseline](rejoin-invariant.md), and use no clock at all.
 
 One edge gains less than the loop, since it reads and then waits. The loop still reads the store for a join that states a write epoch, and for a user of 64 rooms or more.
 
-- A removal's receipt takes one more round trip, or 1 s beside a linked server that does not answer. Each frame has about 9 more bytes.
+- A removal's receipt takes one more round trip, or 1 s if a server that it concerns does not answer. Each frame has about 9 more bytes.
 - [A join that waits through a reboot](../test/known-issues/reboot-refuses-a-waiting-join) can be refused once. Release 0.3 admitted it under right clocks.
 - A rejoin that has neither a record nor a context is refused by any removal of its device. The SDKs always return the context.
 - A server that enters a room through a peer of release 0.3 learns no ages, and admits a join that an earlier removal has overtaken.

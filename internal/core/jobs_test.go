@@ -147,8 +147,9 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 
 			slow.step.Store(int64(time.Millisecond))
 			a.join("late", roomID)
-			a.engine.HandleLinkDown(f.getLink("a", "m")) // The receipt would wait for a linked m.
-			must(a.engine.ChangeMember(context.Background(), roomID, "@owner:a", "@u:m", requests.ActionBan, ""))
+			ctx, cancel := context.WithTimeout(f.t.Context(), 80*time.Millisecond) // It ends the receipt's wait for m.
+			defer cancel()
+			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", requests.ActionBan, ""))
 			if slices.Contains(a.listUsers(roomID), "@u:m") {
 				t.Error("the roster has the banned user after the ban's receipt")
 			}
@@ -159,7 +160,6 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 				t.Errorf("%d of 50 events wait after the ban, expected it to overtake at least 45", count)
 			}
 			slow.step.Store(0)
-			a.engine.HandleLinkUp(f.getLink("a", "m"))
 			time.Sleep(2 * time.Second)
 			f.expectRoster(roomID, abc[:1], "@late:a", "@u:a")
 			if a.isBusy(roomID) || a.getGraphStats(roomID).WaitingCount > 0 {

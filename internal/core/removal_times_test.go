@@ -217,3 +217,18 @@ func TestUnattachedRemovalKeepsItsTimeThroughARestart(t *testing.T) {
 		}
 	})
 }
+
+func TestJoinAfterTheReceiptStaysIfItsServerWasDown(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
+		b.crash()
+		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", ""))
+		requestedAt := time.Now()
+		time.Sleep(5 * time.Second)
+		b.start()
+		time.Sleep(5 * time.Second)
+		b.joinWithAge("u", "", roomID, requestedAt)
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:2], "@u:b")
+	})
+}

@@ -25,7 +25,7 @@ func (r *Room) listAffectedServers(body *pb.Event) []string {
 	return r.getState().ListServers()
 }
 
-// waitForDelivery returns when each linked one of serverNames has a removal that has been pushed. A server dates a removal late
+// waitForDelivery returns when each of serverNames has a removal that has been pushed. A server dates a removal late
 // by its delay, so it could otherwise refuse a join that is requested after the receipt. That date is at most
 // limits.MaxDatingError after committedAt, which bounds the wait.
 func (s *Service) waitForDelivery(ctx context.Context, roomID string, serverNames []string, committedAt clock.Time) {
@@ -43,9 +43,18 @@ func (s *Service) waitForDelivery(ctx context.Context, roomID string, serverName
 		}
 		return nil
 	})
-	if query != nil {
-		_ = s.host.Wait(ctx, query.answered)
-		_ = s.host.Run(context.WithoutCancel(ctx), func() error { delete(s.queries, query.id); return nil })
+	if query == nil {
+		return
+	}
+	_ = s.host.Wait(ctx, query.answered)
+	isDelivered := false
+	_ = s.host.Run(context.WithoutCancel(ctx), func() error {
+		delete(s.queries, query.id)
+		isDelivered = !slices.ContainsFunc(query.digests, func(digest *pb.RosterDigest) bool { return !digest.HasAnswered })
+		return nil
+	})
+	if !isDelivered {
+		_ = s.host.Wait(ctx, nil) // A server without a link gets the removal later, with the same error.
 	}
 }
 
