@@ -155,12 +155,6 @@ func (h callHost) FindLastRemoval(key event.MembershipID) *pb.LastRemoval {
 	return removal
 }
 
-func (h callHost) ListPendingRemovals() []*pb.PendingRemoval {
-	removals, err := h.engine.options.Store.ListPendingRemovals()
-	h.engine.checkStore(err)
-	return removals
-}
-
 func (h callHost) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64 {
 	mac := hmac.New(sha256.New, h.engine.options.GetSigningKey().Seed())
 	mac.Write(append(binary.BigEndian.AppendUint64([]byte("rollcall.v1 departure proof"), prefix), byte(reason)))

@@ -25,6 +25,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/account"
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/recovery"
@@ -64,7 +65,7 @@ type Mirror interface {
 }
 
 // Limits are the operator's bounds on use.
-type Limits = call.Limits
+type Limits = admission.Limits
 
 // Options are the dependencies of an Engine.
 type Options struct {
@@ -193,9 +194,13 @@ func New(options Options) (*Engine, error) {
 	e.nextCheckpointAt = e.now.Add(maxCheckpointInterval)
 	e.pipeline = e.newPipeline()
 	e.graphs = e.newGraphPool()
+	pendingRemovals, err := options.Store.ListPendingRemovals()
+	if err != nil {
+		return nil, fmt.Errorf("load pending removals: %w", err)
+	}
 	e.calls = call.New(call.Options{
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
-		Host: callHost{e}, Recovery: e.recovery, IsProbed: e.isProbed,
+		PendingRemovals: pendingRemovals, Host: callHost{e}, Recovery: e.recovery, IsProbed: e.isProbed,
 	})
 	if err := e.loadOutages(); err != nil {
 		return nil, err

@@ -147,9 +147,10 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 
 			slow.step.Store(int64(time.Millisecond))
 			a.join("late", roomID)
-			ctx, cancel := context.WithTimeout(f.t.Context(), 80*time.Millisecond) // It ends the receipt's wait for m.
-			defer cancel()
-			must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@u:m", requests.ActionBan, ""))
+			// ChangeMember would also wait for the muted server.
+			must(requestHost{a.engine}.Write(f.t.Context(), func(finish func(*event.Event, error)) {
+				finish(roomState{a.engine.rooms[roomID]}.CommitEvent(event.NewMemberBody("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")))
+			}))
 			if slices.Contains(a.listUsers(roomID), "@u:m") {
 				t.Error("the roster has the banned user after the ban's receipt")
 			}

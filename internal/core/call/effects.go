@@ -55,7 +55,7 @@ type StoreRemoval struct {
 	Removal *pb.LastRemoval
 }
 
-// SetRemovalPending adds Removal to what Host.ListPendingRemovals returns, or deletes it.
+// SetRemovalPending stores Removal for the next Options.PendingRemovals, or deletes it.
 type SetRemovalPending struct {
 	Removal   *pb.PendingRemoval
 	IsPending bool

@@ -17,9 +17,6 @@ import (
 // the room is available again.
 var ErrBusy = errors.New("the room is busy")
 
-// Limits are the operator's bounds on use.
-type Limits = admission.Limits
-
 // Options are the dependencies of a Machine.
 type Options struct {
 	ServerName string
@@ -27,6 +24,8 @@ type Options struct {
 	Limits     admission.Limits
 	Host       Host
 	Recovery   Recovery
+	// PendingRemovals is what the store has from SetRemovalPending.
+	PendingRemovals []*pb.PendingRemoval
 	// IsProbed is nil, or reports whether a RecordProbe still prolongs the grace period of a device.
 	IsProbed func(userID, deviceID string) bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil.
@@ -47,7 +46,6 @@ type Host interface {
 	FindExpiry(deviceKey []byte) *pb.Expiry
 	FindJoinRecord(event.MembershipID) *pb.JoinRecord
 	FindLastRemoval(key event.MembershipID) *pb.LastRemoval
-	ListPendingRemovals() []*pb.PendingRemoval
 	// ComputeDepartureProof returns a MAC of a membership's ID prefix and its leave's reason, which is the same in every
 	// run. The bits of DepartureReasonMask are the reason.
 	ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) uint64
@@ -147,7 +145,7 @@ func New(options Options) *Machine {
 		unjoinedLeaveCounts: make(map[string]int),
 	}
 	m.pendingRemovals = make(map[string][]*pb.PendingRemoval)
-	for _, stored := range m.host.ListPendingRemovals() {
+	for _, stored := range options.PendingRemovals {
 		m.pendingRemovals[stored.RoomId] = append(m.pendingRemovals[stored.RoomId], stored)
 	}
 	m.inheritLeases(options.InheritedLeases)
