@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 )
 
@@ -123,4 +124,37 @@ func TestPreviousReleaseSharesACallWithAServerThatHasErased(t *testing.T) {
 	south.addMember(call, "bob")
 	south.restartServer()
 	south.addMember(call, "dave")
+}
+
+func TestRollbackByRestoreUndoesNoErasureOfAPeer(t *testing.T) {
+	t.Parallel()
+	previous := buildPreviousRelease(t)
+	north, south := startTwoOperators(t, previous)
+	install := func(o *operator, installed string) {
+		o.executable, o.process.Command[0] = installed, installed
+		o.restartServer()
+	}
+	install(south, executable)
+	call := startMonitoredCall(t, north.runCommand("room", "create", "--public", "--as", "alice"))
+	north.addMember(call, "alice")
+	south.addMember(call, "bob")
+	call.expectLockout(func() { south.runCommand("user", "suspend", "@bob:south.test") }, call.settled[1])
+	north.waitForOutput("@bob:", "history", call.roomID, "--as", "alice")
+	north.runCommand("backup", "before-upgrade.tar")
+	install(north, executable)
+	south.runCommand("user", "erase", "@bob:south.test")
+
+	requireSuccess(t, north.process.Stop())
+	requireSuccess(t, os.RemoveAll(north.resolvePath("data")))
+	north.executable = previous
+	north.runCommand("restore", "before-upgrade.tar")
+	install(north, previous)
+	install(north, executable)
+	waitUntil(t, convergenceLimit, func() error {
+		export, err := north.tryCommand("user", "export", "@bob:south.test")
+		if strings.Contains(export, "@bob:") {
+			return fmt.Errorf("the export has the erased user:\n%s", export)
+		}
+		return err
+	})
 }

@@ -32,8 +32,8 @@ type ErasureOptions struct {
 }
 
 // Erasures tracks the requests that every server delete the call events that a user sent before a given time. It sends this
-// server's requests and collects their confirmations; package retention deletes. It keeps every erasure permanently, because a server that has not erased the events can send them again. Its
-// methods must be called from the core's event loop.
+// server's requests and collects their confirmations; package retention deletes. It keeps every erasure permanently,
+// because a server that has not erased the events can send them again.
 type Erasures struct {
 	options ErasureOptions
 	byKey   map[erasureKey]*pb.Erasure

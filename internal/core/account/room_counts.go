@@ -6,7 +6,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// CheckRoomCount refuses a further room of a user who is at the limit. It scans the user's rooms only if their number is unknown or may be at the limit.
+// CheckRoomCount refuses a further room of a user who is at the limit. It scans the user's rooms only if their number is
+// unknown or may be at the limit.
 func (t *Table) CheckRoomCount(userID string) error {
 	if bound, isKnown := t.roomCountBounds[userID]; isKnown && bound < t.options.MaxRoomsPerUser {
 		return nil

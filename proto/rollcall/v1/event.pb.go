@@ -361,11 +361,10 @@ type Event struct {
 	// Set in a call event if the origin's mirrors show that its wall clock is behind. It is the time that they confirm, and
 	// the retention period counts from it.
 	ConfirmedAtMs int64 `protobuf:"varint,14,opt,name=confirmed_at_ms,json=confirmedAtMs,proto3" json:"confirmed_at_ms,omitempty"`
-	// Set in a call event if the origin has mirrors, and none has stated its time since the origin's start. Both dates may
-	// then be too early, so the retention period also counts from the event's arrival on each server.
+	// Set in a call event without `is_date_confirmed`. Release 0.3 then counts the retention period from its arrival too.
 	IsDateUnconfirmed bool `protobuf:"varint,30,opt,name=is_date_unconfirmed,json=isDateUnconfirmed,proto3" json:"is_date_unconfirmed,omitempty"`
-	// Set in a call event if a mirror has stated its time since the origin's start. An event without it, such as one of
-	// release 0.2, expires only with the events before it in its stream.
+	// Set in a call event if a mirror has stated its time since the origin's start. Without it, the retention period
+	// counts from the event's arrival on each server.
 	IsDateConfirmed bool `protobuf:"varint,31,opt,name=is_date_confirmed,json=isDateConfirmed,proto3" json:"is_date_confirmed,omitempty"`
 	// Set by release 0.3 in a control event of a room of version 2. From that event on, its origin enforces what version 3
 	// would keep, so a migration must lift none of that.

@@ -516,7 +516,7 @@ type EventBatch struct {
 	Checkpoint []*StreamMark `protobuf:"bytes,2,rep,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// In a history page: every deletion in the room of each origin that the page serves. They apply before `events`.
 	Deletions []*StreamDeletion `protobuf:"bytes,3,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	// In a history page for a former server: the cursors whose next event the sender refuses only for its date.
+	// In a history page for a former server: the cursors whose next event is beyond its read limit, but may precede its exit.
 	Withheld      []*StreamMark `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2894,7 +2894,7 @@ type AccessRule struct {
 	DenialIds []int64 `protobuf:"varint,6,rep,packed,name=denial_ids,json=denialIds,proto3" json:"denial_ids,omitempty"`
 	// The denials that this rule or an earlier one has replaced, in ascending order.
 	ReplacedIds []int64 `protobuf:"varint,7,rep,packed,name=replaced_ids,json=replacedIds,proto3" json:"replaced_ids,omitempty"`
-	// A denial up to this ID counts as replaced too, unless denial_ids has it or its log_depth shows that no writer knew it.
+	// A denial of version 0.2 up to this ID counts as replaced too, and so does any denial once replaced_ids is full.
 	ReplacedThroughId *int64 `protobuf:"varint,8,opt,name=replaced_through_id,json=replacedThroughId,proto3,oneof" json:"replaced_through_id,omitempty"`
 	// The depth of the log when the rule was decided, or 0 if that is unknown. A restore skips depths, and a rule that
 	// follows it replaces all that precede it.
