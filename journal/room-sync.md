@@ -16,13 +16,14 @@ wait, or to fail with a retryable error. A deadline never causes a final refusal
 - *Each request has its own barrier.* A participant must have sent a summary or renewal dated after the request's arrival, or after the last outage if
   that is earlier. A later outage cannot move that, so no list of outages is kept.
 - *A peer's timeout counts only the time for which this server ran.* It is 2 s without a link and 6 s with one, and the store has it.
-- *An unfinished backlog is durable.* It lasts until its sender has renewed behind its last restriction. Until then a dropped or kicked device gets
+- *An unfinished backlog with a restriction is durable.* It lasts until its sender has renewed behind its last restriction. Until then a dropped or kicked device gets
   `LEASE_EXPIRED`, and its rejoin `UNAVAILABLE`.
 
-**Options that failed.** The first was built. The others were refuted by reading the code and the known tests.
+**Options that failed.** The first two were built. The others were refuted by reading the code and the known tests.
 
 - *Write the silences whenever they change.* With fsyncs of 2.5 s, those writes kept a new leader's commits busy, and `TestSlowDisksElectALeaderAndKeepTheCall` failed in 10 of 30 runs
   instead of none. They now stop for 10 s after a slow commit.
+- *Store a marker for every backlog.* Its deletion is one more mirrored record after each failover of a peer, and the same test still failed in 4 of 60 runs. Only a backlog with a restriction has one now.
 - *Store when the peer fell silent, and count from that reading.* The server's own downtime then counts as the peer's silence. After two crashes, a healthy peer
   with a new ban is not awaited. So the store has durations. A run discards them if they are over 10 s old, or if the machine has rebooted, since the elapsed clock omits that downtime.
 - *Take only named events as "known to be missing".* In both tests of the reversed lock nothing is named: the unlock waits in the link's queue, and the only
@@ -30,7 +31,7 @@ wait, or to fail with a retryable error. A deadline never causes a final refusal
 
 **Cost in availability.**
 
-- After a start, a failover or a pause, joins, roster reads and changes of the room wait for the peers. That is up to 1 s after a short pause, 2 s for a peer that has just become
+- After a start, a failover or a pause, joins, roster reads and changes that may grant access wait for the peers. That is up to 1 s after a short pause, 2 s for a peer that has just become
   unreachable, and 6 s for one that is starting. Bans, kicks, locks, leaves and resumes do not wait for it.
 - If a server with a moderator dies within a backlog, users whom the fetched part excludes get `UNAVAILABLE` instead of `FORBIDDEN` until it returns or is revoked.
 - After a load or an outage, joins fail as `UNAVAILABLE` while the fetch of such a server's control events lasts beyond 8 s.

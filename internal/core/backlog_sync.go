@@ -30,8 +30,14 @@ const (
 type backlogSync struct {
 	// awaitedRenewals concerns each sender's last part, and lasts while roomsync.Backlog is pending.
 	awaitedRenewals map[*replication.Origin]clock.Time
-	// unfinished concerns its first part and its last restriction. It has no deadline, and fetch markers store its keys.
-	unfinished map[*replication.Origin]clock.Time
+	// unfinished concerns its first part and its last restriction. It has no deadline.
+	unfinished map[*replication.Origin]unfinishedBacklog
+}
+
+type unfinishedBacklog struct {
+	awaitedAt clock.Time
+	// hasRestriction is set if the state may have a restriction from the backlog. Only then is a fetch marker stored.
+	hasRestriction bool
 }
 
 // observeBacklog must be called before the events that sender has delivered are applied.
@@ -64,7 +70,7 @@ func (e *Engine) extendBacklog(r *room, sender *replication.Origin, received *ev
 	isRestriction := mayRestrict(received.Body)
 	if r.Own.IsParticipant && (isRestriction || !hasEarlierPart) &&
 		(isRestriction && received.Stream.Origin != sender.Peer.Name || r.getState().HasModerator(sender.Peer.Name)) {
-		r.markUnfinished(sender)
+		r.markUnfinished(sender, isRestriction)
 	}
 }
 
@@ -78,11 +84,11 @@ func (r *room) computeAwaitedRenewal(sender *replication.Origin) clock.Time {
 	return max(sender.Peer.ConfirmedAt+1, r.engine.now.Add(-maxRenewalDelay))
 }
 
-func (r *room) markUnfinished(sender *replication.Origin) {
+func (r *room) markUnfinished(sender *replication.Origin, isRestriction bool) {
 	if r.backlog.unfinished == nil {
-		r.backlog.unfinished = make(map[*replication.Origin]clock.Time)
+		r.backlog.unfinished = make(map[*replication.Origin]unfinishedBacklog)
 	}
-	r.backlog.unfinished[sender] = r.computeAwaitedRenewal(sender)
+	r.backlog.unfinished[sender] = unfinishedBacklog{r.computeAwaitedRenewal(sender), isRestriction || r.backlog.unfinished[sender].hasRestriction}
 }
 
 // isReceivingBacklog is the completion condition of roomsync.Backlog, negated.
@@ -123,8 +129,8 @@ func (r *room) lacksModeratorEvents() bool {
 // removeFinishedSenders also removes those that will send no more. Outside the room, the room's servers decide a rejoin.
 func (r *room) removeFinishedSenders() {
 	hasLeft := !r.Own.IsParticipant && r.Own.Entries.CountEntries() == 0
-	maps.DeleteFunc(r.backlog.unfinished, func(sender *replication.Origin, awaitedAt clock.Time) bool {
-		isComplete := !sender.HasUnfetchedControlEvents() && (!sender.IsParticipant || sender.HasSummary() && sender.Peer.ConfirmedAt >= awaitedAt)
+	maps.DeleteFunc(r.backlog.unfinished, func(sender *replication.Origin, backlog unfinishedBacklog) bool {
+		isComplete := !sender.HasUnfetchedControlEvents() && (!sender.IsParticipant || sender.HasSummary() && sender.Peer.ConfirmedAt >= backlog.awaitedAt)
 		return hasLeft || isComplete && !r.control.IsBusy() || !r.engine.options.Directory.IsActive(sender.Peer.Name)
 	})
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // The store and the mirrors keep the fetched part of a backlog, so they must also keep that it is only a part. Fetch markers
-// are the durable copy of room.fetchedAdmissions and of the keys of backlogSync.unfinished. While there are such admissions,
+// are the durable copy of room.fetchedAdmissions and of the senders in backlogSync.unfinished. While there are such admissions,
 // a server's marker also has its unmet control offers.
 
 // maxSharedMarkerCount keeps a summary within the size of a message.
@@ -45,9 +45,8 @@ func (e *Engine) writeServerMarkers(r *room) {
 		if len(r.fetchedAdmissions) > 0 {
 			targets = remote.ListUnmetControlOffers()
 		}
-		_, isUnfinished := r.backlog.unfinished[remote]
 		written, isWritten := r.writtenOffers[remote.Peer.Name]
-		if isNeeded := isUnfinished || len(targets) > 0; isNeeded != isWritten || !slices.Equal(targets, written) {
+		if isNeeded := r.backlog.unfinished[remote].hasRestriction || len(targets) > 0; isNeeded != isWritten || !slices.Equal(targets, written) {
 			marker := newServerMarker(r.ID, remote.Peer.Name, targets)
 			marker.IsDeleted = !isNeeded
 			r.setWrittenOffers(marker, targets)
@@ -169,7 +168,7 @@ func (e *Engine) restoreFetchMarker(r *room, marker *pb.FetchMarker) {
 		r.setWrittenOffers(marker, targets)
 		sender.RestoreControlOffers(targets)
 		if delete(r.backlog.unfinished, sender); !marker.IsDeleted && len(targets) == 0 {
-			r.markUnfinished(sender)
+			r.markUnfinished(sender, true)
 		}
 	case marker.IsDeleted:
 		delete(r.fetchedAdmissions, marker.Subject)

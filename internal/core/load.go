@@ -84,7 +84,7 @@ func (e *Engine) finishLoad(load *roomLoad, r *room) {
 	}
 	// This also keeps a replay from unloading a room that is slow to load.
 	if load.isPartOfStart || !e.recovery.HasReplayed() {
-		r.MarkOwing()
+		r.MarkNeedsPush()
 	}
 	e.getWrites().SetRoomActive(r.ID, true)
 	if e.recovery.HasReplayed() {
@@ -139,7 +139,7 @@ func (e *Engine) loadRoomGroup(roomIDs []string) error {
 		for index, roomID := range roomIDs {
 			switch {
 			case controls[index] != nil:
-				e.addRoom(roomID, rooms[index], controls[index]).MarkOwing()
+				e.addRoom(roomID, rooms[index], controls[index]).MarkNeedsPush()
 			case errors.Is(errs[index], graph.ErrNeedsJob):
 				e.startLoad(roomID).isPartOfStart = true
 			default:

@@ -37,7 +37,7 @@ func (e *Engine) MarkRecovered() {
 		e.erasures.MarkReplayed()
 		e.markAllDirty()
 		for _, r := range e.rooms {
-			r.MarkOwing()
+			r.MarkNeedsPush()
 			e.replication.AskFormerServers(r.Room)
 			e.inheritRoom(r)
 		}
@@ -238,7 +238,7 @@ func (e *Engine) newUnreadyError(awaited string) error {
 // canListUnresumed reports whether the API may list the members of r whose leaves the disk could have lost. After a known loss
 // it waits for their resumes. Otherwise it does so only without another server to compare with, and not beyond P3's 10 s.
 func (e *Engine) canListUnresumed(r *replication.Room) bool {
-	return !r.LacksOwnEvents() && e.getLogStatus() != recovery.LogTruncated && (e.replication.HasWitness(r) || e.recovery.IsGraceProlonged())
+	return !r.LacksOwnEvents() && e.getLogStatus() != recovery.LogTruncated && (e.replication.HasPeerReplica(r) || e.recovery.IsGraceProlonged())
 }
 
 // requireRoster fails while the API would omit members of r that are expected back within seconds. After a disk loss,

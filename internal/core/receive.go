@@ -131,7 +131,7 @@ func (e *Engine) applyRoomInput(from *sender, r *room, input inbound.Input) {
 		}
 	case inbound.ProofLinks:
 		if r != nil && r.isCreated() {
-			r.MarkOwing()
+			r.MarkNeedsPush()
 			r.control.AddProofLinks(store.ProofSource{ServerName: from.Name, IsRelayed: body.Page.IsRelayed}, body.Links, body.Events)
 			e.applyGraphUpdate(r)
 		}

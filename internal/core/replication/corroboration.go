@@ -26,12 +26,12 @@ func (m *Machine) recordShownPrefixes(sender *Origin, prefixes []uint64) {
 // IsOmittedByPeers reports whether a server of r has outlived the outage, but none shows this server's membership
 // with this ID prefix.
 func (m *Machine) IsOmittedByPeers(r *Room, prefix uint64) bool {
-	return m.HasWitness(r) &&
+	return m.HasPeerReplica(r) &&
 		!slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] && m.isShowingEarlierRun(remote) })
 }
 
-// HasWitness reports whether another server of r still has this server's entries from before the outage.
-func (m *Machine) HasWitness(r *Room) bool {
+// HasPeerReplica reports whether another server of r still has this server's entries from before the outage.
+func (m *Machine) HasPeerReplica(r *Room) bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), m.isShowingEarlierRun)
 }
 

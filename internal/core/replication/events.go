@@ -76,9 +76,9 @@ func (m *Machine) FinishEvent(a Arrival, isLocal bool) (changed *stream.Position
 	}
 	switch {
 	case a.IsNew && (isLocal || a.event.Stream.Class == event.ClassControl && m.hasReplayed):
-		writer.Room.MarkOwing()
+		writer.Room.MarkNeedsPush()
 	case a.IsNew:
-		m.markOwingUnlessResyncing(writer.Room)
+		m.markNeedsPushUnlessResyncing(writer.Room)
 	}
 	if a.IsNew && !isLocal {
 		m.scheduleComparison(writer, position)

@@ -66,7 +66,7 @@ func (m *Machine) recordRefusal(o *Origin) {
 // askForWatermarks sends o a summary that needs an answer, now and on each new link, until o has answered.
 func (m *Machine) askForWatermarks(o *Origin) {
 	o.hasAskedForWatermarks, o.hasRepeatedAsk = false, false
-	m.markOwingUnlessResyncing(o.Room)
+	m.markNeedsPushUnlessResyncing(o.Room)
 	m.setAwaitingWatermarks(o, true)
 	m.MarkDirty(o.Room)
 }

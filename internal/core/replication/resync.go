@@ -60,8 +60,8 @@ func (r *Room) LacksEventsWithheldBy(peerName string) bool {
 	})
 }
 
-// markOwingUnlessResyncing keeps a server that is down from holding every compared room in memory. The peer from which
-// the events come has owed them to it.
-func (m *Machine) markOwingUnlessResyncing(r *Room) {
-	r.mayOweEvents = r.mayOweEvents || m.hasReplayed && !slices.ContainsFunc(r.Origins, func(o *Origin) bool { return o.isResyncing })
+// markNeedsPushUnlessResyncing keeps a server that is down from holding every compared room in memory. The peer from which
+// the events come must push them to it.
+func (m *Machine) markNeedsPushUnlessResyncing(r *Room) {
+	r.needsPush = r.needsPush || m.hasReplayed && !slices.ContainsFunc(r.Origins, func(o *Origin) bool { return o.isResyncing })
 }

@@ -36,8 +36,8 @@ type Room struct {
 	hashingIndex int
 	// hasWaitingBootstrap is set if an origin may have a waitingUserID.
 	hasWaitingBootstrap, isDirty bool
-	// mayOweEvents is set if a peer may lack an event that it would get only from this server's exchange.
-	mayOweEvents bool
+	// needsPush is set if a peer may lack an event that it would get only from this server's exchange.
+	needsPush bool
 }
 
 // Origin is one server's part in one room: what it wrote, and the state of the exchange with it.
@@ -137,7 +137,7 @@ func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, hi
 			m.scheduleTick(r)
 		}
 	}
-	// An unloaded room owes its former servers nothing. After a start, AskFormerServers asks those of the other rooms.
+	// An unloaded room has nothing to send to its former servers. After a start, AskFormerServers asks those of the other rooms.
 	for _, remote := range r.ListRemoteOrigins() {
 		remote.checkedEventCount = remote.countControlEvents()
 	}
@@ -146,15 +146,15 @@ func (m *Machine) AddRoom(roomID string, hash []byte, members *roster.Roster, hi
 	return r
 }
 
-// MarkOwing reports that a peer may lack events that r had when it was loaded.
-func (r *Room) MarkOwing() { r.mayOweEvents = true }
+// MarkNeedsPush reports that a peer may lack events that r had when it was loaded.
+func (r *Room) MarkNeedsPush() { r.needsPush = true }
 
-// IsExchanging reports whether a peer has named the room on its present link, or may be owed events.
+// IsExchanging reports whether a peer has named the room on its present link, or may need a push.
 func (r *Room) IsExchanging() bool {
-	return r.mayOweEvents || slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.hasSummary })
+	return r.needsPush || slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.hasSummary })
 }
 
-// IsIdle reports whether the room can be unloaded, because no exchange needs it. If it may owe events, that is false
+// IsIdle reports whether the room can be unloaded, because no exchange needs it. If it needs a push, that is false
 // until each participant has had a link for minLinkAge, because only loaded rooms are compared when a link comes up.
 func (m *Machine) IsIdle(r *Room, minLinkAge time.Duration) bool {
 	if _, isTimed := m.timedRooms[r]; isTimed || r.isDirty || r.compareAt != 0 {
@@ -167,7 +167,7 @@ func (m *Machine) IsIdle(r *Room, minLinkAge time.Duration) bool {
 		if awaitsRenewal || slices.Contains(remote.isPostponed[:], true) {
 			return true
 		}
-		return r.mayOweEvents && isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)
+		return r.needsPush && isAwaited && (!isAsked || m.now.Sub(remote.Peer.linkedAt) < minLinkAge) && m.options.Directory.IsActive(remote.Peer.Name)
 	})
 }
 
