@@ -39,6 +39,7 @@ copies of a later directory version, which the old disk does not count. Mirrors 
 - **The quorum was to replace the timeouts and the evidence.** It removed only the timeout for the case that all mirrors are silent. A join, an expired lease and a write with `is_mirrored` false can have one copy, on a connected but distant mirror
   outside the quorum. The promises excuse no such loss, so the wait for that mirror and its relays stays. So does the evidence, which decides whether memberships continue.
 - **Any R answers were to suffice.** A mirror that was wiped, or knows that its own disk is old, has forgotten what it acknowledged. It now counts only with all the others.
+- **A new server was to count empty copies,** since it has no filled one. The random test refuted that in about 1 seed of 100: a snapshot from before the first record counted a wiped or released copy.
 - **A start that has every mirrored leave was to keep every membership.** A lease fires without any mirror, so [the argument](lost-leaves.md#what-no-design-can-do) stands.
 - **The override was to last for the run.** An operator who says that the disk is not old can be wrong, so later evidence makes the server wait again.
 - A snapshot of the owner and of a mirror together, with the other copy unreachable, equals a power loss of both beside a dead mirror. A snapshot of a machine's memory equals a pause.

@@ -25,6 +25,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -146,7 +147,12 @@ func (f *testFederation) startServer(s *testServer) {
 	var incarnation event.Incarnation
 	rand.Read(incarnation[:])
 	s.replayed, s.requiredCount = nil, map[string]int{}
+	var bootID uint64
+	if s.Mirror == nil {
+		bootID = elapsed.ReadBoot().ID // Every later start follows a reboot.
+	}
 	s.Mirror, err = New(Options{
+		BootID:     bootID,
 		ServerName: s.name, Secret: s.secret, Incarnation: incarnation, Store: s.store, Directory: cmp.Or(s.directory, f.directory), Clock: f.clock, Quota: s.quota,
 		Registerer: prometheus.NewPedanticRegistry(), HasResponded: func(string) bool { return s.hasResponded.Load() },
 		WaitForPurge: func(ctx context.Context) error {

@@ -47,15 +47,16 @@ func (m *Mirror) listActive(names []string) []string {
 // getReadQuorum returns the mirrors of the runs that may have followed this disk, and how many of them intersect every
 // write quorum. The caller must hold m.mutex.
 func (m *Mirror) getReadQuorum() (_ *pb.MirrorSet, count int) {
-	set := &pb.MirrorSet{ServerNames: m.chosen, DirectoryVersion: math.MaxUint64}
 	if sets := m.stored.Sets; len(sets) > 0 {
-		set = sets[len(sets)-1]
-	} else if len(m.log.earlier) > 0 {
-		// Release 0.3 stored no set. It had two mirrors, and every receipt needed one.
-		set.ServerNames = m.chosen[:min(2, len(m.chosen))]
-		return set, max(1, len(set.ServerNames))
+		set := sets[len(sets)-1]
+		return set, len(set.ServerNames) - getWriteQuorum(len(set.ServerNames)) + 1
 	}
-	return set, len(set.ServerNames) - getWriteQuorum(len(set.ServerNames)) + 1
+	if len(m.log.earlier) == 0 {
+		return &pb.MirrorSet{}, 1 // The disk precedes the first start, so no quorum is known.
+	}
+	// Release 0.3 stored no set. It had two mirrors, and every receipt needed one.
+	names := m.chosen[:min(2, len(m.chosen))]
+	return &pb.MirrorSet{ServerNames: names, DirectoryVersion: math.MaxUint64}, max(1, len(names))
 }
 
 // listAwaitedServers returns the servers for which the start waits, and how many of them it needs.
@@ -70,9 +71,9 @@ func (m *Mirror) listAwaitedServers() (names []string, neededCount int) {
 	}
 	set, neededCount := m.getReadQuorum()
 	for _, name := range m.listActive(set.ServerNames) {
-		// A copy that was never filled may belong to a mirror that has lost its disk. A new server has no filled copy.
+		// A copy that was never filled may have been released, or lost with its mirror's disk.
 		heard, isHeard := m.heard[name]
-		isFilled := heard.isComplete || heard.directoryVersion > 0 || len(m.log.earlier) == 0
+		isFilled := heard.isComplete || heard.directoryVersion > 0
 		switch {
 		case m.abandoned[name] || isHeard && isFilled && !heard.mayBeOld && heard.directoryVersion <= set.DirectoryVersion:
 			neededCount--

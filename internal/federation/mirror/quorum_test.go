@@ -138,6 +138,49 @@ func TestReceiptsNeedTheEarlierSetUntilItsQuorumKnowsOfTheChange(t *testing.T) {
 	})
 }
 
+// The released copies of b and c are as empty as those of a new server.
+func TestSnapshotWithAnEmptyLogCountsNoReleasedCopy(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		time.Sleep(time.Second)
+		emptyDisk := f.copyDisk("a")
+		f.commitWith("a", true, "ban")
+		added := []string{"a1", "a2", "a3"}
+		for _, name := range added {
+			f.addServer(name)
+			f.start(name)
+		}
+		time.Sleep(3 * time.Second)
+		f.crash(added...)
+		f.replaceDisk("a", emptyDisk)
+		f.start("a")
+		f.requireWait("a", "accept-loss a1 a2 a3")
+	})
+}
+
+// A start with the old set must not count b and c, which have missed a ban under the new set.
+func TestStartCountsNoCopyOfALaterDirectory(t *testing.T) {
+	runFederation(t, 4, func(f *testFederation) {
+		f.fillMirrors()
+		oldDisk := f.copyDisk("a")
+		for _, name := range []string{"a1", "a2"} {
+			f.addServer(name)
+			f.start(name)
+		}
+		f.crash("a2") // No former copy is released.
+		time.Sleep(3 * time.Second)
+		f.crash("b", "c", "d")
+		f.start("a2")
+		time.Sleep(time.Second)
+		if !f.commitWith("a", true, "ban") {
+			t.Fatal("the new mirrors did not suffice")
+		}
+		f.crash("a1", "a2")
+		f.replaceDisk("a", oldDisk)
+		f.start("b", "c", "d", "a")
+		f.requireWait("a", "accept-loss a1 a2")
+	})
+}
+
 func TestMarkerDecidesWhetherTheDiskIsOld(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		f.servers["a"].marker = &marker.Marker{}
