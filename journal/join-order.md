@@ -12,6 +12,7 @@ Rejoins keep [their baseline](rejoin-invariant.md), and use no clock at all.
 - The receiver subtracts that age from the arrival, or from the frame's echoed time plus 1 s if that is earlier. Without the second bound, a receiver that was paused would date the removal at its resumption.
 - A removal without an age, as from release 0.3, counts from its arrival. In a room that is being entered or replayed it counts as old, or every past end of the call would refuse the entering join.
 - The date is late by the link's delay, so the receipt waits for a roster report from each server that it concerns, for at most that 1 s. The first version skipped servers without a link, and a model acting as tester saw a restarting one refuse a join that followed the receipt.
+- A request is dated from its arrival at the edge. Dating it at the core added the time for which an edge had held it in an election, and a model acting as tester saw such a join undo a kick.
 - A removal that waits for its parents is stored as pending. Release 0.3 forgot its date at a restart, and admitted the delayed join.
 - `admission.DecideJoin` is pure. The edge's goroutine pins its rows in `store.RowCache`, which every write updates, so no version check is needed.
 

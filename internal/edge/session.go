@@ -61,6 +61,8 @@ type session struct {
 	pendingRequestIDs []uint32
 	// keepAliveAt is a lower bound of when the device last wrote a keep-alive or a request, and joinedAt of its last Join.
 	keepAliveAt, joinedAt clock.Time
+	// joinArrivedAt is when this edge read join.
+	joinArrivedAt clock.Time
 	// hasAttached is set by the first Attachment. isReattaching is set while a new core resumes the membership.
 	hasAttached, isReattaching, isClosed bool
 	sessionOutput
@@ -118,7 +120,11 @@ func (s *session) setJoining(isJoining bool) {
 }
 
 func (s *session) sendRequest(link *Link, request *pb.ClientMessage, writtenAt clock.Time) {
-	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt)})
+	input := &pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Request{Request: request}, WrittenAtUs: int64(writtenAt)}
+	if request == s.join {
+		input.ArrivalDelayUs = max(int64(s.joinArrivedAt-writtenAt), 1)
+	}
+	link.sendInput(input)
 }
 
 // HandleMessage implements gateway.Session.
@@ -222,6 +228,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 	if join := request.GetJoin(); join != nil && join.AgeMs == 0 && join.DecidedAtUs == 0 && join.RosterVersion == nil {
 		return errOldSDK
 	}
+	arrivedAt := s.edge.options.Clock.Now()
 	if link := s.edge.link.Load(); link != nil {
 		link.waitForCapacity()
 	}
@@ -232,7 +239,7 @@ func (s *session) forwardRequest(request *pb.ClientMessage, writtenAt clock.Time
 		return errNoCore
 	}
 	if request.GetJoin() != nil {
-		s.join, s.joinedAt, s.keepAliveAt = request, writtenAt, max(s.keepAliveAt, writtenAt)
+		s.join, s.joinedAt, s.joinArrivedAt, s.keepAliveAt = request, writtenAt, arrivedAt, max(s.keepAliveAt, writtenAt)
 		s.setJoining(true)
 		s.recordKeepAlive(writtenAt)
 		// A core that has not attached the session yet sends no Detachment.

@@ -139,3 +139,23 @@ func TestRestartWithAWrongClockMisdatesNoEarlierCallEnd(t *testing.T) {
 		})
 	}
 }
+
+// The edge holds the Join through the election, which must not date its request after the end of the call.
+func TestJoinThatAnEdgeHeldUndoesNoCallEnd(t *testing.T) {
+	for crashDelay := time.Second; crashDelay < 4*time.Second; crashDelay += 500 * time.Millisecond {
+		t.Run(crashDelay.String(), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				for _, node := range f.nodes {
+					f.Network.Cut("delayed", node.Name)
+				}
+				delayed := f.startDevice(deviceOptions{nodeIndex: 2, id: "delayed"})
+				time.Sleep(200 * time.Millisecond)
+				f.endCall()
+				time.Sleep(crashDelay)
+				f.nodes[0].Crash()
+				f.Network.HealAll()
+				f.waitUntil(15*time.Second, delayed.verifyRemoved(pb.LeaveReason_LEAVE_REASON_CALL_ENDED, client.Denial{}))
+			})
+		})
+	}
+}

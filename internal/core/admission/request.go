@@ -64,18 +64,15 @@ type RequestTime struct {
 	GapEnd elapsed.Time
 }
 
-// ComputeRequestTime dates a Join that was written between writtenAt and now, which is wallTime.
-func ComputeRequestTime(join *pb.Join, writtenAt, now, gapEnd elapsed.Time, wallTime time.Time) RequestTime {
+// ComputeRequestTime dates a Join that was written between writtenAt and arrivedAt. The caller sets WallOffsetUs and GapEnd.
+func ComputeRequestTime(join *pb.Join, writtenAt, arrivedAt elapsed.Time) RequestTime {
 	if join.AgeMs == 0 && (join.IsResume || join.IsRejoin) {
 		return RequestTime{}
 	}
 	maxAge := time.Duration(join.AgeMs) * time.Millisecond
 	minAge := min(cmp.Or(time.Duration(join.MinAgeMs)*time.Millisecond, maxAge), maxAge)
 	// The device rounds the age up to a millisecond.
-	return RequestTime{
-		Earliest: writtenAt.Add(-maxAge), Latest: boundWriteTime(writtenAt, now).Add(time.Millisecond - minAge),
-		DeviceTimeUs: join.DecidedAtUs, WallOffsetUs: wallTime.UnixMicro() - int64(now), GapEnd: gapEnd,
-	}
+	return RequestTime{Earliest: writtenAt.Add(-maxAge), Latest: boundWriteTime(writtenAt, arrivedAt).Add(time.Millisecond - minAge), DeviceTimeUs: join.DecidedAtUs}
 }
 
 // boundWriteTime returns an upper bound of when a message was written, from the lower bound writtenAt and its arrival. The

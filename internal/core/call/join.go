@@ -61,7 +61,7 @@ func (j *Join) newEntry() *pb.CallEntry {
 	}
 }
 
-func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
+func (m *Machine) handleJoin(j *Join, writtenAt, arrivedAt clock.Time) error {
 	s, message := j.session, j.Message
 	if err := cmp.Or(event.ValidateRoomID(message.RoomId), event.ValidateCallEntry(j.newEntry())); err != nil {
 		return newInvalidArgumentError(err)
@@ -77,7 +77,9 @@ func (m *Machine) handleJoin(j *Join, writtenAt clock.Time) error {
 	}
 	now := m.getElapsedTime()
 	j.Request, j.arrival.ArrivedAt = admission.NewRequest(message, s.userID, s.deviceID), m.now
-	if j.Time = admission.ComputeRequestTime(message, m.host.GetElapsedTime(writtenAt), now, m.host.GetGapEnd(), m.host.GetWallTime()); j.IsFirstJoin() {
+	j.Time = admission.ComputeRequestTime(message, m.host.GetElapsedTime(writtenAt), m.host.GetElapsedTime(arrivedAt))
+	j.Time.WallOffsetUs, j.Time.GapEnd = m.host.GetWallTime().UnixMicro()-int64(now), m.host.GetGapEnd()
+	if j.IsFirstJoin() {
 		j.arrival.Age = now.Sub(j.Time.Earliest) // The age of any other is that of an earlier request.
 	}
 	j.confirmedAt = writtenAt.Add(-time.Duration(message.UnconfirmedMs) * time.Millisecond)

@@ -86,7 +86,7 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 		m.sessionsOf[opened.userID] = append(m.sessionsOf[opened.userID], opened)
 	case *pb.SessionInput_Request:
 		if s := edge.sessions[input.Session]; s != nil {
-			m.handleRequest(s, body.Request, input.OriginalAgeMs, writtenAt)
+			m.handleRequest(s, input, writtenAt)
 		}
 	}
 }
@@ -147,11 +147,15 @@ func (m *Machine) DisconnectDeniedDevices(userID string) {
 	}
 }
 
-func (m *Machine) handleRequest(s *session, request *pb.ClientMessage, originalAgeMs uint32, writtenAt clock.Time) {
+func (m *Machine) handleRequest(s *session, input *pb.SessionInput, writtenAt clock.Time) {
 	var err error
+	request, arrivedAt := input.GetRequest(), m.now
+	if input.ArrivalDelayUs > 0 {
+		arrivedAt = min(arrivedAt, writtenAt+clock.Time(input.ArrivalDelayUs))
+	}
 	switch body := request.Body.(type) {
 	case *pb.ClientMessage_Join:
-		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, Request: admission.Request{Message: body.Join}, sentAgeMs: cmp.Or(originalAgeMs, body.Join.AgeMs)}, writtenAt)
+		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, Request: admission.Request{Message: body.Join}, sentAgeMs: cmp.Or(input.OriginalAgeMs, body.Join.AgeMs)}, writtenAt, arrivedAt)
 	case *pb.ClientMessage_Update:
 		err = m.handleUpdate(s, request.RequestId, body.Update)
 	case *pb.ClientMessage_Leave:

@@ -143,8 +143,10 @@ type SessionInput struct {
 	WrittenAtUs int64 `protobuf:"varint,5,opt,name=written_at_us,json=writtenAtUs,proto3" json:"written_at_us,omitempty"`
 	// With a resume that the edge has made: the `age_ms` of the device's own Join on that connection.
 	OriginalAgeMs uint32 `protobuf:"varint,6,opt,name=original_age_ms,json=originalAgeMs,proto3" json:"original_age_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With a device's Join: the time from `written_at_us` to its arrival at the edge, which may have held it since. Zero if unknown.
+	ArrivalDelayUs int64 `protobuf:"varint,7,opt,name=arrival_delay_us,json=arrivalDelayUs,proto3" json:"arrival_delay_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionInput) Reset() {
@@ -228,6 +230,13 @@ func (x *SessionInput) GetWrittenAtUs() int64 {
 func (x *SessionInput) GetOriginalAgeMs() uint32 {
 	if x != nil {
 		return x.OriginalAgeMs
+	}
+	return 0
+}
+
+func (x *SessionInput) GetArrivalDelayUs() int64 {
+	if x != nil {
+		return x.ArrivalDelayUs
 	}
 	return 0
 }
@@ -1379,14 +1388,15 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\rresume_probes\x18\t \x03(\v2(.rollcall.v1.EdgeBatch.ResumeProbesEntryR\fresumeProbes\x1a?\n" +
 	"\x11ResumeProbesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\b\"\x97\x02\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\b\"\xc1\x02\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1a.rollcall.v1.ClientMessageH\x00R\arequest\x121\n" +
 	"\x05close\x18\x04 \x01(\v2\x19.rollcall.v1.SessionCloseH\x00R\x05close\x12\"\n" +
 	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUs\x12&\n" +
-	"\x0foriginal_age_ms\x18\x06 \x01(\rR\roriginalAgeMsB\x06\n" +
+	"\x0foriginal_age_ms\x18\x06 \x01(\rR\roriginalAgeMs\x12(\n" +
+	"\x10arrival_delay_us\x18\a \x01(\x03R\x0earrivalDelayUsB\x06\n" +
 	"\x04body\"C\n" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
