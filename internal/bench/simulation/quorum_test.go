@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -23,7 +24,7 @@ func (f *fixture) overrideWait(node *Server) {
 		status, err := admin.GetStatus(f.Context(), &pb.GetStatusRequest{})
 		match := acceptLossCommand.FindStringSubmatch(status.GetUnreadyReason())
 		if match == nil {
-			return fmt.Errorf("the unready reason %q names no command, and the error is %v", status.GetUnreadyReason(), err)
+			return errors.Join(err, fmt.Errorf("the unready reason %q names no command", status.GetUnreadyReason()))
 		}
 		_, err = admin.AcceptLoss(f.Context(), &pb.AcceptLossRequest{ServerNames: strings.Fields(match[1])})
 		return err

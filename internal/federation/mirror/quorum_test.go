@@ -181,6 +181,17 @@ func TestStartCountsNoCopyOfALaterDirectory(t *testing.T) {
 	})
 }
 
+func TestServerOnAnEmptyVolumeNamesTheCommandForAFirstStart(t *testing.T) {
+	runFederation(t, 3, func(f *testFederation) {
+		f.crash("c")
+		f.wipe("a")
+		f.start("a")
+		f.requireWait("a", "`rollcall init a --database-only`")
+		f.start("c")
+		f.requireWait("a", "`rollcall accept-loss --empty`")
+	})
+}
+
 func TestMarkerDecidesWhetherTheDiskIsOld(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
 		f.servers["a"].marker = &marker.Marker{}
