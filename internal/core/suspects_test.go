@@ -190,16 +190,16 @@ func TestRandomWaitingBansOfFormerModeratorsWithholdKeys(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 			f.muteServer("m")
-			var wasModerator, hasSentBan [userCount]bool
+			var wasModerator, hasSentBan, mayBeAuthorized [userCount]bool
 			var parents [userCount]*event.Event // The parent of each sender's waiting ban.
 			for step := range 40 {
 				index := random.IntN(userCount)
 				senderID := fmt.Sprintf("@sender%d:m", index)
 				switch {
-				case !hasSentBan[index] && random.IntN(2) == 0: // A promotion would authorise a ban that waits on either server.
+				case random.IntN(4) == 0:
 					f.setLevel(roomID, "@owner:a", senderID, 50)
 					f.setLevel(roomID, "@owner:a", senderID, 0)
-					wasModerator[index] = true
+					wasModerator[index], mayBeAuthorized[index] = true, hasSentBan[index]
 				case parents[index] == nil:
 					parents[index], hasSentBan[index] = m.newForger(roomID).signJoins(1, b.listHeads(roomID)...)[0], true
 					must(0, f.injectEvents("m", "b", roomID, m.newForger(roomID).signEvent(newBan(senderID, fmt.Sprintf("@target%d:a", index)), parents[index].ID)))
@@ -210,8 +210,13 @@ func TestRandomWaitingBansOfFormerModeratorsWithholdKeys(t *testing.T) {
 				time.Sleep(time.Second)
 				var expected []string
 				for index, parent := range parents {
-					if parent != nil && wasModerator[index] {
-						expected = append(expected, fmt.Sprintf("@target%d:a", index))
+					targetID := fmt.Sprintf("@target%d:a", index)
+					isListed := slices.Contains(b.listUsers(roomID), targetID)
+					if !isListed && !mayBeAuthorized[index] { // A promotion authorises a ban that still waits on either server.
+						f.t.Errorf("%s was removed, although no promotion of the ban's sender followed the ban", targetID)
+					}
+					if isListed && parent != nil && wasModerator[index] {
+						expected = append(expected, targetID)
 					}
 				}
 				if b.expectSuspects(roomID, expected...); f.t.Failed() {
