@@ -18,7 +18,7 @@ The first three rows were measured on a prototype, with 5,000 random histories.
 | At the baseline if that lifts nothing, else at the heads with a stored list of refusals | A server that returns with an upgrade at its stale heads still lifts the ban. The list is lost with the disk, and an entering server lacks it |
 | The same, with the list derived from the graph (chosen) | See below |
 
-Each baseline and each upgrade is a point at which some server changed, or would have changed, from version 2 to 3. A restriction that wins under any one of them is retained. That is a
+Each baseline, each upgrade and each server's last event of version 2 that an upgrade has missed is a point at which some server changed, or would have changed, from version 2 to 3. A restriction that wins under any one of them is retained. That is a
 function of the graph, so it needs no row, no mirror record and no message, and it covers the late upgrade. `TestMigrationLiftsNoRestriction` checked 13,658 restrictions in 3,000
 histories with up to five upgrades each. None was lifted, and the reviews after those upgrades retained 591.
 
@@ -29,11 +29,14 @@ release 0.3 applies too. One check remains, in the authorisation of a local join
 
 - An unban of a retained ban was first to be written as a kick, as release 0.3 does. An ordinary kick would then lift the ban. It is now a ban and an unban.
 - Upgrading ahead of a peer's events, as release 0.3 does, is exactly the stale upgrade of a returning server. The upgrade now follows them, in the same commit.
+- The first version counted only upgrades and each server's deepest baseline. A stale upgrade that was the only one then lifted a ban for good, since release 0.2 marks no baseline, and 0.3
+  moves its baseline past the upgrade. The random test missed that, because its first upgrade knew the whole history. See `TestStaleUpgradeLiftsNoBanOfAnOlderServer`.
 - An event that had lost before every baseline stays lost, as it was under release 0.3.
-- A server of release 0.3 enforces only its own list. Its users can use a ban that a late upgrade has lifted, until that server is upgraded.
+- A server of release 0.3 enforces only its own list. It admits its own user after a late upgrade has lifted the ban, until a moderator repeats that or the server is upgraded.
+  Upgraded servers withhold keys from that user. They do not hide the entry, or rosters would differ.
 
-**Cost in availability.** None for a request: a control event waits for no peer. A load of a room that forked under version 2 scans the graph once. It resolves the graph once more for each baseline and
-upgrade only if the state lacks some restriction. A server of release 0.2 has no links until it is upgraded, and a first start beside one exits before it converts the store.
+**Cost in availability.** None for a request: a control event waits for no peer. A load of a room that forked under version 2 scans the graph once. It resolves the graph once more for each of those
+points only if the state lacks some restriction. A server of release 0.2 has no links until it is upgraded, and a first start beside one exits before it converts the store.
 
 ## Invites
 

@@ -26,6 +26,7 @@ func (r *room) isMigrating() bool {
 // migrateRoom precedes each seal of a dirty room, and each retry of its waiting requests. An upgrade at stale heads leaves more
 // events to version 3, so one that changes no value waits for every participant.
 func (e *Engine) migrateRoom(r *room) {
+	defer r.applyMigrationReview()
 	if !r.isMigrating() {
 		return
 	}
@@ -39,6 +40,14 @@ func (e *Engine) migrateRoom(r *room) {
 	state := r.getState()
 	if state.GetVersion() == event.LatestRoomVersion || state.HasLostValues() || state.BuildEnforcement() != nil || !slices.ContainsFunc(r.ListRemoteOrigins(), isUnheard) {
 		_ = e.commitMigration(r) // The end of the graph's job calls migrateRoom again.
+	}
+}
+
+// applyMigrationReview updates the suspects, which include the targets of retained bans.
+func (r *room) applyMigrationReview() {
+	if r.getState().TakeMigrationReview() {
+		r.Roster.HideExcluded()
+		r.engine.markDirty(r)
 	}
 }
 

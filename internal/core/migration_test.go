@@ -247,10 +247,53 @@ func TestMigrationKeepsABanThatOnlyVersion2Authorises(t *testing.T) {
 	}
 }
 
+// Only c signs an upgrade, at heads that lack the ban. The other servers stand for release 0.2, which marks no baseline, or for
+// release 0.3, which moves its baseline with each event and enforces no ban that an upgrade has lifted.
+func TestStaleUpgradeLiftsNoBanOfAnOlderServer(t *testing.T) {
+	for name, isBaseline := range map[string]bool{"no baseline": false, "later baseline": true} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc, func(f *testFederation) {
+				f.keepRoomVersion2()
+				b, c, roomID := f.servers["b"], f.servers["c"], f.createForkableRoom()
+				commitOnB := func(body *pb.Event) {
+					body.IsBaseline = isBaseline
+					b.commitBody(roomID, body)
+					time.Sleep(time.Second)
+				}
+				c.isolate()
+				f.forkPromotion(roomID)
+				commitOnB(newBan("@guest:b", "@troll:b"))
+				c.enableMigration()
+				c.isolate()
+				time.Sleep(15 * time.Second)
+				must(0, c.joinRoom("late", roomID))
+				f.healAll()
+				b.expectMembership(roomID, "@troll:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+				commitOnB(event.NewMemberBody("@u:b", "@u:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+				c.restart()
+				time.Sleep(15 * time.Second)
+				must(0, f.injectEvents("b", "c", roomID, b.signNext(roomID, newEntryEvent("@troll:b"))))
+				time.Sleep(2 * time.Second)
+				c.expectSuspects(roomID, "@troll:b")
+
+				f.setKeepsVersion2(false)
+				time.Sleep(15 * time.Second)
+				f.expectRoster(roomID, abc)
+				f.expectBanUntilUnban(roomID, b, "troll")
+			})
+		})
+	}
+}
+
 // expectBanUntilUnban also requires that the ban outlasts the disk of home.
 func (f *testFederation) expectBanUntilUnban(roomID string, home *testServer, user string) {
 	f.t.Helper()
 	userID := home.getUserID(user)
+	if members := must(f.servers["a"].engine.GetRoom(f.t.Context(), roomID, "@owner:a")).Members; !slices.ContainsFunc(members, func(member *pb.RoomMember) bool {
+		return member.UserId == userID && member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN
+	}) {
+		f.t.Errorf("GetRoom has the members %v, expected a ban of %s", members, userID)
+	}
 	expectErrorCode(f.t, home.joinRoom(user, roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "banned")
 	home.restartWithEmptyDisk()
 	time.Sleep(15 * time.Second)
@@ -289,6 +332,9 @@ func TestMigrationRetainsWhatNoUpgradeRestores(t *testing.T) {
 			must(b.federation.servers["a"].engine.SetJoinRule(context.Background(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
 		}, func(f *testFederation, roomID string) {
 			expectErrorCode(f.t, f.servers["c"].joinRoom("outsider", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "lost a lock")
+			if rule := must(f.servers["c"].engine.GetRoom(f.t.Context(), roomID, "@u:c")).JoinRule; rule != pb.JoinRule_JOIN_RULE_INVITE {
+				f.t.Errorf("GetRoom has the join rule %v, expected the lock", rule)
+			}
 			must(f.servers["a"].engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_PUBLIC))
 			time.Sleep(time.Second)
 			must(0, f.servers["c"].joinRoom("outsider", roomID))

@@ -9,6 +9,10 @@ import (
 // isSuspect is Roster.IsSuspect. The revocation of a server ends the suspicions that it has caused.
 func (r *room) isSuspect(entry *roster.Entry) (isSuspect bool) {
 	e := r.engine
+	// A server of release 0.3 lists the target of a retained ban, and rosters must agree.
+	if isSuspect = r.getState().HasRetainedBan(entry.UserID); isSuspect && !entry.IsUnconfirmed() {
+		e.options.Logger.Warn("a banned user is in the call, and gets no keys from this server; repeat the ban, or upgrade that user's server", "room", r.ID, "user", entry.UserID)
+	}
 	for _, serverName := range r.control.ListSuspectingServers(entry.UserID, entry.ID) {
 		if !e.options.Directory.IsActive(serverName) {
 			continue

@@ -20,8 +20,10 @@ const MaxOriginHeadCount = 64
 // originHeads is what the selection of heads knows of one server's accepted events.
 type originHeads struct {
 	name string
-	// deepest is the origin's last event in the order of compareDepths, baseline its last with is_baseline, and upgrade its last upgrade.
-	deepest, baseline, upgrade nodeIndex
+	// deepest is the origin's last event in the order of compareDepths, and upgrade its last upgrade.
+	deepest, upgrade nodeIndex
+	// lastOfVersion2 is its last event that follows no upgrade, and baseline the last of those with is_baseline.
+	lastOfVersion2, baseline nodeIndex
 	// surplus is nil unless the origin has surplus heads.
 	surplus *surplusHeap
 }

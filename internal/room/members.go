@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,7 +17,7 @@ const (
 	MemberPageLength = 4096
 )
 
-// MemberList collects every user who has a membership of any value in one graph. Its zero value is empty.
+// MemberList collects every user who has a membership of any value in one graph, or a retained ban or kick. Its zero value is empty.
 type MemberList struct {
 	members  []*pb.RoomMember
 	next     keyIndex
@@ -28,8 +29,8 @@ type MemberList struct {
 func (g *Graph) ReadMemberPage(list *MemberList) (isComplete bool, err error) {
 	for end := min(list.next+MemberPageLength, g.keys.Len()); list.next < end; list.next++ {
 		g.countStep()
-		if key := g.keys.At(list.next); key.current != noNode && g.nodes.At(key.current).kind == kindMember {
-			member := &pb.RoomMember{UserId: g.copyKeyName(list.next), Membership: g.nodes.At(key.current).getMembership(), Reason: g.readText(key.current)}
+		if index := cmp.Or(g.findRetained(list.next), g.keys.At(list.next).current); index != noNode && g.nodes.At(index).kind == kindMember {
+			member := &pb.RoomMember{UserId: g.copyKeyName(list.next), Membership: g.nodes.At(index).getMembership(), Reason: g.readText(index)}
 			list.members, list.textSize = append(list.members, member), list.textSize+len(member.UserId)+len(member.Reason)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 
 // Versions 2 and 3 can resolve a fork differently, so the state of a room that was created with version 2 depends on its
 // cutover: the event up to which version 2 applies. Each upgrade is a cutover. So is each server's baseline, its deepest event
-// with is_baseline, from which release 0.3 enforces the outcome of version 3 without changing the state.
+// of version 2 with is_baseline, from which release 0.3 enforces the outcome of version 3 without changing the state. So is its
+// deepest event of version 2 if an upgrade has missed that, since the server acted on that version's outcome until then.
 //
 // Invariant: a ban, kick, lock or demotion that wins under any one cutover has its effect until a moderator sets that value again.
 // If the resolved state lacks it, it is retained. That depends only on the graph, so nothing is stored.
@@ -22,7 +23,9 @@ type migration struct {
 	hasFork bool
 	// needsReview is set by each event that can change the fields below.
 	needsReview bool
-	retained    []nodeIndex
+	// hasNewResult is set by each review, and cleared by TakeMigrationReview.
+	hasNewResult bool
+	retained     []nodeIndex
 	// upgradeParent is the baseline if an upgrade there would change the state and lift no restriction, and otherwise noNode.
 	upgradeParent nodeIndex
 }
@@ -35,7 +38,11 @@ func (g *Graph) observeAccepted(index nodeIndex, added *action, parentCount int,
 	writer := g.findOrigin(event.GetServerName(added.sender))
 	if added.kind == kindUpgrade && g.compareDepths(index, writer.upgrade) > 0 {
 		writer.upgrade = index
-	} else if added.isBaseline && g.compareDepths(index, writer.baseline) > 0 {
+	}
+	if !isVersion3 && g.compareDepths(index, writer.lastOfVersion2) > 0 {
+		writer.lastOfVersion2 = index
+	}
+	if !isVersion3 && added.isBaseline && added.kind != kindUpgrade && g.compareDepths(index, writer.baseline) > 0 {
 		writer.baseline = index
 	}
 	m, accepted := &g.migration, *g.nodes.At(index)
@@ -68,7 +75,7 @@ func (g *Graph) ReviewMigration() {
 	}
 	g.extendLineages()
 	current := g.resolveEvents(g.listResolvedHeads())
-	reviewed := migration{hasFork: true}
+	reviewed := migration{hasFork: true, hasNewResult: true}
 	if !g.isVersion3(current) {
 		var lost stateSet
 		current, lost = g.convertState(current, g.listResolvedHeads())
@@ -78,6 +85,12 @@ func (g *Graph) ReviewMigration() {
 	reviewed.retained = g.listRetained(current)
 	g.sets.release(current)
 	g.migration = reviewed
+}
+
+// TakeMigrationReview reports whether ReviewMigration has run since the last call.
+func (g *Graph) TakeMigrationReview() (hasRun bool) {
+	hasRun, g.migration.hasNewResult = g.migration.hasNewResult, false
+	return hasRun
 }
 
 // resolveAtCutover returns the state that the room would have if cutover were its only upgrade, or that upgrade's parent. The caller
@@ -108,7 +121,7 @@ func (g *Graph) listRetained(current stateSet) (retained []nodeIndex) {
 		}
 	}
 	for _, origin := range g.origins {
-		for _, cutover := range [...]nodeIndex{origin.baseline, origin.upgrade} {
+		for _, cutover := range slices.Compact([]nodeIndex{origin.baseline, g.findMissedEvent(origin), origin.upgrade}) {
 			if len(candidates) == 0 || cutover == noNode || g.lineages.At(cutover).isVersion3 {
 				continue
 			}
@@ -125,6 +138,16 @@ func (g *Graph) listRetained(current stateSet) (retained []nodeIndex) {
 		}
 	}
 	return retained
+}
+
+// findMissedEvent returns the last event of version 2 of writer if an upgrade does not descend from it, and otherwise noNode.
+func (g *Graph) findMissedEvent(writer originHeads) nodeIndex {
+	for _, origin := range g.origins {
+		if writer.lastOfVersion2 != noNode && origin.upgrade != noNode && !g.descendsFrom(origin.upgrade, writer.lastOfVersion2) {
+			return writer.lastOfVersion2
+		}
+	}
+	return noNode
 }
 
 // selectUpgradeParent returns migration.upgradeParent. A server without a baseline uses the deepest of the others.
@@ -256,6 +279,14 @@ func (g *Graph) HasRetainedBan(userID string) bool {
 	return len(g.migration.retained) > 0 && g.nodes.At(g.findRetained(g.findKey(userID))).getMembership() == membershipBan
 }
 
+// GetEnforcedJoinRule is GetJoinRule, with a retained lock in force.
+func (g *Graph) GetEnforcedJoinRule() pb.JoinRule {
+	if g.findRetained(joinRulesKey) != noNode {
+		return pb.JoinRule_JOIN_RULE_INVITE
+	}
+	return g.GetJoinRule()
+}
+
 // checkRetained fails if a retained ban or lock forbids checked.
 func (g *Graph) checkRetained(checked *action) error {
 	if len(g.migration.retained) == 0 || checked.membership != membershipJoin && checked.membership != membershipInvite {
@@ -264,7 +295,7 @@ func (g *Graph) checkRetained(checked *action) error {
 	userID := checked.keyName
 	if g.HasRetainedBan(userID) {
 		ban := g.describeMemberEvent(g.findRetained(g.findKey(userID)))
-		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s has banned %s from the room. The list of members lost that ban under room version 2, but it lasts until an unban", ban.Sender, userID).
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s has banned %s from the room. Room version 2 lost that ban, but it lasts until an unban", ban.Sender, userID).
 			WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_BANNED, ModeratorId: ban.Sender, Reason: ban.Reason})
 	}
 	if membership := g.GetMembership(userID); checked.membership == membershipJoin && membership != membershipInvite && membership != membershipJoin && g.findRetained(joinRulesKey) != noNode {

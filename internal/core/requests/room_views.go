@@ -63,7 +63,7 @@ func describeSettings(r *Room) *pb.GetRoomResponse {
 	return &pb.GetRoomResponse{
 		Name:        r.getState().GetName(),
 		Creator:     r.getState().GetCreator(),
-		JoinRule:    r.getState().GetJoinRule(),
+		JoinRule:    r.getState().GetEnforcedJoinRule(),
 		PowerLevels: r.getState().GetPowerLevels(),
 		Servers:     r.getState().ListServers(),
 	}
