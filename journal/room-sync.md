@@ -16,7 +16,7 @@ wait, or to fail with a retryable error. A deadline never causes a final refusal
 - *Each request has its own barrier.* A participant must have sent a summary or renewal dated after the request's arrival, or after the last outage if
   that is earlier. A later outage cannot move that, so no list of outages is kept.
 - *A peer's timeout counts only the time for which this server ran.* It is 2 s without a link and 6 s with one, and the store has it.
-- *An unfinished backlog with a restriction is durable.* It lasts until its sender has renewed behind its last restriction. Until then a dropped or kicked device gets
+- *An unfinished backlog with a restriction is durable.* It lasts until its sender has named the rest, or renewed behind its last restriction, and any server has supplied that rest. Until then a dropped or kicked device gets
   `LEASE_EXPIRED`, and its rejoin `UNAVAILABLE`.
 
 **Options that failed.** The first two were built. The others were refuted by reading the code and the known tests.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -38,6 +37,8 @@ type unfinishedBacklog struct {
 	awaitedAt clock.Time
 	// hasRestriction is set if the state may have a restriction from the backlog. Only then is a fetch marker stored.
 	hasRestriction bool
+	// isNamed is set once the sender has named the rest, which any server can then supply.
+	isNamed bool
 }
 
 // observeBacklog must be called before the events that sender has delivered are applied.
@@ -88,7 +89,10 @@ func (r *room) markUnfinished(sender *replication.Origin, isRestriction bool) {
 	if r.backlog.unfinished == nil {
 		r.backlog.unfinished = make(map[*replication.Origin]unfinishedBacklog)
 	}
-	r.backlog.unfinished[sender] = unfinishedBacklog{r.computeAwaitedRenewal(sender), isRestriction || r.backlog.unfinished[sender].hasRestriction}
+	r.backlog.unfinished[sender] = unfinishedBacklog{
+		awaitedAt: r.computeAwaitedRenewal(sender), hasRestriction: isRestriction || r.backlog.unfinished[sender].hasRestriction,
+		isNamed: sender.HasUnfetchedControlEvents(),
+	}
 }
 
 // isReceivingBacklog is the completion condition of roomsync.Backlog, negated.
@@ -129,10 +133,13 @@ func (r *room) lacksModeratorEvents() bool {
 // removeFinishedSenders also removes those that will send no more. Outside the room, the room's servers decide a rejoin.
 func (r *room) removeFinishedSenders() {
 	hasLeft := !r.Own.IsParticipant && r.Own.Entries.CountEntries() == 0
-	maps.DeleteFunc(r.backlog.unfinished, func(sender *replication.Origin, backlog unfinishedBacklog) bool {
-		isComplete := !sender.HasUnfetchedControlEvents() && (!sender.IsParticipant || sender.HasSummary() && sender.Peer.ConfirmedAt >= backlog.awaitedAt)
-		return hasLeft || isComplete && !r.control.IsBusy() || !r.engine.options.Directory.IsActive(sender.Peer.Name)
-	})
+	for sender, backlog := range r.backlog.unfinished {
+		backlog.isNamed = backlog.isNamed || !sender.IsParticipant || sender.HasSummary() && sender.Peer.ConfirmedAt >= backlog.awaitedAt
+		r.backlog.unfinished[sender] = backlog
+		if hasLeft || backlog.isNamed && !sender.HasUnfetchedControlEvents() && !r.control.IsBusy() || !r.engine.options.Directory.IsActive(sender.Peer.Name) {
+			delete(r.backlog.unfinished, sender)
+		}
+	}
 }
 
 // deferRefusal reports whether a final refusal waits for a backlog, and then records the wait.

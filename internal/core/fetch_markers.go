@@ -11,8 +11,8 @@ import (
 )
 
 // The store and the mirrors keep the fetched part of a backlog, so they must also keep that it is only a part. Fetch markers
-// are the durable copy of room.fetchedAdmissions and of the senders in backlogSync.unfinished. While there are such admissions,
-// a server's marker also has its unmet control offers.
+// are the durable copy of room.fetchedAdmissions and of the senders in backlogSync.unfinished. A server's marker has its unmet
+// control offers, or none if it has yet to name the rest.
 
 // maxSharedMarkerCount keeps a summary within the size of a message.
 const maxSharedMarkerCount = 1 << 15
@@ -42,11 +42,12 @@ func (e *Engine) writeServerMarkers(r *room) {
 	}
 	for _, remote := range r.ListRemoteOrigins() {
 		var targets []stream.Watermark
-		if len(r.fetchedAdmissions) > 0 {
+		backlog := r.backlog.unfinished[remote]
+		if len(r.fetchedAdmissions) > 0 || backlog.hasRestriction && backlog.isNamed {
 			targets = remote.ListUnmetControlOffers()
 		}
 		written, isWritten := r.writtenOffers[remote.Peer.Name]
-		if isNeeded := r.backlog.unfinished[remote].hasRestriction || len(targets) > 0; isNeeded != isWritten || !slices.Equal(targets, written) {
+		if isNeeded := backlog.hasRestriction && !backlog.isNamed || len(targets) > 0; isNeeded != isWritten || !slices.Equal(targets, written) {
 			marker := newServerMarker(r.ID, remote.Peer.Name, targets)
 			marker.IsDeleted = !isNeeded
 			r.setWrittenOffers(marker, targets)
@@ -167,7 +168,7 @@ func (e *Engine) restoreFetchMarker(r *room, marker *pb.FetchMarker) {
 		targets, sender := e.decodeOffers(marker), e.ensureOrigin(r, marker.Subject)
 		r.setWrittenOffers(marker, targets)
 		sender.RestoreControlOffers(targets)
-		if delete(r.backlog.unfinished, sender); !marker.IsDeleted && len(targets) == 0 {
+		if delete(r.backlog.unfinished, sender); !marker.IsDeleted {
 			r.markUnfinished(sender, true)
 		}
 	case marker.IsDeleted:

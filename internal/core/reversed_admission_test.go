@@ -156,3 +156,14 @@ func TestSlowLateReplayAdmitsNobody(t *testing.T) {
 		expectErrorCode(f.t, <-results, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
 	})
 }
+
+func TestThirdServerFinishesABacklogAfterARestart(t *testing.T) {
+	slow.SkipIfShort(t)
+	runFederation(t, abc, func(f *testFederation) {
+		b, roomID := f.servers["b"], f.stallFetchAfterUnban("a")
+		f.servers["a"].crash()
+		b.restart()
+		time.Sleep(10 * time.Second)
+		expectErrorCode(f.t, b.joinRoom("guest", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
+	})
+}
