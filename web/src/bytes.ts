@@ -46,8 +46,10 @@ export function decodeInteger(bytes: Uint8Array): bigint {
 }
 
 /** Unlike `slice`, it also copies a Buffer of Node. */
-export function copyBytes(bytes: Uint8Array): Bytes {
-  return new Uint8Array(bytes);
+export function copyBytes(bytes: ArrayBufferView | ArrayBuffer): Bytes {
+  // JavaScript callers also pass an ArrayBuffer or another view, as WebCrypto accepts them.
+  if (!ArrayBuffer.isView(bytes)) return new Uint8Array(bytes).slice();
+  return new Uint8Array(bytes.buffer, bytes.byteOffset, bytes.byteLength).slice();
 }
 
 /** Returns a copy of the parts in one new array. */

@@ -71,6 +71,8 @@ export class Call {
   readonly #history = new MemberHistory();
   /** The last result of `getState`. */
   #state: CallState | undefined;
+  /** The last result of `getRoster`. */
+  #roster: Member[] = [];
   #publishedState: CallState | undefined;
   #publishedKey = "";
 
@@ -134,13 +136,16 @@ export class Call {
     return this.#session.membership?.id;
   }
 
-  /** Returns the members, the device's own included. It is empty while joining and once the call has ended. */
+  /**
+   * Returns the members, the device's own included, in the same array until they change. It is empty while joining and
+   * once the call has ended.
+   */
   getRoster(): Member[] {
-    return (
-      this.#getActiveMembership()
-        ?.roster.listRecords()
-        .map((record) => record.member) ?? []
-    );
+    const records = this.#getActiveMembership()?.roster.listRecords() ?? [];
+    // The comparison also notices that a caller has changed the array.
+    const isSame =
+      records.length === this.#roster.length && records.every(({ member }, index) => member === this.#roster[index]);
+    return isSame ? this.#roster : (this.#roster = records.map((record) => record.member));
   }
 
   getMember(id: MembershipId): Member | undefined {
@@ -314,8 +319,8 @@ export class Call {
 
 /** Returns the fields that are defined. */
 function copyEntryFields({ isSender, applicationData }: EntryOptions): Partial<Entry> {
-  if (applicationData && applicationData.length > maxApplicationDataSize) {
-    throw new RangeError(`applicationData has ${applicationData.length} bytes, limit is ${maxApplicationDataSize}`);
+  if (applicationData && applicationData.byteLength > maxApplicationDataSize) {
+    throw new RangeError(`applicationData has ${applicationData.byteLength} bytes, limit is ${maxApplicationDataSize}`);
   }
   return {
     ...(isSender !== undefined && { isSender }),

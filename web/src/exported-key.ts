@@ -132,7 +132,8 @@ export class FrameDecryptor {
 
   async decrypt(data: Bytes, additionalData: Uint8Array = emptyBytes): Promise<Bytes> {
     if (!this.#isValid()) throw new FrameError("missing-key");
-    const metadata = concatBytes(this.#metadata, additionalData);
-    return this.#generation.decrypt(performance.now() * millisecond, decodeHeader(data), metadata, copyBytes(data));
+    data = copyBytes(data);
+    const metadata = concatBytes(this.#metadata, copyBytes(additionalData));
+    return this.#generation.decrypt(performance.now() * millisecond, decodeHeader(data), metadata, data);
   }
 }

@@ -17,24 +17,25 @@ export type WindowsByTrack = Map<number, ReplayWindow>;
 
 /**
  * Accepts each counter of one track at most once. It stores the missing ranges instead of a bitmap, so it tolerates
- * reordering by a fixed time, whatever the frame rate and however far the counter jumps.
+ * reordering by a fixed time, whatever the frame rate and however far the counter jumps. It has no #private member,
+ * because the Map of a FrameDecryptor may be reactive, and then returns a Proxy of it.
  */
 export class ReplayWindow {
   /** One more than the highest counter that authenticated. */
-  #next = 0n;
+  private next = 0n;
   /** Ascends in both `start` and `expiresAt`. */
-  readonly #gaps: Gap[] = [];
+  private readonly gaps: Gap[] = [];
 
   isAcceptable(now: number, counter: bigint): boolean {
-    if (counter >= this.#next) return true;
-    const gap = this.#gaps.findLast(({ start }) => start <= counter);
+    if (counter >= this.next) return true;
+    const gap = this.gaps.findLast(({ start }) => start <= counter);
     return gap !== undefined && counter < gap.end && now < gap.expiresAt;
   }
 
   /** Records that `counter` has authenticated. `isAcceptable` must be true for it. */
   markSeen(now: number, counter: bigint): void {
-    const gaps = this.#gaps;
-    if (counter < this.#next) {
+    const gaps = this.gaps;
+    if (counter < this.next) {
       const index = gaps.findLastIndex(({ start }) => start <= counter);
       const parts = gaps.slice(index, index + 1).flatMap((gap) => [
         { ...gap, end: counter },
@@ -42,8 +43,8 @@ export class ReplayWindow {
       ]);
       gaps.splice(index, 1, ...parts.filter(({ start, end }) => start < end));
     } else {
-      if (counter > this.#next) gaps.push({ start: this.#next, end: counter, expiresAt: now + reorderRetention });
-      this.#next = counter + 1n;
+      if (counter > this.next) gaps.push({ start: this.next, end: counter, expiresAt: now + reorderRetention });
+      this.next = counter + 1n;
     }
     while (gaps[0] && (now >= gaps[0].expiresAt || gaps.length > maxGapCount)) gaps.shift();
   }

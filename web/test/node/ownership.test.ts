@@ -57,6 +57,12 @@ test("each method has read its input when it returns", async (context) => {
   const [plaintext, metadata] = [Uint8Array.of(1, 2, 3), Uint8Array.of(4)];
   const { data } = await runAndErase((input) => sender.encrypt(input), plaintext);
   assert.deepEqual(await runAndErase((input) => receiver.decrypt({ sender: senderId, data: input }), data), plaintext);
+  for (const convert of [(bytes: Bytes) => bytes.buffer, (bytes: Bytes) => new DataView(bytes.buffer)]) {
+    const reused = plaintext.slice();
+    const encrypted = sender.encrypt(convert(reused) as unknown as Bytes);
+    reused.fill(0);
+    assert.deepEqual(await receiver.decrypt(await encrypted), plaintext);
+  }
 
   const senderKey = await sender.exportSenderKey(1);
   const encryptor = runAndErase((secret) => new FrameEncryptor({ ...senderKey, secret }), senderKey.secret);
@@ -95,11 +101,19 @@ test("each object works in a reactive store", async (context) => {
   const plaintext = Uint8Array.of(1);
   assert.deepEqual(await receiver.decrypt(await sender.encrypt(plaintext)), plaintext);
   const encryptor = createDeepProxy(new FrameEncryptor(await sender.exportSenderKey(1)));
-  const decryptor = createDeepProxy(new FrameDecryptor(receivedKey));
-  assert.deepEqual(await decryptor.decrypt(await encryptor.encrypt(plaintext)), plaintext);
+  const windows = new Map();
+  windows.get = (track) => createDeepProxy<unknown>(Map.prototype.get.call(windows, track));
+  const decryptor = createDeepProxy(new FrameDecryptor(receivedKey, windows));
+  for (let count = 0; count < 2; count++) {
+    assert.deepEqual(await decryptor.decrypt(await encryptor.encrypt(plaintext)), plaintext);
+  }
   // React's useSyncExternalStore calls the method without its object, and renders again for each new result.
   const getSnapshot = Reflect.get(sender, "getState");
   assert.equal(getSnapshot(), getSnapshot());
+  assert.equal(receiver.getRoster(), receiver.getRoster());
+  receiver.getRoster().pop();
+  assert.equal(receiver.getRoster().length, 2);
   await sender.leave();
   assert.equal(getSnapshot().phase, "ended");
+  assert.deepEqual(sender.getRoster(), []);
 });
