@@ -29,10 +29,16 @@ Followers verify tokens themselves, so each node checks its own copy of the log,
 ## Cost in availability
 
 - After a lost disk, the provider's tokens wait for the recovery from mirrors, before which the server is unready anyway. A new node polls each second.
-- A backup of release 0.3 does not state its issuer. Assuming the configured one would fail exactly when a migration changes both machine and provider, so
-  that restore needs one line in the configuration.
+- Neither a backup nor a mirror of release 0.3 states its issuer. Assuming the configured one would fail exactly when a migration changes both machine and provider, so
+  that restore needs one line in the configuration. So does a restore that also enables OIDC for the first time.
+- A follower accepts a provider only once its own file or its leader's log lists it.
 
-## Limits
+## Corrected after a field test
 
-- Release 0.3 did not record the claim, so a change of `user_claim` in the same restart as the upgrade passes. So does a change of issuer if 0.3's disk is lost before the upgrade.
-- A namespace `city` overlaps an earlier provider's claims that start with `city/`. The manual says to choose another.
+- `restore` marked the owner as unknown. That missed a lost disk, and a provider that only the service's environment configures. The start marks it now.
+- The first form of a namespaced ID, `@city/7`, was also the ID of an earlier provider's claim `city/7`. The server has no list of users to check that against.
+  `=` is always escaped, so no claim gives `@city=/7`, and the rule against an empty namespace after another one is gone.
+
+## Limit
+
+Release 0.3 recorded the claim nowhere, so a change of `user_claim` in the same restart as the upgrade passes. Only a refusal of every upgrade with OIDC could catch it.

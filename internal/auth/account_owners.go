@@ -18,7 +18,7 @@ import (
 // a provider before it has checked that list. journal/account-owners.md has the design.
 
 const (
-	// unknownIssuer owns the accounts of a backup that does not state their provider.
+	// unknownIssuer owns the accounts of a restored database that does not state their provider.
 	unknownIssuer = "unknown"
 	// ownerCheckTimeout is how long a token waits for CheckAccountOwners.
 	ownerCheckTimeout = 2 * time.Second
@@ -41,20 +41,16 @@ func addOwner(owners []*pb.AccountOwner, settings config.OIDC) (_ []*pb.AccountO
 		if proto.Equal(owner, own) {
 			return owners, true, nil
 		}
-		// Without a namespace, a claim can spell the user ID of any.
-		if owner.Namespace == own.Namespace || own.Namespace == "" && (previous == nil || previous.Namespace != "") {
+		if owner.Namespace == own.Namespace {
 			previous = owner
 		}
 	}
-	switch {
-	case previous == nil || previous.Namespace == own.Namespace && settings.SameUsersAs == formatOwner(previous):
+	if previous == nil || settings.SameUsersAs == formatOwner(previous) {
 		return append(slices.Clip(owners), own), false, nil
-	case previous.Namespace != own.Namespace:
-		return nil, false, fmt.Errorf("oidc.namespace is empty, so users of oidc.issuer could get the accounts of the namespace %q; set it", previous.Namespace)
 	}
 	cause := fmt.Sprintf("this server's accounts belong to %q", formatOwner(previous))
 	if previous.Issuer == unknownIssuer {
-		cause = "the restored backup does not state the provider of its accounts"
+		cause = "the restored database does not state the provider of its accounts"
 	}
 	return nil, false, fmt.Errorf("oidc.issuer and oidc.user_claim are %q and %q, but %s.\n"+
 		"If each value of the claim still means the same person, add same_users_as = '%s' under [oidc].\n"+
@@ -71,9 +67,18 @@ func CheckSavedOwners(dataDirectory string, settings config.OIDC) error {
 	return err
 }
 
-// MarkOwnerUnknown records in dataDirectory that its accounts may be those of any provider.
-func MarkOwnerUnknown(dataDirectory string) error {
-	return writeKeys(getKeyFile(dataDirectory), savedKeys{Owners: []*pb.AccountOwner{{Issuer: unknownIssuer}}})
+// MarkOwnerUnknown durably records that the accounts may be those of any provider, unless the data directory names one.
+// It must not run concurrently with CheckAccountOwners.
+func (a *Authenticator) MarkOwnerUnknown() error {
+	if len(a.provider.savedOwners) > 0 || a.provider.owners.Load() != nil {
+		return nil
+	}
+	owners := []*pb.AccountOwner{{Issuer: unknownIssuer}}
+	err := writeKeys(a.keyFile, savedKeys{Owners: owners})
+	if err == nil {
+		a.provider.savedOwners = owners
+	}
+	return err
 }
 
 // CheckAccountOwners lets the provider's tokens pass, or returns why the server must stop. logged has the owners in the

@@ -25,7 +25,7 @@ func TestNamespaceKeepsOnePopulation(t *testing.T) {
 			next, _, err := addOwner(owners, settings)
 			previous, isUsed := populations[settings.Namespace]
 			switch {
-			case err != nil && !isUsed && (settings.Namespace != "" || len(owners) == 0):
+			case err != nil && !isUsed:
 				t.Fatalf("an unused namespace was refused: %v", err)
 			case err == nil && isUsed && previous != population:
 				t.Fatalf("%v got the accounts of %v", settings, owners)
@@ -45,7 +45,7 @@ func TestTokenWaitsForTheCheckOfOwners(t *testing.T) {
 	checkToken(t, a, "during a restore", token, unavailable)
 	_, err = a.CheckAccountOwners([]*pb.AccountOwner{{Issuer: "https://previous.example", UserClaim: "sub"}}, true)
 	checkNoError(t, err)
-	if identity := checkToken(t, a, "after the restore", token, accepted); identity.UserID != "@city/alice:a.example" {
+	if identity := checkToken(t, a, "after the restore", token, accepted); identity.UserID != "@city=/alice:a.example" {
 		t.Errorf("user ID = %q, expected one in the namespace", identity.UserID)
 	}
 }

@@ -1,10 +1,12 @@
 package auth
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/go-jose/go-jose/v4/jwt"
@@ -115,13 +117,21 @@ func TestAdminToken(t *testing.T) {
 
 func TestMapUserIDIsValidAndCollisionFree(t *testing.T) {
 	// The pieces are escapes and what they stand for, which a careless mapping would confuse.
-	pieces := rapid.SampledFrom([]string{"a", "A", ":", "=", "=3a", "3a", "=3d", " ", "é", "e\u0301", "\xff", strings.Repeat("x", 50)})
+	pieces := rapid.SampledFrom([]string{"a", "A", ":", "=", "=3a", "3a", "=3d", "a=/", "a/", " ", "é", "e\u0301", "\xff", strings.Repeat("x", 50)})
 	claims := map[string]string{}
 	rapid.Check(t, func(t *rapid.T) {
 		serverName := rapid.SampledFrom([]string{"a.example", strings.Repeat("a", limits.MaxServerNameSize)}).Draw(t, "server name")
 		for _, parts := range rapid.SliceOfN(rapid.SliceOfN(pieces, 1, 6), 50, 50).Draw(t, "claims") {
 			claim := strings.Join(parts, "")
-			userID := event.MapUserID(claim, serverName)
+			namespace := rapid.SampledFrom([]string{"", "a", "3a"}).Draw(t, "namespace")
+			if namespace == "" && strings.Contains(claim, "a\xff") {
+				continue // JSON cannot carry it.
+			}
+			userID := event.MapNamespacedUserID(namespace, claim, serverName)
+			if loginIDs, _ := event.ListLoginIDs(userID); utf8.ValidString(claim) && !slices.Equal(loginIDs, []string{userID}) {
+				t.Fatalf("%q also names %q", userID, loginIDs)
+			}
+			claim = namespace + " " + claim
 			if err := event.ValidateUserID(userID); err != nil || event.GetServerName(userID) != serverName {
 				t.Fatalf("%q gives %q: %v", claim, userID, err)
 			}

@@ -11,7 +11,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -129,18 +128,11 @@ func (c *restoreCommand) checkPeers(loaded config.Config) error {
 // checkArchiveOwner refuses the unpacked archive of another server.
 func checkArchiveOwner(restored *store.Store, loaded config.Config, secrets *config.Secrets) error {
 	namePath := filepath.Join(loaded.DataDirectory, store.ServerNameFileName)
-	name, nameError := os.ReadFile(namePath)
-	if nameError == nil && string(name) != loaded.ServerName {
+	if name, err := os.ReadFile(namePath); err == nil && string(name) != loaded.ServerName {
 		return fmt.Errorf("the archive is of server %.200q, but server_name is %q", name, loaded.ServerName)
 	}
-	owners, err := mirror.ReadAccountOwners(restored, loaded.ServerName, secrets.StorageSecret)
-	switch {
-	case err != nil:
+	if _, err := mirror.ReadAccountOwners(restored, loaded.ServerName, secrets.StorageSecret); err != nil {
 		return fmt.Errorf("server %s: %w", loaded.ServerName, err)
-	case nameError == nil:
-		return os.Remove(namePath)
-	case len(owners) == 0 && loaded.OIDC.Issuer != "": // Release 0.3 logged no owner.
-		return auth.MarkOwnerUnknown(loaded.DataDirectory)
 	}
-	return nil
+	return os.RemoveAll(namePath)
 }

@@ -87,7 +87,7 @@ type OIDC struct {
 	Audience  string `toml:"audience" comment:"The value that the 'aud' claim must contain, usually the client ID."`
 	UserClaim string `toml:"user_claim" comment:"The claim that becomes the user ID. It must be unique, and users must not be able to edit it."`
 	// Both are omitted when empty, so that the previous release reads a new file.
-	Namespace   string `toml:"namespace,omitempty" comment:"Gives this provider's users accounts of their own: @namespace/claim:server_name."`
+	Namespace   string `toml:"namespace,omitempty" comment:"Gives this provider's users accounts of their own: @namespace=/claim:server_name."`
 	SameUsersAs string `toml:"same_users_as,omitempty" comment:"The previous issuer, if its users are the same people and keep their accounts."`
 }
 

@@ -19,8 +19,17 @@ import (
 // distinct IDs: a byte that is not visible ASCII, and each ":" and "=", becomes "=" and two
 // hexadecimal digits. If the ID would be too long, the user part is "==" and 192 bits of the value's
 // SHA-256, which no escaped value can equal.
-func MapUserID(claim, serverName string) string {
+func MapUserID(claim, serverName string) string { return MapNamespacedUserID("", claim, serverName) }
+
+// MapNamespacedUserID is MapUserID with the prefix "namespace=/", unless namespace is empty. No escaped value has "=/", so no
+// claim gives the ID of another namespace.
+func MapNamespacedUserID(namespace, claim, serverName string) string {
 	var user strings.Builder
+	hashedValue := claim
+	if namespace != "" {
+		user.WriteString(namespace + "=/")
+		hashedValue = namespace + "\xff" + claim // A claim is UTF-8, which lacks that byte.
+	}
 	for _, b := range []byte(claim) {
 		if b <= ' ' || b > '~' || b == ':' || b == '=' {
 			fmt.Fprintf(&user, "=%02x", b)
@@ -31,12 +40,13 @@ func MapUserID(claim, serverName string) string {
 	if userID := "@" + user.String() + ":" + serverName; len(userID) <= limits.MaxUserIDSize {
 		return userID
 	}
-	digest := sha256.Sum256([]byte(claim))
+	digest := sha256.Sum256([]byte(hashedValue))
 	return "@==" + hex.EncodeToString(digest[:24]) + ":" + serverName
 }
 
 var (
 	escapeSequence = regexp.MustCompile(`=[0-9a-f]{2}`)
+	namespacedUser = regexp.MustCompile(`(?s)^([a-z0-9-]{1,32})=/(.+)`)
 	hashedUser     = regexp.MustCompile(`^==[0-9a-f]{48}$`)
 )
 
@@ -61,14 +71,18 @@ func ListLoginIDs(typedID string) ([]string, error) {
 		return nil, ValidateUserID(typedID)
 	}
 	name, serverName := typedID[1:separator], typedID[separator+1:]
+	namespace := ""
+	if match := namespacedUser.FindStringSubmatch(name); match != nil {
+		namespace, name = match[1], match[2]
+	}
 	isValid, claim := ValidateUserID(typedID) == nil, unescapeUser(name)
 	switch {
 	case !isValid:
-		return []string{MapUserID(name, serverName)}, nil
-	case hashedUser.MatchString(name) || isText(claim) && MapUserID(claim, serverName) == typedID:
+		return []string{MapNamespacedUserID(namespace, name, serverName)}, nil
+	case namespace == "" && hashedUser.MatchString(name) || isText(claim) && MapNamespacedUserID(namespace, claim, serverName) == typedID:
 		return []string{typedID}, nil
 	default:
-		return []string{typedID, MapUserID(name, serverName)}, nil
+		return []string{typedID, MapNamespacedUserID(namespace, name, serverName)}, nil
 	}
 }
 

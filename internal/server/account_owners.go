@@ -11,9 +11,22 @@ import (
 // ownerPollInterval is how often a node reads the owners of accounts that its leader has logged.
 const ownerPollInterval = time.Second
 
+// checkInitialOwners is the first checkAccountOwners of opened. Release 0.3 logged no owner, so a backup or a mirror may have
+// accounts of any provider.
+func (s *server) checkInitialOwners(opened *store.Store) error {
+	needsRestore, err := opened.NeedsRestore()
+	if err == nil && needsRestore && s.Config.OIDC.Issuer != "" {
+		err = s.health.authenticator.MarkOwnerUnknown()
+	}
+	if err != nil {
+		return startError{error: err}
+	}
+	return s.checkAccountOwners(opened, s.nodes == nil)
+}
+
 // checkAccountOwners returns a permanent startError if the accounts in opened belong to another OIDC provider. While
-// opened waits for a restore, it only accepts a provider that is listed already.
-func (s *server) checkAccountOwners(opened *store.Store) error {
+// opened waits for a restore, or a follower for its leader's list, it only accepts a provider that is listed already.
+func (s *server) checkAccountOwners(opened *store.Store, isLeader bool) error {
 	if s.Config.OIDC.Issuer == "" || s.health.isOwnerLogged.Load() {
 		return nil
 	}
@@ -25,7 +38,7 @@ func (s *server) checkAccountOwners(opened *store.Store) error {
 	if err != nil {
 		return startError{error: err}
 	}
-	isLogged, err := s.health.authenticator.CheckAccountOwners(logged, !needsRestore)
+	isLogged, err := s.health.authenticator.CheckAccountOwners(logged, !needsRestore && (isLeader || len(logged) > 0))
 	if err != nil {
 		return startError{error: err, isPermanent: true}
 	}
@@ -36,7 +49,7 @@ func (s *server) checkAccountOwners(opened *store.Store) error {
 // watchAccountOwners repeats checkAccountOwners until its answer is final or ctx ends. A follower verifies tokens itself, and may get its store later.
 func (s *server) watchAccountOwners(ctx context.Context, opened *store.Store) (err error) {
 	for s.Config.OIDC.Issuer != "" && !s.health.isOwnerLogged.Load() && err == nil && s.Clock.Sleep(ctx, ownerPollInterval) == nil {
-		err = s.checkAccountOwners(opened)
+		err = s.checkAccountOwners(opened, false)
 	}
 	return err
 }

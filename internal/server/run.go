@@ -96,7 +96,7 @@ func (s *server) serveStore(ctx context.Context) error {
 		return startError{error: err, isPermanent: errors.Is(err, store.ErrUnsupportedFormat)}
 	}
 	defer opened.Close() // Its error repeats the failure that ended the run.
-	if err := s.checkAccountOwners(opened); err != nil {
+	if err := s.checkInitialOwners(opened); err != nil {
 		return err
 	}
 	s.saveDirectoryCopy()
@@ -146,7 +146,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		return startError{error: err}
 	}
 	if r.leadership != nil {
-		if err := s.checkAccountOwners(r.store); err != nil {
+		if err := s.checkAccountOwners(r.store, true); err != nil {
 			return err
 		}
 	}
@@ -212,7 +212,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		if r.mirror.WaitRecovered(ctx) != nil {
 			return nil //nolint:nilerr // Mirror.Run has the cause.
 		}
-		if err := cmp.Or(s.checkAccountOwners(r.store), r.loadQuarantine()); err != nil {
+		if err := cmp.Or(s.checkAccountOwners(r.store, true), r.loadQuarantine()); err != nil {
 			return err
 		}
 		r.engine.MarkRecovered()
