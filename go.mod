@@ -2,6 +2,9 @@ module github.com/rollcall/rollcall
 
 go 1.26.8
 
+// Some OIDC providers have such a certificate. go-jose parses the unused "x5c" header of each token, and would refuse it.
+godebug x509negativeserial=1
+
 require (
 	connectrpc.com/connect v1.21.1
 	github.com/RaduBerinde/btreemap v0.0.0-20250419174037-3d62b7205d54
@@ -20,6 +23,7 @@ require (
 	github.com/prometheus/procfs v0.22.0
 	github.com/rs/cors v1.11.1
 	go.etcd.io/raft/v3 v3.7.0
+	golang.org/x/net v0.60.0
 	golang.org/x/sync v0.25.0
 	golang.org/x/sys v0.51.0
 	golang.org/x/text v0.43.0

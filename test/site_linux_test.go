@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"io/fs"
 	"net/http"
 	"os"
@@ -9,8 +10,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/cluster"
+	"github.com/rollcall/rollcall/internal/config"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -89,4 +92,98 @@ func TestServerOutlivesTheReaderOfItsLog(t *testing.T) {
 	}
 	requireSuccess(t, process.Process.Signal(syscall.SIGTERM))
 	requireSuccess(t, process.Wait())
+}
+
+func TestKeyRotationKeepsTheLinkModeAndOwner(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	const serverUser, otherGroup = 4001, 4002
+	root := shell{t: t, directory: t.TempDir()}
+	root.runCommand("init", "north.test")
+	keyPath := root.resolvePath("secret.key")
+	requireSuccess(t, errors.Join(os.Rename(root.resolvePath("rollcall.key"), keyPath), os.Symlink("secret.key", root.resolvePath("rollcall.key"))))
+	runTool(t, root.directory, nil, "cp", executable, "rollcall")
+	runTool(t, root.directory, nil, "chown", "-R", "4001", "..")
+	for _, test := range []struct {
+		user, expectedGroup uint32
+		mode                fs.FileMode
+		isRefused           bool
+	}{
+		{user: 0, mode: 0o440, expectedGroup: otherGroup},
+		{user: serverUser, mode: 0o600, expectedGroup: serverUser},
+		{user: serverUser, mode: 0o640, expectedGroup: otherGroup, isRefused: true},
+	} {
+		requireSuccess(t, errors.Join(os.Chown(keyPath, serverUser, otherGroup), os.Chmod(keyPath, test.mode)))
+		previous := readFile(t, keyPath)
+		command := exec.CommandContext(t.Context(), "./rollcall", "key", "rotate")
+		command.Dir, command.SysProcAttr = root.directory, &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: test.user, Gid: test.user}}
+		output, err := command.CombinedOutput()
+		if isChanged := readFile(t, keyPath) != previous; (err != nil) != test.isRefused || isChanged == test.isRefused {
+			t.Errorf("%+v: error = %v, and the link's target has changed = %t: %s", test, err, isChanged, output)
+		}
+		info, err := os.Stat(keyPath)
+		requireSuccess(t, err)
+		if owner := info.Sys().(*syscall.Stat_t); info.Mode() != test.mode || owner.Uid != serverUser || owner.Gid != test.expectedGroup {
+			t.Errorf("%+v: the file has mode %v, owner %d and group %d", test, info.Mode(), owner.Uid, owner.Gid)
+		}
+	}
+}
+
+func TestCommandsSendNoTokenToAnotherServerOnTheirPort(t *testing.T) {
+	t.Parallel()
+	north, south := startTwoOperators(t, executable)
+	requireSuccess(t, south.process.Stop())
+	address := strings.TrimPrefix(north.url, "https://")
+	for _, o := range []*operator{north, south} {
+		o.editConfig(func(c *config.Config) { c.Devices = config.Devices{ListenAddress: address} })
+	}
+	north.process.ReadyURL = "http://" + address + "/readyz"
+	north.restartServer()
+	for _, command := range []string{"status", "room create --as alice", "room create --as alice --server http://" + address} {
+		north.runCommand(strings.Fields(command)...)
+		south.expectFailure(`in use by server "north.test"`, strings.Fields(command)...)
+	}
+}
+
+func TestRestartWithoutDNSUsesTheSavedAddresses(t *testing.T) {
+	t.Parallel()
+	north, south := startTwoOperators(t, executable)
+	setPeerHost := func(host string) {
+		for o, peer := range map[*operator]*operator{north: south, south: north} {
+			loaded, err := config.Load(peer.resolvePath("rollcall.toml"))
+			requireSuccess(t, err)
+			address := strings.Replace(loaded.Federation.ListenAddress, "127.0.0.1", host, 1)
+			o.editConfig(func(c *config.Config) { c.Federation.AddressOverrides = map[string]string{loaded.ServerName: address} })
+		}
+	}
+	setPeerHost("localhost")
+	requireSuccess(t, south.process.Stop())
+	north.restartServer()
+	path := north.resolvePath("data/host-addresses.json")
+	waitUntil(t, 15*time.Second, func() error { _, err := os.Stat(path); return err })
+	requireSuccess(t, north.process.Stop())
+
+	t.Log("The lookup of a name under .onion fails without a query (RFC 7686).")
+	requireSuccess(t, os.WriteFile(path, []byte(strings.ReplaceAll(readFile(t, path), "localhost", "peer.onion")), 0o600))
+	setPeerHost("peer.onion")
+	requireSuccess(t, errors.Join(south.process.Start(), north.process.Start()))
+	north.waitForOutput("south.test true 0", "status")
+}
+
+func TestServerOnAnEmptyVolumeNamesTheFirstStart(t *testing.T) {
+	t.Parallel()
+	authority := shell{t: t, directory: t.TempDir()}
+	authorityKey := authority.runCommand("directory", "create")
+	north, _ := newOperator(t, "north.test", authority, authorityKey), newOperator(t, "south.test", authority, authorityKey)
+	requireSuccess(t, os.RemoveAll(north.resolvePath("data")))
+	north.startNewServer()
+	waitUntil(t, 20*time.Second, func() error {
+		output, _ := north.tryCommand("status") // It exits 1 while the server is unready.
+		return checkContains(output, "rollcall init north.test --database-only")
+	})
+	requireSuccess(t, errors.Join(north.process.Stop(), os.RemoveAll(north.resolvePath("data"))))
+	north.runCommand("init", "north.test", "--database-only")
+	north.restartServer()
 }

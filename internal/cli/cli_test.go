@@ -199,4 +199,11 @@ func TestInitRecreatesOnlyMissingDatabase(t *testing.T) {
 	if output := runCommand(t, 0, "config check"); strings.Contains(output, "Warning") {
 		t.Errorf("config check still warns: %s", output)
 	}
+	if err := errors.Join(os.RemoveAll("data"), os.Rename("rollcall.toml", "server.toml")); err != nil {
+		t.Fatal(err)
+	}
+	runCommand(t, 0, "init a.test --database-only --config server.toml")
+	t.Setenv("ROLLCALL_CONFIG", "server.toml")
+	expectOutput(t, 1, "init b.test --database-only", `server.toml configures server "a.test"`)
+	expectOutput(t, 1, "init a.test --database-only -o other", "other/rollcall.toml")
 }

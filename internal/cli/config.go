@@ -33,7 +33,9 @@ func (c *configCheckCommand) Run(console *Console) error {
 	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices), auth.CheckSavedOwners(loaded.DataDirectory, loaded.OIDC)); err != nil {
 		return err
 	}
-	if entries, err := os.ReadDir(loaded.DataDirectory); err != nil || len(entries) == 0 {
+	if entries, err := os.ReadDir(loaded.DataDirectory); errors.Is(err, os.ErrPermission) {
+		console.printNotice("Warning: %v. The server's user must own that directory, also after a restore by root.", err)
+	} else if len(entries) == 0 {
 		console.printNotice("Warning: %s has no readable database. The server stays unready until it has recovered one from its mirrors.", loaded.DataDirectory)
 	}
 	if len(loaded.Nodes.Addresses) == 2 {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -129,6 +130,15 @@ func TestErrorsQuoteNoSecret(t *testing.T) {
 	}
 	expectNoSecret(1, "status --admin-token x --server http://user:hunter2@b.test", "hunter2")
 	expectNoSecret(1, "status --admin-token x --server https://b.test/?token=hunter2", "hunter2")
+	expectNoSecret(1, "status --admin-token x --server https://user:a/hunter2@b.test", "hunter2")
+	expectNoSecret(1, "status --admin-token x --server user:hunter2@b.test", "hunter2")
+	for variable, name := range map[string]string{"ROLLCALL_KEY_FILE": "rollcall.key", "ROLLCALL_DEVICES_PRIVATE_KEY_FILE": "certificate.key"} {
+		t.Run(variable+" has the file's content", func(t *testing.T) {
+			content, _ := os.ReadFile(name)
+			t.Setenv(variable, string(content))
+			expectNoSecret(1, "config check", regexp.MustCompile(`[\w+]{16}`).FindString(string(content)))
+		})
+	}
 	const secret = "12345678901234567890123456789012"
 	for _, line := range []string{"admin_token = " + secret, "admin_token = 1" + secret + "e999", "A" + secret + "=", "A" + secret + " = 'x'", "[" + secret + "]"} {
 		editFile(t, "rollcall.key", func(string) string { return line + "\n" })

@@ -29,7 +29,7 @@ const (
 
 type initCommand struct {
 	Name            string            `arg:"" help:"The server's name, such as city.example. It ends every user ID and cannot change."`
-	OutputDirectory string            `short:"o" default:"." help:"Where to write the files."`
+	OutputDirectory string            `short:"o" placeholder:"DIR" xor:"location" help:"Where to write the files (default: the working directory)."`
 	Authority       publicKeyArgument `placeholder:"KEY" help:"The public key of the federation's directory authority. Without it, this server starts a new federation."`
 	Host            string            `help:"The DNS name or IP address at which others reach this machine (default: the server's name)."`
 	ListenHost      string            `placeholder:"HOST" help:"The address of both listeners (default: every interface)."`
@@ -39,11 +39,15 @@ type initCommand struct {
 	PrivateKeyFile  string            `type:"path" placeholder:"FILE" and:"certificate" help:"The certificate's private key."`
 	BehindProxy     bool              `xor:"tls" help:"Speak plain HTTP on 127.0.0.1, to a reverse proxy that terminates TLS."`
 	DatabaseOnly    bool              `help:"Only create an empty database, for a first start on an empty volume, or a server that has neither a backup nor a mirror."`
+	Config          string            `short:"c" placeholder:"FILE" xor:"location" help:"The configuration file for --database-only (default: ROLLCALL_CONFIG, or rollcall.toml)."`
 }
 
 func (c *initCommand) Run(console *Console) error {
 	if c.DatabaseOnly {
 		return c.createEmptyDatabase(console)
+	}
+	if c.Config != "" {
+		return errors.New("--config needs --database-only; use --output-directory for a new server")
 	}
 	secrets := config.GenerateSecrets()
 	entry := directory.Server{Name: c.Name, Address: formatAddress(c.getHost(), c.FederationPort), CurrentKey: secrets.GetPublicKey()}
@@ -52,7 +56,7 @@ func (c *initCommand) Run(console *Console) error {
 		return err
 	}
 
-	if err := os.MkdirAll(c.OutputDirectory, 0o700); err != nil {
+	if err := os.MkdirAll(c.resolvePath("."), 0o700); err != nil {
 		return err
 	}
 	if err := config.CreateKeyFile(c.resolvePath(created.KeyFile), secrets); err != nil {
@@ -80,12 +84,16 @@ func (c *initCommand) Run(console *Console) error {
 }
 
 func (c *initCommand) createEmptyDatabase(console *Console) error {
-	loaded, err := config.Load(c.resolvePath(configFileName))
+	path := c.resolvePath(configFileName)
+	if c.OutputDirectory == "" {
+		path = cmp.Or(c.Config, os.Getenv("ROLLCALL_CONFIG"), path)
+	}
+	loaded, err := config.Load(path)
 	if err != nil {
 		return err
 	}
 	if loaded.ServerName != c.Name {
-		return fmt.Errorf("%s configures server %q, not %q", c.resolvePath(configFileName), loaded.ServerName, c.Name)
+		return fmt.Errorf("%s configures server %q, not %q", path, loaded.ServerName, c.Name)
 	}
 	if err := store.Create(store.Options{Directory: loaded.DataDirectory}); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/url"
 
 	"github.com/rollcall/rollcall/client"
@@ -46,6 +47,8 @@ func resolveLocalEndpoint(loaded config.Config, prefersLocalSocket bool) (option
 	if loaded.Devices.HasTLS() {
 		urlAddress, options.ServerURL = listenerAddress, "https://"+listenerAddress
 		options.TLSConfig, err = pinCertificate(loaded.Devices)
+	} else {
+		err = checkListenerName(loaded)
 	}
 	options.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != urlAddress || address == listenerAddress {
@@ -54,6 +57,19 @@ func resolveLocalEndpoint(loaded config.Config, prefersLocalSocket bool) (option
 		return dialOwnAddress(ctx, listenerAddress)
 	}
 	return options, err
+}
+
+// checkListenerName fails if another server has taken the plain HTTP listener of loaded. Release 0.3 states no name.
+func checkListenerName(loaded config.Config) error {
+	address := getListenerAddress(loaded.Devices)
+	prober := http.Client{Transport: &http.Transport{DialContext: tcp.Dial, DisableKeepAlives: true}, Timeout: readinessTimeout}
+	if response, err := prober.Get("http://" + address + "/healthz"); err == nil { // The command's own request reports an error.
+		response.Body.Close()
+		if name := response.Header.Get(gateway.ServerNameHeader); name != "" && name != loaded.ServerName {
+			return fmt.Errorf("server %s is not running: its devices.listen_address %s is in use by server %.200q", loaded.ServerName, address, name)
+		}
+	}
+	return nil
 }
 
 // dialOwnAddress fails unless address is one of this machine, whose traffic crosses no network.
@@ -94,7 +110,11 @@ func (f configFlag) restrictToOwnServer(options *client.Options) error {
 		target, _ := url.Parse(text) // So has resolveRemoteEndpoint.
 		isSecure := target.Scheme == "https"
 		switch {
-		case target.Host == getListenerAddress(loaded.Devices), target.Host == deviceURL.Host, isSecure && target.Hostname() == loaded.ServerName:
+		case !isSecure && target.Host == getListenerAddress(loaded.Devices):
+			if err := checkListenerName(loaded); err != nil {
+				return err
+			}
+		case target.Host == deviceURL.Host, isSecure && target.Hostname() == loaded.ServerName:
 		case isSecure && loaded.Devices.HasTLS():
 			if options.TLSConfig, err = pinCertificate(loaded.Devices); err != nil {
 				return err

@@ -19,6 +19,9 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
+// ServerNameHeader names the server in the response of /healthz.
+const ServerNameHeader = "Rollcall-Server-Name"
+
 const devicePath = "/v1/device"
 
 // newRouter returns the handler of every path. WebSockets outlive their request, and end with ctx.
@@ -47,6 +50,7 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 			g.reportResumeProbe(digest)
 		}
 		writer.Header().Set("Access-Control-Allow-Origin", "*") // See Welcome.has_cross_origin_health_check.
+		writer.Header().Set(ServerNameHeader, g.options.Config.ServerName)
 		fmt.Fprintln(writer, "ok")
 	})
 	router.HandleFunc("GET /readyz", g.serveReadiness)

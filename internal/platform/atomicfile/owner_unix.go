@@ -9,8 +9,8 @@ import (
 	"syscall"
 )
 
-// copyOwner gives file the owner and group of previous. If the process may not, it fails unless every user can read
-// previous, because the server's account could otherwise lose access to its own key file.
+// copyOwner gives file the owner and group of previous. If the process may not, it fails where an account could lose access,
+// such as the server's to its own key file.
 func copyOwner(previous fs.FileInfo, file *os.File) error {
 	current, err := file.Stat()
 	if err != nil {
@@ -20,8 +20,9 @@ func copyOwner(previous fs.FileInfo, file *os.File) error {
 	if actual.Uid == expected.Uid && actual.Gid == expected.Gid {
 		return nil
 	}
-	if err := file.Chown(int(expected.Uid), int(expected.Gid)); err != nil && previous.Mode()&0o004 == 0 {
-		return fmt.Errorf("cannot keep the file's owner %d and group %d: %w", expected.Uid, expected.Gid, err)
+	keepsAccess := previous.Mode()&0o004 != 0 || actual.Uid == expected.Uid && previous.Mode()&0o070 == 0
+	if err := file.Chown(int(expected.Uid), int(expected.Gid)); err != nil && !keepsAccess {
+		return fmt.Errorf("cannot keep the file's owner %d and group %d, so run the command as root: %w", expected.Uid, expected.Gid, err)
 	}
 	return nil
 }

@@ -87,6 +87,9 @@ func (r *Resolver) refreshHost(host string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
 	addresses, err := r.Query(ctx, host)
+	if err == nil && len(addresses) == 0 { // The answer of package net for a name under .onion.
+		err = &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
+	}
 	if err == nil {
 		r.AddHosts(map[string][]string{host: addresses})
 	}
