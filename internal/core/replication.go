@@ -153,13 +153,9 @@ func (h roomHistory) HasModerator(serverName string) bool {
 	return h.room.engine.options.Directory.IsActive(serverName) && h.room.getState().HasModerator(serverName)
 }
 
-func (h roomHistory) AuthorizeJoin(userID string) error {
-	return cmp.Or(h.room.authorizeJoin(userID), h.room.checkFetchedAdmission(userID), h.room.checkSplit())
-}
-
 func (h roomHistory) CheckBootstrap(userID string) (isWaiting bool, err error) {
 	if err = h.room.checkJoin(userID, roomsync.Request{}); err == nil {
-		err = h.AuthorizeJoin(userID)
+		err = cmp.Or(h.room.authorizeJoin(userID), h.room.checkFetchedAdmission(userID), h.room.checkSplit())
 	}
 	_, isWaiting = errors.AsType[*busyError](err)
 	return isWaiting, err
@@ -171,10 +167,6 @@ func (h roomHistory) ListFetchMarkers(includesUsers bool) []*pb.FetchMarker {
 
 func (h roomHistory) HasMissingParents() bool { return h.room.control.HasMissingParents() }
 func (h roomHistory) IsResolving() bool       { return h.room.control.HasWork() }
-
-func (h roomHistory) IsStateIncomplete() bool {
-	return h.room.checkIdle() != nil || h.room.hasPendingReplay() || h.room.sync.IsPending(roomsync.ControlEvents)
-}
 
 func (h roomHistory) ListMissingParents(serverName string, countLimit int) [][]byte {
 	return h.room.control.ListMissingParents(serverName, countLimit)

@@ -176,9 +176,6 @@ func (r *Roster) TakeChanges() []Change {
 	return changes
 }
 
-// HasChanges reports whether TakeChanges may return anything.
-func (r *Roster) HasChanges() bool { return len(r.dirtyEntries) > 0 }
-
 func (r *Roster) markDirty(entry *Entry) {
 	if !entry.isDirty {
 		entry.isDirty = true

@@ -43,8 +43,8 @@ func TestOneOriginNeitherOverfillsTheRosterNorKeepsOthersOut(t *testing.T) {
 	addEntries(other, 20)
 	roster.TakeChanges()
 	addEntries(flooder, 1)
-	if roster.Len() != limits.MaxCallSize || own.CountShown() != 10 || other.CountShown() != 20 || roster.HasChanges() {
-		t.Errorf("%d entries are shown, %d and %d of the small origins; changed by a further entry: %t", roster.Len(), own.CountShown(), other.CountShown(), roster.HasChanges())
+	if roster.Len() != limits.MaxCallSize || own.CountShown() != 10 || other.CountShown() != 20 || len(roster.dirtyEntries) > 0 {
+		t.Errorf("%d entries are shown, %d and %d of the small origins; changed by a further entry: %t", roster.Len(), own.CountShown(), other.CountShown(), len(roster.dirtyEntries) > 0)
 	}
 }
 

@@ -214,9 +214,6 @@ func (m *Machine) HasAllMemberships() bool {
 // CountMemberships returns the number of this server's live entries.
 func (m *Machine) CountMemberships() int { return len(m.memberships) }
 
-// HasUser reports whether a user has a membership in any room.
-func (m *Machine) HasUser(userID string) bool { return len(m.membershipsOf[userID]) > 0 }
-
 // ListUsers returns the users who have a membership.
 func (m *Machine) ListUsers() iter.Seq[string] { return maps.Keys(m.membershipsOf) }
 

@@ -35,9 +35,6 @@ func (m *Machine) GetLogStatus(now clock.Time, mirrored LogStatus) LogStatus {
 	}
 }
 
-// GetStartTime returns when this run began.
-func (m *Machine) GetStartTime() clock.Time { return m.startedAt }
-
 // HasLostEvents reports whether a peer or a mirror has returned an own event that the disk lacked.
 func (m *Machine) HasLostEvents() bool { return m.hasLostEvents }
 

@@ -70,7 +70,7 @@ func (m *Machine) IsGraceProlonged() bool {
 // GetGraceStartTime identifies the latest grace period.
 func (m *Machine) GetGraceStartTime() clock.Time { return m.graceStartedAt }
 
-// GetGraceEndTime returns when the absent memberships get their leaves, if every peer applies partial renewals.
+// GetGraceEndTime returns when the absent memberships get their leaves.
 func (m *Machine) GetGraceEndTime() clock.Time { return m.graceEndsAt.Add(m.graceCredit) }
 
 // IsGraceAfterFailovers reports whether the latest grace period follows a series of failovers, which is no outage.

@@ -360,13 +360,6 @@ func (m *Machine) failWaiters(r *Room, err error, isSelected func(bootstrapWaite
 	return r.bootstrap != nil
 }
 
-// FailBootstrap fails the requests that wait for r's control graph, if there are any.
-func (m *Machine) FailBootstrap(r *Room, err error) {
-	if r.bootstrap != nil && r.bootstrap.phase == bootstrapFetching {
-		m.failWaiters(r, err, func(bootstrapWaiter) bool { return true })
-	}
-}
-
 func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, refusedUserID string) {
 	r := sender.Room
 	if r.bootstrap.getUserFor(sender) == "" || r.bootstrap.phase == bootstrapJoining {

@@ -49,8 +49,7 @@ type History interface {
 	BuildExitFilter(serverName string) (mayPrecedeExit func(*event.Event) bool, cost int)
 	// IsSuspended reports whether the server has exceeded its quota of control events.
 	IsSuspended(serverName string) bool
-	AuthorizeJoin(userID string) error
-	// CheckBootstrap is AuthorizeJoin for a server that bootstraps the room. If isWaiting, ResumeBootstrappingPeers follows.
+	// CheckBootstrap authorises the join of userID for a server that bootstraps the room. If isWaiting, ResumeBootstrappingPeers follows.
 	CheckBootstrap(userID string) (isWaiting bool, err error)
 	HasModerator(serverName string) bool
 	// ListFetchMarkers returns the fetch_markers of a summary.
@@ -59,9 +58,6 @@ type History interface {
 	ListMissingParents(serverName string, countLimit int) [][]byte
 	// IsResolving reports whether stored events are still being attached.
 	IsResolving() bool
-	// IsStateIncomplete reports whether the resolved state may lack an event that this server has acknowledged or
-	// replayed. HandleGraphChange follows.
-	IsStateIncomplete() bool
 	// GetBootstrapProgress is called once the store has the resident's control events.
 	GetBootstrapProgress(userID string, isOverdue bool) BootstrapProgress
 }

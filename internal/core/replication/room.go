@@ -69,8 +69,6 @@ type Origin struct {
 	withheldCursors []stream.Watermark
 	// readLimit is nil until getReadLimit has read it.
 	readLimit *stream.ReadLimit
-	// nextExchangeReportAt is the earliest time of the next true result of TakeCompleteExchange.
-	nextExchangeReportAt clock.Time
 	exchange
 }
 

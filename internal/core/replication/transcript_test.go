@@ -70,15 +70,13 @@ func (*transcript) BuildExitFilter(string) (func(*event.Event) bool, int) {
 	return func(*event.Event) bool { return false }, 0
 }
 func (*transcript) IsSuspended(string) bool                 { return false }
-func (s *transcript) AuthorizeJoin(string) error            { return s.joinError }
 func (*transcript) HasMissingParents() bool                 { return false }
 func (*transcript) ListMissingParents(string, int) [][]byte { return nil }
 func (*transcript) HasModerator(string) bool                { return false }
 func (s *transcript) CheckBootstrap(userID string) (bool, error) {
-	return s.IsStateIncomplete(), s.AuthorizeJoin(userID)
+	return s.progress == GraphBusy, s.joinError
 }
 func (*transcript) ListFetchMarkers(bool) []*pb.FetchMarker               { return nil }
-func (s *transcript) IsStateIncomplete() bool                             { return s.progress == GraphBusy }
 func (*transcript) IsResolving() bool                                     { return false }
 func (s *transcript) GetBootstrapProgress(string, bool) BootstrapProgress { return s.progress }
 

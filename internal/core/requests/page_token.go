@@ -13,7 +13,7 @@ import (
 // from a restricted reader, who therefore gets the token encrypted.
 
 const (
-	// sealedTokenPrefix sorts before every key, so a node of release 0.2 repeats events instead of omitting them.
+	// sealedTokenPrefix begins no key of an event.
 	sealedTokenPrefix = "\x00\x00"
 	// paddedTokenSize hides the length of the origin's name.
 	paddedTokenSize = 320
