@@ -25,8 +25,7 @@ func (b *Batch) ClearBacklog(room RoomHash) {
 
 // IsBacklogged reports whether the backlog of room has an event.
 func (s *Store) IsBacklogged(room RoomHash, id event.ID) (bool, error) {
-	value, err := s.getRow(encodeBacklogKey(room, id))
-	return value != nil, err
+	return s.hasRow(encodeBacklogKey(room, id))
 }
 
 // HasBacklog reports whether the backlog of room has any event.

@@ -20,7 +20,7 @@ import (
 const IdentityFileName = "IDENTITY"
 
 // stoppedKey is present from MarkStopped until the next DetectCopy. Its value is the result of digestOwnLog, because
-// a run of release 0.2 adds records and leaves the key.
+// a run of release 0.2 may have added records and left the key.
 const stoppedKey = "v/stopped"
 
 // MarkStopped records that the server's run has ended, so that the store has all its records. Close must follow.
@@ -50,7 +50,7 @@ func (s *Store) digestOwnLog() ([]byte, error) {
 // the mirrors. DetectCopy cannot detect a snapshot of a block device or a file system, nor anything on a file
 // system without birth times.
 func (s *Store) DetectCopy() (isCopy bool, err error) {
-	stoppedDigest, hasMark, err := s.readMetadata(stoppedKey)
+	stoppedDigest, err := s.getRow([]byte(stoppedKey))
 	if err != nil {
 		return false, err
 	}
@@ -59,7 +59,7 @@ func (s *Store) DetectCopy() (isCopy bool, err error) {
 		return false, err
 	}
 	return s.checkIdentity(func(isCopy bool) error {
-		if !isCopy && !hasMark {
+		if !isCopy && stoppedDigest == nil {
 			return nil
 		}
 		batch := s.NewBatch()
@@ -92,10 +92,7 @@ func (s *Store) MarkNodeCopy() error {
 }
 
 // HasNodeCopyMark reports whether the node has the mark of DetectNodeCopy.
-func (s *Store) HasNodeCopyMark() (bool, error) {
-	_, hasMark, err := s.readMetadata(nodeCopyKey)
-	return hasMark, err
-}
+func (s *Store) HasNodeCopyMark() (bool, error) { return s.hasRow([]byte(nodeCopyKey)) }
 
 // RestoreNodeCopy durably sets NeedsRestore if the node has the mark of DetectNodeCopy. s is the store of a leader that
 // no verified majority has elected.

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -65,7 +63,6 @@ func (b *Batch) PutLastRemoval(key event.MembershipID, removal *pb.LastRemoval) 
 	b.putMessage(encodeIDKey(prefixLastRemoval, key[:]), removal)
 }
 
-// findMessage decodes a row into message, and returns nil if the key is absent.
 // SetRemovalPending stores or deletes removal.
 func (b *Batch) SetRemovalPending(removal *pb.PendingRemoval, isPending bool) {
 	if key := append([]byte(pendingRemovalPrefix), removal.EventId...); isPending {
@@ -76,18 +73,6 @@ func (b *Batch) SetRemovalPending(removal *pb.PendingRemoval, isPending bool) {
 }
 
 // ListPendingRemovals returns those of all rooms.
-func (s *Store) ListPendingRemovals() (removals []*pb.PendingRemoval, err error) {
-	err = s.scanRows([]byte(pendingRemovalPrefix), []byte(pendingRemovalPrefix), func(_, value []byte) (bool, error) {
-		removals = append(removals, &pb.PendingRemoval{})
-		return true, proto.Unmarshal(value, removals[len(removals)-1])
-	})
-	return removals, err
-}
-
-func findMessage[Message proto.Message](rows rowReader, key []byte, message Message) (absent Message, err error) {
-	value, err := rows.getRow(key)
-	if value == nil {
-		return absent, err
-	}
-	return message, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, message)
+func (s *Store) ListPendingRemovals() ([]*pb.PendingRemoval, error) {
+	return listMessages(s, []byte(pendingRemovalPrefix), &pb.PendingRemoval{})
 }

@@ -2,8 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,10 +10,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const (
-	sweptAtKey         = "v/swept-at"
-	needsCompactionKey = "v/log-needs-compaction"
-)
+const needsCompactionKey = "v/log-needs-compaction"
 
 // EventKey locates a stored event in its room.
 type EventKey struct {
@@ -129,26 +124,8 @@ func (s *Store) FindErasure(origin string, userHash []byte) (*pb.Erasure, error)
 }
 
 // ListErasures returns every erasure, finished ones included.
-func (s *Store) ListErasures() (erasures []*pb.Erasure, err error) {
-	prefix := []byte{prefixErasure}
-	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
-		erasure := &pb.Erasure{}
-		erasures = append(erasures, erasure)
-		return true, proto.Unmarshal(value, erasure)
-	})
-	return erasures, err
-}
-
-// PutSweepTime records when the last sweep for expired events began.
-func (b *Batch) PutSweepTime(sweptAt time.Time) {
-	b.putRow([]byte(sweptAtKey), strconv.AppendInt(nil, sweptAt.UnixMilli(), 10))
-}
-
-// ReadSweepTime returns the time of PutSweepTime, or the Unix epoch.
-func (s *Store) ReadSweepTime() (time.Time, error) {
-	value, err := s.getRow([]byte(sweptAtKey))
-	milliseconds, _ := strconv.ParseInt(string(value), 10, 64) // An absent row is zero.
-	return time.UnixMilli(milliseconds), err
+func (s *Store) ListErasures() ([]*pb.Erasure, error) {
+	return listMessages(s, []byte{prefixErasure}, &pb.Erasure{})
 }
 
 // SetLogNeedsCompaction records whether the server's own log has deleted events.

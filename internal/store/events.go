@@ -80,8 +80,7 @@ func (s *Store) FindControlEvent(room RoomHash, id event.ID) (*event.Event, erro
 
 // HasEvent reports whether the log has an event.
 func (s *Store) HasEvent(room RoomHash, candidate *event.Event) (bool, error) {
-	value, err := s.getRow(encodeEventKey(room, candidate))
-	return value != nil, err
+	return s.hasRow(encodeEventKey(room, candidate))
 }
 
 // ReadStream returns the events of a stream after a sequence number, and their size. It stops at

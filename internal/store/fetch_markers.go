@@ -1,8 +1,6 @@
 package store
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -20,12 +18,10 @@ func (b *Batch) ApplyFetchMarker(marker *pb.FetchMarker) {
 
 // ListFetchMarkers returns the markers of every room, by room ID. The result is never nil.
 func (s *Store) ListFetchMarkers() (map[string][]*pb.FetchMarker, error) {
-	markers, prefix := map[string][]*pb.FetchMarker{}, []byte{prefixFetchMarker}
-	err := s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
-		marker := &pb.FetchMarker{}
-		err := proto.Unmarshal(value, marker)
-		markers[marker.RoomId] = append(markers[marker.RoomId], marker)
-		return true, err
-	})
-	return markers, err
+	markers, err := listMessages(s, []byte{prefixFetchMarker}, &pb.FetchMarker{})
+	byRoomID := map[string][]*pb.FetchMarker{}
+	for _, marker := range markers {
+		byRoomID[marker.RoomId] = append(byRoomID[marker.RoomId], marker)
+	}
+	return byRoomID, err
 }

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -19,6 +17,8 @@ const (
 // ErrUnsupportedFormat means that the store has another format version. Its rows are unchanged.
 var ErrUnsupportedFormat = errors.New("the store has an unsupported format")
 
+var errNoFormat = errors.New("the store has no format version")
+
 // Keys with the prefix 'v' describe the store itself.
 const (
 	formatVersionKey = "v/format"
@@ -30,18 +30,11 @@ const (
 // checkFormat refuses a format that Migrate cannot convert. A database without a version is new, or crashed before its
 // first sync, so it is marked as needing a restore.
 func (s *Store) checkFormat() error {
-	value, isPresent, err := s.readMetadata(formatVersionKey)
-	if err != nil {
-		return err
-	}
-	if !isPresent {
+	switch version, err := s.ReadFormatVersion(); {
+	case errors.Is(err, errNoFormat):
 		return s.writeFormat(true)
-	}
-	version, err := strconv.Atoi(string(value))
-	if err != nil {
-		return fmt.Errorf("format version %.40q is not a number", value)
-	}
-	switch {
+	case err != nil:
+		return err
 	case version > FormatVersion:
 		return fmt.Errorf("%w: a newer version of rollcall wrote format version %d, and this build reads up to %d", ErrUnsupportedFormat, version, FormatVersion)
 	case version < oldestFormatVersion:
@@ -50,12 +43,23 @@ func (s *Store) checkFormat() error {
 	return nil
 }
 
+// ReadFormatVersion returns FormatVersion from the first batch of Migrate on. Until then an earlier release can open the store.
+func (s *Store) ReadFormatVersion() (int, error) {
+	value, err := s.getRow([]byte(formatVersionKey))
+	if value == nil {
+		return 0, cmp.Or(err, errNoFormat)
+	}
+	version, err := strconv.Atoi(string(value))
+	if err != nil {
+		return 0, fmt.Errorf("format version %.40q is not a number", value)
+	}
+	return version, nil
+}
+
 func (s *Store) writeFormat(needsRestore bool) error {
 	b := s.NewBatch()
-	_ = b.batch.Set([]byte(formatVersionKey), []byte(strconv.Itoa(FormatVersion)), nil)
-	if needsRestore {
-		_ = b.batch.Set([]byte(needsRestoreKey), nil, nil)
-	}
+	b.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(FormatVersion)))
+	b.setFlag([]byte(needsRestoreKey), needsRestore)
 	return s.applyAndSync(b)
 }
 
@@ -67,10 +71,7 @@ func (b *Batch) RequireRestore() {
 }
 
 // NeedsRestore reports whether the database replaces a lost one or is known to be old, and FinishRestore has not run.
-func (s *Store) NeedsRestore() (bool, error) {
-	_, isPresent, err := s.readMetadata(needsRestoreKey)
-	return isPresent, err
-}
+func (s *Store) NeedsRestore() (bool, error) { return s.hasRow([]byte(needsRestoreKey)) }
 
 // FinishRestore durably clears NeedsRestore, behind every batch applied so far.
 func (s *Store) FinishRestore() error {
@@ -84,16 +85,4 @@ func (s *Store) applyAndSync(batch *Batch) error {
 		return err
 	}
 	return s.Sync()
-}
-
-func (s *Store) readMetadata(key string) (value []byte, isPresent bool, err error) {
-	value, closer, err := s.db.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false, nil
-	}
-	if err != nil {
-		return nil, false, s.recordReadError(fmt.Errorf("read %s: %w", key, err))
-	}
-	defer closer.Close()
-	return bytes.Clone(value), true, nil
 }

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -99,8 +98,7 @@ func (b *Batch) CompleteSet(set RecordSet) { b.putRow([]byte(completeSetPrefix+s
 
 // IsSetComplete reports whether set has the mark of CompleteSet.
 func (s *Store) IsSetComplete(set RecordSet) (bool, error) {
-	mark, err := s.getRow([]byte(completeSetPrefix + set))
-	return mark != nil, err
+	return s.hasRow([]byte(completeSetPrefix + set))
 }
 
 // HasRecords reports whether set has a record.
@@ -195,15 +193,11 @@ func (b *Batch) QuarantineEntry(entry []byte) error {
 
 // visitLogWrites visits those writes of entry that change a mirrored log.
 func visitLogWrites(entry []byte, visit func(kind pebble.InternalKeyKind, owner string, key, value []byte)) error {
-	for reader := batchrepr.Read(entry); ; {
-		kind, key, value, hasWrite, err := reader.Next()
-		if !hasWrite {
-			return err
-		}
+	return visitWrites(entry, func(kind pebble.InternalKeyKind, key, value []byte) {
 		if key[0] == logRecordPrefix || key[0] == logSummaryPrefix {
 			visit(kind, string(key[2:][:key[1]]), key, value)
 		}
-	}
+	})
 }
 
 // observeRow notes the record count of each log segment in the transfer.

@@ -39,15 +39,6 @@ var migrationSteps = []migrationStep{
 	{"join-readings", string(prefixJoinRecord), deleteJoinReadings},
 }
 
-// ReadFormatVersion returns FormatVersion from the first batch of Migrate on. Until then an earlier release can open the store.
-func (s *Store) ReadFormatVersion() (int, error) {
-	value, err := s.getRow([]byte(formatVersionKey))
-	if err != nil {
-		return 0, err
-	}
-	return strconv.Atoi(string(value))
-}
-
 // Migrate converts a store of an earlier format, or completes an interrupted conversion. It must precede each run. Its first
 // batch sets FormatVersion, which earlier releases refuse. On a server of several nodes only the leader calls it, on its overlay.
 func (s *Store) Migrate(wallTime time.Time) error {

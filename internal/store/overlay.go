@@ -127,15 +127,12 @@ func (o *Overlay) TakeEntries() [][]byte {
 func (o *Overlay) ReleaseEntry() {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for reader := batchrepr.Read(o.entries[0]); ; {
-		_, key, _, hasWrite, _ := reader.Next() // addBatch has decoded it before.
-		if !hasWrite {
-			break
-		}
+	// addBatch has decoded the entry before.
+	_ = visitWrites(o.entries[0], func(_ pebble.InternalKeyKind, key, _ []byte) {
 		if _, row, isPresent := o.rows.Get(key); isPresent && row.entryNumber == o.releasedCount.Load() {
 			o.rows.Delete(key)
 		}
-	}
+	})
 	for len(o.ranges) > 0 && o.ranges[0].entryNumber == o.releasedCount.Load() {
 		o.ranges = o.ranges[1:]
 	}
@@ -159,4 +156,15 @@ func (o *Overlay) listWrites(start, end []byte) pendingWrites {
 		writes.rows = append(writes.rows, row)
 	}
 	return writes
+}
+
+// visitWrites visits each write of a batch in Pebble's encoding. value is the end of a deleted range.
+func visitWrites(encoded []byte, visit func(kind pebble.InternalKeyKind, key, value []byte)) error {
+	for reader := batchrepr.Read(encoded); ; {
+		kind, key, value, hasWrite, err := reader.Next()
+		if !hasWrite {
+			return err
+		}
+		visit(kind, key, value)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 )
 
 // Every read goes through this file, which merges the overlay with the database.
@@ -34,6 +35,32 @@ func (s *Store) getRow(key []byte) ([]byte, error) {
 		return nil, s.recordReadError(fmt.Errorf("read key %x: %w", key, err))
 	}
 	return append([]byte{}, value...), closer.Close()
+}
+
+func (s *Store) hasRow(key []byte) (bool, error) {
+	value, err := s.getRow(key)
+	return value != nil, err
+}
+
+// findMessage decodes a row into message, and returns nil if the key is absent.
+func findMessage[Message proto.Message](rows rowReader, key []byte, message Message) (absent Message, err error) {
+	value, err := rows.getRow(key)
+	if value == nil {
+		return absent, err
+	}
+	return message, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(value, message)
+}
+
+// listMessages decodes the rows whose keys have prefix. After an error it returns none.
+func listMessages[Message proto.Message](s *Store, prefix []byte, template Message) (messages []Message, _ error) {
+	err := s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
+		messages = append(messages, proto.CloneOf(template))
+		return true, proto.Unmarshal(value, messages[len(messages)-1])
+	})
+	if err != nil {
+		return nil, err
+	}
+	return messages, nil
 }
 
 // scanRows visits, from the key start on, the rows whose keys have prefix, until visit returns false.

@@ -190,14 +190,13 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 // cannot fail: Pebble returns errors only for indexed batches.
 type Batch struct {
 	batch *pebble.Batch
-	store *Store
 	// pin has the written rows that the store's RowCache serves.
 	pin Pin
 }
 
 // NewBatch returns an empty batch.
 func (s *Store) NewBatch() *Batch {
-	return &Batch{batch: s.db.NewBatch(), store: s, pin: Pin{cache: s.rowCache.Load()}}
+	return &Batch{batch: s.db.NewBatch(), pin: Pin{cache: s.rowCache.Load()}}
 }
 
 // Apply makes batch visible to reads, but not durable, and consumes it.

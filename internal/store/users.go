@@ -1,8 +1,6 @@
 package store
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -31,12 +29,6 @@ func (b *Batch) PutAccessRule(rule *pb.AccessRule) {
 }
 
 // ListAccessRules returns every rule, lifted ones included.
-func (s *Store) ListAccessRules() (rules []*pb.AccessRule, err error) {
-	prefix := []byte{prefixAccess}
-	err = s.scanRows(prefix, prefix, func(_, value []byte) (bool, error) {
-		rule := &pb.AccessRule{}
-		rules = append(rules, rule)
-		return true, proto.Unmarshal(value, rule)
-	})
-	return rules, err
+func (s *Store) ListAccessRules() ([]*pb.AccessRule, error) {
+	return listMessages(s, []byte{prefixAccess}, &pb.AccessRule{})
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
 // loadedRoomPrefixes has the first byte of each key that ReadRoom reads. The room's hash follows it.
@@ -66,13 +65,7 @@ func (w *RoomWatch) recordBatch(encoded []byte) {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for reader := batchrepr.Read(encoded); ; {
-		kind, key, value, hasWrite, _ := reader.Next() // The database has decoded it before.
-		if !hasWrite {
-			return
-		}
-		w.changes.addWrite(kind, key, value)
-	}
+	_ = visitWrites(encoded, w.changes.addWrite) // The database has decoded it before.
 }
 
 // addWrite takes the end of a deleted range as value.

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+)
+
+// The keys of the values of which a server has one each.
+const (
+	confirmedTimeKey     = "v/confirmed-time"
+	restoredAtKey        = "v/restored-at"
+	sweptAtKey           = "v/swept-at"
+	elapsedCheckpointKey = "v/elapsed"
+	peerSilencesKey      = "v/peer-silences"
+	mirrorStateKey       = "v/mirror-state"
+	// creationBootKey is the elapsed.Boot.ID of the process that called Create.
+	creationBootKey = "v/creation-boot"
+)
+
+func (b *Batch) putTime(key string, instant time.Time) {
+	b.putRow([]byte(key), strconv.AppendInt(nil, instant.UnixMilli(), 10))
+}
+
+// readTime returns the argument of putTime in whole milliseconds, or fallback if key is absent.
+func (s *Store) readTime(key string, fallback time.Time) (time.Time, error) {
+	value, err := s.getRow([]byte(key))
+	if value == nil {
+		return fallback, err
+	}
+	unixMs, err := strconv.ParseInt(string(value), 10, 64)
+	return time.UnixMilli(unixMs), err
+}
+
+// PutConfirmedTime stores the calendar time by which stays expire.
+func (b *Batch) PutConfirmedTime(confirmed time.Time) { b.putTime(confirmedTimeKey, confirmed) }
+
+// ReadConfirmedTime returns the time of PutConfirmedTime, or the zero Time.
+func (s *Store) ReadConfirmedTime() (time.Time, error) {
+	return s.readTime(confirmedTimeKey, time.Time{})
+}
+
+// SetRestoreTime records when a restore ended, by the server's wall clock.
+func (b *Batch) SetRestoreTime(restoredAt time.Time) { b.putTime(restoredAtKey, restoredAt) }
+
+// GetRestoreTime returns the time of SetRestoreTime, or the zero Time.
+func (s *Store) GetRestoreTime() (time.Time, error) { return s.readTime(restoredAtKey, time.Time{}) }
+
+// PutSweepTime records when the last sweep for expired events began.
+func (b *Batch) PutSweepTime(sweptAt time.Time) { b.putTime(sweptAtKey, sweptAt) }
+
+// ReadSweepTime returns the time of PutSweepTime, or the Unix epoch.
+func (s *Store) ReadSweepTime() (time.Time, error) { return s.readTime(sweptAtKey, time.UnixMilli(0)) }
+
+// PutElapsedCheckpoint stores the checkpoint from which the next run continues the elapsed clock.
+func (b *Batch) PutElapsedCheckpoint(checkpoint elapsed.Checkpoint) {
+	b.putRow([]byte(elapsedCheckpointKey), checkpoint.Encode())
+}
+
+// ReadElapsedCheckpoint returns the value of PutElapsedCheckpoint, or the zero Checkpoint.
+func (s *Store) ReadElapsedCheckpoint() (elapsed.Checkpoint, error) {
+	value, err := s.getRow([]byte(elapsedCheckpointKey))
+	if err != nil {
+		return elapsed.Checkpoint{}, err
+	}
+	return elapsed.DecodeCheckpoint(value)
+}
+
+// PeerSilences is how long each peer had been silent at one instant.
+type PeerSilences struct {
+	ByName     map[string]time.Duration
+	ObservedAt elapsed.Time
+	BootID     uint64
+}
+
+// PutPeerSilences replaces the stored value.
+func (b *Batch) PutPeerSilences(silences PeerSilences) {
+	encoded, _ := json.Marshal(silences) // Every field has an encoding.
+	b.putRow([]byte(peerSilencesKey), encoded)
+}
+
+// ReadPeerSilences returns the zero value if none is stored.
+func (s *Store) ReadPeerSilences() (silences PeerSilences, err error) {
+	encoded, err := s.getRow([]byte(peerSilencesKey))
+	if encoded == nil {
+		return silences, err
+	}
+	if err := json.Unmarshal(encoded, &silences); err != nil {
+		return silences, fmt.Errorf("decode the peers' silences: %w", err)
+	}
+	return silences, nil
+}
+
+// PutMirrorState replaces the encoded MirrorState.
+func (b *Batch) PutMirrorState(encoded []byte) { b.putRow([]byte(mirrorStateKey), encoded) }
+
+// GetMirrorState returns the argument of PutMirrorState, or nil.
+func (s *Store) GetMirrorState() ([]byte, error) { return s.getRow([]byte(mirrorStateKey)) }
+
+// GetCreationBootID returns the boot in which Create made the database, or zero.
+func (s *Store) GetCreationBootID() (uint64, error) {
+	encoded, err := s.getRow([]byte(creationBootKey))
+	bootID, _ := binary.Uvarint(encoded)
+	return bootID, err
+}
+
+func (s *Store) putCreationBootID(bootID uint64) error {
+	batch := s.NewBatch()
+	batch.putRow([]byte(creationBootKey), binary.AppendUvarint(nil, bootID))
+	return s.Apply(batch)
+}
