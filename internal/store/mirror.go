@@ -19,6 +19,9 @@ const (
 	logRecordPrefix  = 'n'
 )
 
+// logHolderKeyPrefix is followed by a server's name. The value is ignored.
+const logHolderKeyPrefix = "v/log-holder/"
+
 // OwnLog is the owner under which a server keeps its own log.
 const OwnLog = ""
 
@@ -140,3 +143,11 @@ func (s *Store) ReadLogRecords(owner string, incarnation event.Incarnation, firs
 	})
 	return records, size, err
 }
+
+// SetLogHolder records whether the files of a peer may have records of this server's log.
+func (b *Batch) SetLogHolder(serverName string, isHolder bool) {
+	b.setFlag([]byte(logHolderKeyPrefix+serverName), isHolder)
+}
+
+// ListLogHolders returns the servers that SetLogHolder has marked, sorted.
+func (s *Store) ListLogHolders() ([]string, error) { return s.listKeySuffixes(logHolderKeyPrefix) }

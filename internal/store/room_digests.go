@@ -60,11 +60,4 @@ func (b *Batch) SetNeedsResync(serverName string, needsResync bool) {
 }
 
 // ListResyncPeers returns the servers that SetNeedsResync has marked.
-func (s *Store) ListResyncPeers() (serverNames []string, err error) {
-	prefix := []byte(resyncKeyPrefix)
-	err = s.scanRows(prefix, prefix, func(key, _ []byte) (bool, error) {
-		serverNames = append(serverNames, string(key[len(prefix):]))
-		return true, nil
-	})
-	return serverNames, err
-}
+func (s *Store) ListResyncPeers() ([]string, error) { return s.listKeySuffixes(resyncKeyPrefix) }

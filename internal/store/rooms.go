@@ -213,13 +213,12 @@ func (b *Batch) SetRoomActive(roomID string, isActive bool) {
 // ListActiveRooms returns the IDs of the rooms to load at a start. They are in the order of their rows,
 // so that the load reads each block once.
 func (s *Store) ListActiveRooms() (roomIDs []string, err error) {
-	prefix, hashes := []byte{prefixActive}, make(map[string][]byte)
-	err = s.scanRows(prefix, prefix, func(key, _ []byte) (bool, error) {
-		roomID := string(key[1:])
+	roomIDs, err = s.listKeySuffixes(string(prefixActive))
+	hashes := make(map[string][]byte)
+	for _, roomID := range roomIDs {
 		hash := HashRoomID(roomID)
-		roomIDs, hashes[roomID] = append(roomIDs, roomID), hash[:]
-		return true, nil
-	})
+		hashes[roomID] = hash[:]
+	}
 	slices.SortFunc(roomIDs, func(a, b string) int { return slices.Compare(hashes[a], hashes[b]) })
 	return roomIDs, err
 }

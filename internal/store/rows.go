@@ -63,6 +63,15 @@ func listMessages[Message proto.Message](s *Store, prefix []byte, template Messa
 	return messages, nil
 }
 
+// listKeySuffixes returns what follows prefix in each key that has it.
+func (s *Store) listKeySuffixes(prefix string) (suffixes []string, err error) {
+	err = s.scanRows([]byte(prefix), []byte(prefix), func(key, _ []byte) (bool, error) {
+		suffixes = append(suffixes, string(key[len(prefix):]))
+		return true, nil
+	})
+	return suffixes, err
+}
+
 // scanRows visits, from the key start on, the rows whose keys have prefix, until visit returns false.
 func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
 	// Every prefix starts with a letter, so it has a byte below 0xff to increment.

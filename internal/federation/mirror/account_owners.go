@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -63,7 +64,7 @@ func encodeAccountOwners(owners []*pb.AccountOwner) [][]byte {
 	if len(owners) == 0 {
 		return nil
 	}
-	return [][]byte{encodeRecord(&pb.MirrorAccountOwners{Owners: owners})}
+	return [][]byte{wire.Encode(&pb.MirrorAccountOwners{Owners: owners})}
 }
 
 // decodeAccountOwners returns nil for any other payload.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -107,12 +108,6 @@ func (m *Mirror) discardUnfinishedSnapshots(ctx context.Context) error {
 	return m.newSnapshotWriter(segments[len(segments)-1].header).finish(ctx, unfinished)
 }
 
-// encodeRecord encodes a message without strings, which cannot fail.
-func encodeRecord(message proto.Message) []byte {
-	encoded, _ := proto.Marshal(message)
-	return encoded
-}
-
 // closeCurrentSegment returns every segment that is closed afterwards.
 func (m *Mirror) closeCurrentSegment(ctx context.Context) (_ []ownSegment, err error) {
 	m.mutex.Lock()
@@ -165,7 +160,7 @@ type snapshotWriter struct {
 // newSnapshotWriter starts a snapshot that sorts just after last.
 func (m *Mirror) newSnapshotWriter(last segmentHeader) *snapshotWriter {
 	header := &pb.MirrorSegmentHeader{Predecessor: last.incarnation[:], Depth: last.depth, StartedAtUnixUs: last.startedAt + 1, IsSnapshot: true}
-	writer := &snapshotWriter{Mirror: m, payloads: [][]byte{encodeRecord(header)}}
+	writer := &snapshotWriter{Mirror: m, payloads: [][]byte{wire.Encode(header)}}
 	rand.Read(writer.segment.stored.Incarnation[:])
 	writer.segment.header, writer.sealer = newSegmentHeader(writer.segment.stored.Incarnation, header), m.newSealer(writer.segment.stored.Incarnation)
 	return writer
@@ -274,7 +269,7 @@ func (m *Mirror) encodeSnapshotEnd(inputs []ownSegment) []byte {
 			end.Superseded = append(end.Superseded, &pb.MirrorSegment{Incarnation: incarnation[:], RecordCount: recordCount})
 		}
 	}
-	return encodeRecord(end)
+	return wire.Encode(end)
 }
 
 // decodeSnapshotEnd returns the superseded segments if payload is the last record of a snapshot, and nil

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -103,20 +104,20 @@ func TestCompactionWaitsForDiskSpace(t *testing.T) {
 		// Other writes take the space during the first attempt.
 		stop := f.startCompaction()
 		time.Sleep(10 * roundTrip)
-		setFreeSize(minFreeSize - 1)
+		setFreeSize(store.MinFreeSize - 1)
 		time.Sleep(time.Second)
 		if err := stop(); !strings.Contains(fmt.Sprint(err), "free space") {
 			t.Errorf("Compact returned %v, expected a lack of free space", err)
 		}
 		f.expectLogSize(logSize, "a", "b", "c")
 
-		setFreeSize(minFreeSize + snapshotSize/2)
+		setFreeSize(store.MinFreeSize + snapshotSize/2)
 		stop = f.startCompaction()
 		f.requirePostponedCompaction("free space")
 		f.expectLogSize(logSize, "a", "b", "c")
 
 		// The snapshot fits, and a second copy of the whole log would not.
-		setFreeSize(minFreeSize + 2*snapshotSize)
+		setFreeSize(store.MinFreeSize + 2*snapshotSize)
 		time.Sleep(10 * time.Second)
 		requireNoError(t, errors.Join(stop(), f.servers["a"].CheckCompaction()))
 		f.expectLogSize(snapshotSize, "a", "b", "c")

@@ -1,8 +1,7 @@
 package mirror
 
 // A segment's depth exceeds that of every segment that was known when it began. A restore skips depths, so that the
-// new branch of the log is also deeper than a branch that it has lost, whatever the clocks say. Version 0.2 continues
-// from any depth.
+// new branch of the log is also deeper than a branch that it has lost, whatever the clocks say.
 const (
 	restoreDepthGap = 1 << 20
 	// acceptedLossDepthGap outweighs the restores that a lost branch may contain.

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"context"
 	"fmt"
 	"sync"
 
@@ -201,26 +200,22 @@ type statement struct {
 	message *pb.MirrorMessage
 }
 
-// runSyncs sends inventories and acknowledgements. All that are due share one fsync.
-func (m *Mirror) runSyncs(ctx context.Context) error {
-	for {
-		if err := m.syncSignal.wait(ctx); err != nil {
+// sendStatements sends inventories and acknowledgements. All that are due share one fsync.
+func (m *Mirror) sendStatements() error {
+	statements, needsSync := m.composeStatements()
+	if needsSync {
+		if err := m.options.Store.Sync(); err != nil {
 			return err
 		}
-		statements, needsSync := m.composeStatements()
-		if needsSync {
-			if err := m.options.Store.Sync(); err != nil {
-				return err
-			}
-		}
-		for _, next := range statements {
-			if err := m.addHeaders(next.session.name, next.message.GetInventory()); err == nil {
-				next.session.send(federation.LaneMirror, next.message)
-			} else if !m.rescheduleStaleInventory(next.session, next.message.GetInventory()) {
-				next.session.link.Close(err)
-			}
+	}
+	for _, next := range statements {
+		if err := m.addHeaders(next.session.name, next.message.GetInventory()); err == nil {
+			next.session.send(federation.LaneMirror, next.message)
+		} else if !m.rescheduleStaleInventory(next.session, next.message.GetInventory()) {
+			next.session.link.Close(err)
 		}
 	}
+	return nil
 }
 
 func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {

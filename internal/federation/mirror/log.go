@@ -5,11 +5,10 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -134,8 +133,7 @@ func (m *Mirror) Append(batch *store.Batch, payload []byte) (index uint64) {
 			predecessor := log.earlier[len(log.earlier)-1].header
 			header.Predecessor = predecessor.incarnation[:]
 		}
-		encoded, _ := proto.Marshal(header) // only an invalid string can fail, and header has none
-		log.appendRecord(batch, encoded)
+		log.appendRecord(batch, wire.Encode(header))
 		for _, record := range encodeAccountOwners(m.options.GetAccountOwners()) {
 			log.appendRecord(batch, record)
 		}

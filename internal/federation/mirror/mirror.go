@@ -14,6 +14,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -269,8 +270,18 @@ func (m *Mirror) load() (err error) {
 // Replay fails, ErrNoMirror, ErrOldDisk or ErrLateRecords.
 func (m *Mirror) Run(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runNotifications, m.runSyncs, m.runPurgeConfirmations, m.runPurgeRecords, m.runRecovery, m.runRecoveryTimeout, m.runStateWrites} {
+	for _, role := range []func(context.Context) error{m.runTicks, m.runPushes, m.runRecoveryTimeout} {
 		group.Go(func() error { return role(groupContext) })
+	}
+	r := &recovery{Mirror: m, staged: map[event.Incarnation]missingRange{}}
+	for wakeup, handle := range map[signal]func() error{
+		m.notifySignal:   m.notifyWaiters,
+		m.syncSignal:     m.sendStatements,
+		m.recoverySignal: r.advance,
+		m.purgeSignal:    func() error { return m.confirmPurges(groupContext) },
+		m.stateSignal:    func() error { return cmp.Or(m.storeState(), m.storeHolders()) },
+	} {
+		group.Go(func() error { return wakeup.serve(groupContext, handle) })
 	}
 	err := group.Wait()
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
@@ -423,11 +434,15 @@ func (s signal) raise() {
 	}
 }
 
-func (s signal) wait(ctx context.Context) error {
-	select {
-	case <-s:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+// serve calls handle after each wake-up, until it fails or ctx ends.
+func (s signal) serve(ctx context.Context, handle func() error) (err error) {
+	for err == nil {
+		select {
+		case <-s:
+			err = handle()
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
 	}
+	return err
 }

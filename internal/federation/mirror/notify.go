@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -54,38 +53,33 @@ func (m *Mirror) isAwaited(name string, requestedAt, now clock.Time) bool {
 		mayFailOver && now.Sub(min(requestedAt, silentSince)) < failoverTimeout
 }
 
-func (m *Mirror) runNotifications(ctx context.Context) error {
+func (m *Mirror) notifyWaiters() error {
 	var finished []waiter
-	for {
-		if err := m.notifySignal.wait(ctx); err != nil {
+	now := m.options.Clock.Now()
+	m.mutex.Lock()
+	m.waiters = slices.DeleteFunc(m.waiters, func(next waiter) bool {
+		isFinished := m.updateWaiter(&next, now)
+		if isFinished {
+			finished = append(finished, next)
+		}
+		return isFinished
+	})
+	m.mutex.Unlock()
+	// After a pause, the waiters' deadlines have passed, but another node may have become the leader. ConfirmCommits
+	// fails in that case, so a deposed leader sends no unmirrored acknowledgement. Those that it does send survive
+	// the rollback of one node.
+	if slices.ContainsFunc(finished, func(next waiter) bool { return !next.isMirrored }) {
+		if err := m.options.Store.ConfirmCommits(); err != nil {
 			return err
 		}
-		now := m.options.Clock.Now()
-		m.mutex.Lock()
-		m.waiters = slices.DeleteFunc(m.waiters, func(next waiter) bool {
-			isFinished := m.updateWaiter(&next, now)
-			if isFinished {
-				finished = append(finished, next)
-			}
-			return isFinished
-		})
-		m.mutex.Unlock()
-		// After a pause, the waiters' deadlines have passed, but another node may have become the leader. ConfirmCommits
-		// fails in that case, so a deposed leader sends no unmirrored acknowledgement. Those that it does send survive
-		// the rollback of one node.
-		if slices.ContainsFunc(finished, func(next waiter) bool { return !next.isMirrored }) {
-			if err := m.options.Store.ConfirmCommits(); err != nil {
-				return err
-			}
-		}
-		for _, next := range finished {
-			if !next.isMirrored {
-				m.metrics.unmirroredAcknowledgements.Inc()
-			}
-			next.notify(next.isMirrored)
-		}
-		finished = slices.Delete(finished, 0, len(finished))
 	}
+	for _, next := range finished {
+		if !next.isMirrored {
+			m.metrics.unmirroredAcknowledgements.Inc()
+		}
+		next.notify(next.isMirrored)
+	}
+	return nil
 }
 
 // startSilence records that s owes an answer from now on, if either end may fail over. The caller must hold m.mutex.

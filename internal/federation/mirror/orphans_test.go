@@ -12,6 +12,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -28,7 +29,7 @@ func TestOrphanedRunsAreListedInReplayOrder(t *testing.T) {
 	writer, batch := &Mirror{options: Options{ServerName: "a", Secret: []byte("secret")}}, opened.NewBatch()
 	for index, header := range []*pb.MirrorSegmentHeader{{Depth: 3}, {Depth: 2, StartedAtUnixUs: 8, IsSnapshot: true}, {Depth: 2, StartedAtUnixUs: 7}, {Depth: 1}} {
 		segment := store.LogSegment{Incarnation: event.Incarnation{byte(index)}}
-		for _, payload := range [][]byte{encodeRecord(header), make([]byte, 300<<10), {1}} {
+		for _, payload := range [][]byte{wire.Encode(header), make([]byte, 300<<10), {1}} {
 			batch.AppendLogRecords(store.OwnLog, &segment, writer.newSealer(segment.Incarnation).seal(segment.RecordCount, payload))
 		}
 	}

@@ -35,16 +35,9 @@ func (m *Mirror) sendPurgeQuery(s *session, lane federation.Lane) {
 func (m *Mirror) handlePurgeConfirmation(s *session, queryID uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if queryID != s.purge.sentID || m.sessions[s.name] != s {
-		return
+	if queryID == s.purge.sentID && m.sessions[s.name] == s {
+		delete(m.purges.unpurged, s.name)
 	}
-	delete(m.purges.unpurged, s.name)
-	for incarnation, recordCount := range m.acknowledged[s.name] {
-		if m.log.isSuperseded(incarnation, recordCount) {
-			return
-		}
-	}
-	m.purges.holders[s.name] = m.log.findLatestSnapshot()
 }
 
 func (m *Mirror) handlePurgeQuery(s *session, queryID uint64) {
@@ -54,22 +47,17 @@ func (m *Mirror) handlePurgeQuery(s *session, queryID uint64) {
 	m.purgeSignal.raise()
 }
 
-// runPurgeConfirmations answers the queries that preceded each call of Options.WaitForPurge.
-func (m *Mirror) runPurgeConfirmations(ctx context.Context) error {
-	for m.options.WaitForPurge != nil {
-		if err := m.purgeSignal.wait(ctx); err != nil {
-			return err
-		}
-		queryIDs := m.takePurgeQueries()
-		if len(queryIDs) == 0 {
-			continue
-		}
-		if err := m.options.WaitForPurge(ctx); err != nil {
-			return err
-		}
-		for s, queryID := range queryIDs {
-			s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeConfirmation{PurgeConfirmation: queryID}})
-		}
+// confirmPurges answers the queries that precede its call of Options.WaitForPurge.
+func (m *Mirror) confirmPurges(ctx context.Context) error {
+	queryIDs := m.takePurgeQueries()
+	if len(queryIDs) == 0 || m.options.WaitForPurge == nil {
+		return nil
+	}
+	if err := m.options.WaitForPurge(ctx); err != nil {
+		return err
+	}
+	for s, queryID := range queryIDs {
+		s.send(federation.LaneMirror, &pb.MirrorMessage{Body: &pb.MirrorMessage_PurgeConfirmation{PurgeConfirmation: queryID}})
 	}
 	return nil
 }

@@ -1,19 +1,15 @@
 package mirror
 
 import (
-	"context"
 	"errors"
 	"maps"
 	"slices"
-
-	"github.com/rollcall/rollcall/internal/event"
 )
 
 // purgeRecords is what the owner knows of the copies in its peers' files. It outlives the links.
 type purgeRecords struct {
-	// holders has the peers whose files may have records of the log, each with the last snapshot whose superseded segments
-	// it has purged. stored is the durable version of holders, and is replaced but never changed.
-	holders, stored map[string]event.Incarnation
+	// holders has the peers whose files may have records of the log. stored is its durable version, and is replaced but never changed.
+	holders, stored map[string]bool
 	// mayLackHolders is set if the store was missing or old at the start.
 	mayLackHolders bool
 	// unpurged has the peers that have yet to answer their last purge query, or the first of this run.
@@ -21,36 +17,26 @@ type purgeRecords struct {
 }
 
 func (m *Mirror) loadPurgeRecords() error {
-	stored, err := m.options.Store.ListLogHolders()
-	m.purges = purgeRecords{holders: maps.Clone(stored), stored: stored, mayLackHolders: m.needsRestore, unpurged: map[string]bool{}}
-	for name := range stored {
-		m.purges.unpurged[name] = true
+	names, err := m.options.Store.ListLogHolders()
+	stored := map[string]bool{}
+	for _, name := range names {
+		stored[name] = true
 	}
+	m.purges = purgeRecords{holders: maps.Clone(stored), stored: stored, mayLackHolders: m.needsRestore, unpurged: maps.Clone(stored)}
 	return err
 }
 
-// runPurgeRecords does the owner's work that cannot run under m.mutex.
-func (m *Mirror) runPurgeRecords(ctx context.Context) error {
-	for {
-		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
-			return err
-		}
-		if !m.isRecovered() {
-			continue
-		}
-		if err := m.storeHolders(); err != nil {
-			return err
-		}
-	}
-}
-
+// storeHolders keeps m.purges.stored current once recovery has ended.
 func (m *Mirror) storeHolders() error {
+	if !m.isRecovered() {
+		return nil
+	}
 	m.mutex.Lock()
 	for name, counts := range m.acknowledged {
 		if len(counts) == 0 && !m.purges.unpurged[name] && !slices.Contains(m.chosen, name) {
 			delete(m.purges.holders, name)
-		} else if _, isKnown := m.purges.holders[name]; !isKnown {
-			m.purges.holders[name] = event.Incarnation{}
+		} else {
+			m.purges.holders[name] = true
 		}
 	}
 	holders, stored := maps.Clone(m.purges.holders), m.purges.stored
@@ -60,10 +46,10 @@ func (m *Mirror) storeHolders() error {
 	}
 	batch := m.options.Store.NewBatch()
 	for name := range stored {
-		batch.DeleteLogHolder(name)
+		batch.SetLogHolder(name, false)
 	}
-	for name, purgedSnapshot := range holders {
-		batch.PutLogHolder(name, purgedSnapshot)
+	for name := range holders {
+		batch.SetLogHolder(name, true)
 	}
 	if err := errors.Join(m.options.Store.Apply(batch), m.options.Store.Sync()); err != nil {
 		return err
@@ -72,14 +58,4 @@ func (m *Mirror) storeHolders() error {
 	defer m.mutex.Unlock()
 	m.purges.stored = holders
 	return nil
-}
-
-// findLatestSnapshot returns the last complete snapshot, or zero.
-func (l *ownLog) findLatestSnapshot() event.Incarnation {
-	for _, segment := range slices.Backward(l.earlier) {
-		if segment.hasEnd {
-			return segment.header.incarnation
-		}
-	}
-	return event.Incarnation{}
 }

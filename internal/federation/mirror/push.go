@@ -82,10 +82,7 @@ func (m *Mirror) runPushes(ctx context.Context) error {
 	}
 	stopTimer := func() {}
 	defer func() { stopTimer() }()
-	for {
-		if err := m.pushSignal.wait(ctx); err != nil {
-			return err
-		}
+	return m.pushSignal.serve(ctx, func() error {
 		now := m.options.Clock.Now()
 		due, nextDelay := m.appendDueMirrors(make([]*session, 0, MirrorCount), now)
 		if nextDelay > 0 && !isTimerSet.Load() {
@@ -97,7 +94,8 @@ func (m *Mirror) runPushes(ctx context.Context) error {
 				return err
 			}
 		}
-	}
+		return nil
+	})
 }
 
 // appendDueMirrors appends the reachable mirrors that may be sent a push now. nextDelay is the time

@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"context"
 	"errors"
 	"math"
 	"slices"
@@ -118,29 +117,25 @@ func (m *Mirror) listRequiredSets() []*pb.MirrorSet {
 	return append(sets, &pb.MirrorSet{ServerNames: m.chosen, DirectoryVersion: m.chosenFrom.GetVersion()})
 }
 
-// runStateWrites keeps m.stored current once recovery has ended.
-func (m *Mirror) runStateWrites(ctx context.Context) error {
-	for {
-		if err := m.stateSignal.wait(ctx); err != nil {
-			return err
-		}
-		m.mutex.Lock()
-		state := &pb.MirrorState{Sets: m.listRequiredSets(), SilentSinceElapsedUs: m.listLongSilences()}
-		needsWrite := m.isRecovered() && !proto.Equal(state, m.stored)
-		m.mutex.Unlock()
-		if !needsWrite {
-			continue
-		}
-		batch := m.options.Store.NewBatch()
-		batch.PutMirrorState(wire.Encode(state))
-		if err := errors.Join(m.options.Store.Apply(batch), m.options.Store.Sync()); err != nil {
-			return err
-		}
-		m.mutex.Lock()
-		m.stored = state
-		m.updateTargets()
-		m.mutex.Unlock()
-		m.pushSignal.raise()
-		m.notifySignal.raise()
+// storeState keeps m.stored current once recovery has ended.
+func (m *Mirror) storeState() error {
+	m.mutex.Lock()
+	state := &pb.MirrorState{Sets: m.listRequiredSets(), SilentSinceElapsedUs: m.listLongSilences()}
+	needsWrite := m.isRecovered() && !proto.Equal(state, m.stored)
+	m.mutex.Unlock()
+	if !needsWrite {
+		return nil
 	}
+	batch := m.options.Store.NewBatch()
+	batch.PutMirrorState(wire.Encode(state))
+	if err := errors.Join(m.options.Store.Apply(batch), m.options.Store.Sync()); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	m.stored = state
+	m.updateTargets()
+	m.mutex.Unlock()
+	m.pushSignal.raise()
+	m.notifySignal.raise()
+	return nil
 }

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -141,18 +140,6 @@ type recovery struct {
 	replayedCount uint64
 	// staged has the records of each segment that store.FetchedRecords has.
 	staged map[event.Incarnation]missingRange
-}
-
-func (m *Mirror) runRecovery(ctx context.Context) error {
-	r := &recovery{Mirror: m, staged: map[event.Incarnation]missingRange{}}
-	for {
-		if err := m.recoverySignal.wait(ctx); err != nil {
-			return err
-		}
-		if err := r.advance(); err != nil {
-			return err
-		}
-	}
 }
 
 // advance replays the results that have arrived, fetches more, and ends recovery when it can.

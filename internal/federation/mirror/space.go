@@ -14,8 +14,6 @@ import (
 // that would fill the disk, or the quota of the only mirror that can acknowledge records.
 
 const (
-	// minFreeSize is the disk space that a compaction leaves to the server's other writes.
-	minFreeSize = store.MinFreeSize
 	// maxRewriteSize is how much of a new snapshot the store rewrites at once, and so holds twice.
 	maxRewriteSize    = 32 << 20
 	spacePollInterval = time.Second
@@ -81,11 +79,11 @@ func (m *Mirror) checkSpace(snapshotSize uint64) error {
 	return nil
 }
 
-// checkDiskSpace returns an error unless minFreeSize remains after size more bytes.
+// checkDiskSpace returns an error unless store.MinFreeSize remains after size more bytes.
 func (m *Mirror) checkDiskSpace(size uint64) error {
-	if freeSize, isKnown := m.options.Store.GetFreeSize(); isKnown && freeSize < size+minFreeSize {
+	if freeSize, isKnown := m.options.Store.GetFreeSize(); isKnown && freeSize < size+store.MinFreeSize {
 		return fmt.Errorf("erasures and retention wait for a compaction of the log, which needs %d MiB of free space; data_directory has %d MiB",
-			roundUpToMiB(size+minFreeSize), freeSize>>20)
+			roundUpToMiB(size+store.MinFreeSize), freeSize>>20)
 	}
 	return nil
 }
