@@ -29,7 +29,7 @@ func (r *room) checkFetchedAdmission(userID string) error {
 		return nil
 	}
 	isFetched := r.fetchedAdmissions[userID] || r.fetchedAdmissions[""] && r.getState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE
-	if !isFetched || !r.lacksControlEvents() || r.authorizeJoin(userID) != nil {
+	if isUncertain := isFetched && r.lacksControlEvents() && r.authorizeJoin(userID) == nil; !isUncertain {
 		return nil
 	}
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
