@@ -63,7 +63,7 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "only a member of the call can send or request keys")
 	case bundle != nil && !author.isSender:
 		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "a key bundle needs a membership with is_sender set")
-	case !author.limiter.allow(now, len(handles), localBurst):
+	case !author.limiter.TrySpend(now, computeMessageCost(len(handles)), localBurst):
 		r.edge.metrics.countDrop(dropRateLimited)
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Second, "the device sends or requests keys faster than the server allows")
 	}
@@ -187,7 +187,7 @@ func (r *room) receiveMessage(source *server, message *pb.KeyRouteMessage, canHo
 		} else {
 			r.edge.metrics.countDrop(dropAuthorAbsent)
 		}
-	case !author.limiter.allow(now, len(message.Targets), remoteBurst):
+	case !author.limiter.TrySpend(now, computeMessageCost(len(message.Targets)), remoteBurst):
 		r.edge.metrics.countDrop(dropRateLimited)
 	default:
 		r.deliverMessage(author, message, now)
@@ -213,7 +213,7 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	// (P5).
 	isOverdue := now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
 	joinerInterval := min(r.getRoundInterval(), maxJoinerInterval)
-	isWithinPairRate := sender.bundleLimiter.trySpend(now, costPerPairKey, pairBurst)
+	isWithinPairRate := sender.bundleLimiter.TrySpend(now, costPerPairKey, pairBurst)
 	var absentPrefixes []uint64
 	for index, prefix := range bundle.Targets {
 		recipient, ciphertext := r.findRecipient(prefix, now), keyroute.GetCiphertext(bundle.Ciphertexts, index)

@@ -20,9 +20,9 @@ const (
 
 // pairLimiters is the part of an outbox that limits the keys of each sender.
 type pairLimiters struct {
-	total rateLimiter
+	total clock.Allowance
 	// bySender is indexed by member handle. It is dropped once total has its full budget.
-	bySender map[uint32]rateLimiter
+	bySender map[uint32]clock.Allowance
 }
 
 // allowKey reports whether the recipient takes a key of sender, which has exceeded the pair's rate with its bundles.
@@ -30,20 +30,20 @@ func (o *outbox) allowKey(sender *member, now clock.Time) bool {
 	limiters := &o.keyLimiters
 	limiters.releaseIfIdle(now)
 	cost := rotationInterval / time.Duration(baseKeyCount+len(o.room.byID))
-	if limiters.total.trySpend(now, cost, 2*rotationInterval) {
+	if limiters.total.TrySpend(now, cost, 2*rotationInterval) {
 		return true
 	}
 	if limiters.bySender == nil {
-		limiters.bySender = make(map[uint32]rateLimiter)
+		limiters.bySender = make(map[uint32]clock.Allowance)
 	}
 	pair := limiters.bySender[sender.handle]
-	isAllowed := pair.trySpend(now, costPerPairKey, pairBurst)
+	isAllowed := pair.TrySpend(now, costPerPairKey, pairBurst)
 	limiters.bySender[sender.handle] = pair
 	return isAllowed
 }
 
 func (l *pairLimiters) releaseIfIdle(now clock.Time) {
-	if l.total.refilledAt <= now {
+	if l.total.IsFull(now) {
 		l.bySender = nil
 	}
 }

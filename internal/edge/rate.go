@@ -2,8 +2,6 @@ package edge
 
 import (
 	"time"
-
-	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // A member's bundles and requests use up a budget of time that refills at one second per second.
@@ -24,25 +22,6 @@ const (
 	packetBurst   = time.Second
 )
 
-// rateLimiter is the generic cell rate algorithm. Its zero value has a full budget.
-type rateLimiter struct {
-	// refilledAt is when the budget is full again.
-	refilledAt clock.Time
-}
-
-func (l *rateLimiter) allow(now clock.Time, targetCount int, burst time.Duration) bool {
-	return l.trySpend(now, costPerMessage+time.Duration(targetCount)*costPerTarget, burst)
-}
-
-func (l *rateLimiter) allowPacket(now clock.Time) bool {
-	return l.trySpend(now, costPerPacket, packetBurst)
-}
-
-func (l *rateLimiter) trySpend(now clock.Time, cost, burst time.Duration) bool {
-	next := max(l.refilledAt, now).Add(cost)
-	if next.Sub(now) > burst {
-		return false
-	}
-	l.refilledAt = next
-	return true
+func computeMessageCost(targetCount int) time.Duration {
+	return costPerMessage + time.Duration(targetCount)*costPerTarget
 }

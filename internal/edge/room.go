@@ -93,7 +93,7 @@ type member struct {
 	addedVersion, movedVersion, version uint64
 	addedAt                             clock.Time
 	// limiter counts its bundles and requests, and bundleLimiter its bundles at the rate of one pair (pair_rate.go).
-	limiter, bundleLimiter rateLimiter
+	limiter, bundleLimiter clock.Allowance
 }
 
 type change struct {

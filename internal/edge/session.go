@@ -214,7 +214,7 @@ func (s *session) FinishFrame() {
 	if s.needsConfirmations {
 		s.writeWithin(minKeepAliveSpacing, now)
 	}
-	isAllowed := s.acknowledgementLimiter.allowPacket(now)
+	isAllowed := s.acknowledgementLimiter.TrySpend(now, costPerPacket, packetBurst)
 	if isAllowed {
 		s.edge.options.Budget.Spend(1)
 		s.edge.metrics.acknowledgementPackets.Inc()

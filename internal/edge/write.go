@@ -49,7 +49,7 @@ type sessionOutput struct {
 	timerAt     clock.Time
 	segmentSize int
 	// The limiters bound the packets that the device's own input causes.
-	acknowledgementLimiter, answerLimiter rateLimiter
+	acknowledgementLimiter, answerLimiter clock.Allowance
 }
 
 // writeTask is a session's one entry in a queue of the budget. Its session is nil while it is not queued.
@@ -73,7 +73,7 @@ func (s *session) Send(message *pb.ServerMessage, maxDelay time.Duration) {
 	isOverflow := len(s.messages) > maxMessagesSize || s.outbox == nil && len(s.messages) > maxUnattachedMessagesSize
 	if !s.isClosed && !isOverflow {
 		s.messages = appendMessage(s.messages, message)
-		isAllowed := s.answerLimiter.allowPacket(now)
+		isAllowed := s.answerLimiter.TrySpend(now, costPerPacket, packetBurst)
 		if !isAllowed {
 			maxDelay = max(maxDelay, minKeepAliveSpacing)
 		}

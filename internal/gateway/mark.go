@@ -59,7 +59,7 @@ type markAuthority struct {
 
 	mutex sync.Mutex
 	// budgets may omit a full budget.
-	budgets map[budgetKey]allowance
+	budgets map[budgetKey]clock.Allowance
 }
 
 func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
@@ -70,7 +70,7 @@ func newMarkAuthority(secret []byte, settings config.Limits) *markAuthority {
 		cipher:         block,
 		accountKey:     kdf.Expand(&rootKey, []byte("rollcall.v1 resume mark account")),
 		connectionCost: limits.RedialInterval / 2 / time.Duration(settings.MaxDevicesPerUser),
-		budgets:        map[budgetKey]allowance{},
+		budgets:        map[budgetKey]clock.Allowance{},
 	}
 }
 
@@ -138,15 +138,14 @@ func (a *markAuthority) admitConnection(account accountDigest, hasMark bool, now
 	key := budgetKey{account, hasMark}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	rest, overdraft := a.budgets[key].spend(now, a.connectionCost, markBurst)
-	if overdraft == 0 {
-		a.budgets[key] = rest
-	}
-	return overdraft == 0
+	budget := a.budgets[key]
+	isAdmitted := budget.TrySpend(now, a.connectionCost, markBurst)
+	a.budgets[key] = budget
+	return isAdmitted
 }
 
 func (a *markAuthority) removeFullBudgets(now clock.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	maps.DeleteFunc(a.budgets, func(_ budgetKey, b allowance) bool { return b.fullAt <= now })
+	maps.DeleteFunc(a.budgets, func(_ budgetKey, b clock.Allowance) bool { return b.IsFull(now) })
 }

@@ -26,7 +26,7 @@ type memberAddress struct {
 	account         accountDigest
 	connectionCount int
 	closedAt        clock.Time
-	budget          allowance
+	budget          clock.Allowance
 }
 
 func (a *memberAddress) hasExpired(now clock.Time) bool {
@@ -68,11 +68,7 @@ func (t *memberAddressTable) admitConnection(address string, now clock.Time) (ac
 	if found == nil || found.hasExpired(now) {
 		return account, false
 	}
-	rest, overdraft := found.budget.spend(now, addressConnectionCost, markBurst)
-	if overdraft == 0 {
-		found.budget = rest
-	}
-	return found.account, overdraft == 0
+	return found.account, found.budget.TrySpend(now, addressConnectionCost, markBurst)
 }
 
 func (t *memberAddressTable) removeExpired(now clock.Time) {

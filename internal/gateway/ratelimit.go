@@ -11,18 +11,6 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// allowance is a token bucket whose tokens are time. The zero allowance is full.
-type allowance struct {
-	// fullAt is when everything that was spent will have been refilled.
-	fullAt clock.Time
-}
-
-// spend returns the budget less cost, and by how much that overdraws a bucket of the size burst.
-func (b allowance) spend(now clock.Time, cost, burst time.Duration) (rest allowance, overdraft time.Duration) {
-	rest = allowance{fullAt: max(b.fullAt, now).Add(cost)}
-	return rest, max(rest.fullAt.Sub(now)-burst, 0)
-}
-
 // accountTable enforces the limits of each account. It is safe for concurrent use.
 type accountTable struct {
 	limits config.Limits
@@ -34,7 +22,7 @@ type accountTable struct {
 
 type account struct {
 	connectionCount int
-	requests        allowance
+	requests        clock.Allowance
 	// unreportedCount is the requests of devices that the other nodes have not been told of.
 	unreportedCount int
 	// isAboveShareElsewhere is set while another node may have more than its share of the account's connections.
@@ -57,9 +45,7 @@ func (t *accountTable) admitRequest(userID string, now clock.Time) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	account := t.accounts[userID]
-	var overdraft time.Duration
-	account.requests, overdraft = account.requests.spend(now, cost, cost*time.Duration(t.limits.RequestBurst))
-	if overdraft > 0 {
+	if overdraft := account.requests.Spend(now, cost, cost*time.Duration(t.limits.RequestBurst)); overdraft > 0 {
 		// The hint travels in whole milliseconds, so it is rounded up.
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, overdraft+time.Millisecond-1,
 			"%s is over its limit of %d requests a second", userID, t.limits.RequestsPerSecond)
@@ -100,6 +86,6 @@ func (t *accountTable) removeIdle(now clock.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.accounts, func(_ string, a account) bool {
-		return a.connectionCount == 0 && !a.isAboveShareElsewhere && a.requests.fullAt <= now
+		return a.connectionCount == 0 && !a.isAboveShareElsewhere && a.requests.IsFull(now)
 	})
 }

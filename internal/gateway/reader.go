@@ -34,7 +34,7 @@ type reader struct {
 	frame *inboundFrame
 	// reservation is nil unless frame is large.
 	reservation *frameReservation
-	input       allowance
+	input       clock.Allowance
 	// registration is nil if the connection keeps its goroutine.
 	registration *tcp.Registration
 
@@ -103,8 +103,7 @@ func (r *reader) getTimeout() time.Duration {
 // throttle charges for input after it was processed, so the first frame after a pause never waits,
 // and a flood backs up into the device's own socket.
 func (r *reader) throttle(ctx context.Context, cost time.Duration) error {
-	var overdraft time.Duration
-	r.input, overdraft = r.input.spend(r.gateway.options.Clock.Now(), cost, inputBurst)
+	overdraft := r.input.Spend(r.gateway.options.Clock.Now(), cost, inputBurst)
 	if overdraft == 0 {
 		return nil
 	}

@@ -44,5 +44,5 @@ func (g *Gateway) serveRequestReport(writer http.ResponseWriter, request *http.R
 		return
 	}
 	cost, now := time.Duration(count)*g.accounts.getRequestCost(), g.options.Clock.Now()
-	g.accounts.updateAccount(query.Get("user_id"), func(a *account) { a.requests, _ = a.requests.spend(now, cost, 0) }) // They have been executed.
+	g.accounts.updateAccount(query.Get("user_id"), func(a *account) { a.requests.Spend(now, cost, 0) }) // They have been executed.
 }
