@@ -4,9 +4,8 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/platform/scrape"
 )
 
 type dropReason uint8
@@ -54,44 +53,8 @@ type peerCounters struct {
 
 type networkCounters struct{ failedHandshakeCount, relayedSize atomic.Int64 }
 
-func describeMetric(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("rollcall_federation_"+name, help, labels, nil)
-}
-
-var (
-	requiredMetric  = describeMetric("link_required", "1 if this server requires a link with the peer.", "peer")
-	upMetric        = describeMetric("link_up", "1 if the link with the peer is up, on any path.", "peer")
-	relayedMetric   = describeMetric("link_relayed", "1 if the link with the peer runs through a third server.", "peer")
-	roundTripMetric = describeMetric("round_trip_seconds", "Latest round trip of the link.", "peer")
-	windowMetric    = describeMetric("window_bytes", "Bytes that the lanes below events may have in flight.", "peer")
-	queueMetric     = describeMetric("queue_bytes", "Size of a send queue.", "peer", "lane")
-	sentMetric      = describeMetric("sent_bytes_total", "Bytes written, with chunk headers.", "peer", "lane")
-	receivedMetric  = describeMetric("received_bytes_total", "Payload bytes read.", "peer", "lane")
-	dropMetric      = describeMetric("dropped_messages_total", "Messages that were not sent.", "peer", "lane", "reason")
-	dialMetric      = describeMetric("dials_total", "Dials for a link.", "peer", "path")
-	closeMetric     = describeMetric("link_closes_total", "Links that closed.", "peer", "reason")
-
-	handshakeMetric    = describeMetric("failed_handshakes_total", "Inbound connections that failed or were refused.")
-	relayCountMetric   = describeMetric("relay_connections", "Connections that this server forwards for others.")
-	relayedBytesMetric = describeMetric("relay_bytes_total", "Bytes that this server forwarded for others.")
-)
-
-// collector reads the counters at scrape time, so the send path pays one atomic add per write.
-type collector struct{ network *Network }
-
-// Describe implements prometheus.Collector.
-func (collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{
-		requiredMetric, upMetric, relayedMetric, roundTripMetric, windowMetric, queueMetric, sentMetric, receivedMetric,
-		dropMetric, dialMetric, closeMetric, handshakeMetric, relayCountMetric, relayedBytesMetric,
-	} {
-		descriptions <- description
-	}
-}
-
-// Collect implements prometheus.Collector.
-func (c collector) Collect(output chan<- prometheus.Metric) {
-	n := c.network
+// collectMetrics reads the counters at scrape time, so the send path pays one atomic add per write.
+func (n *Network) collectMetrics(sink scrape.Sink) {
 	type peerSnapshot struct {
 		peer       *peer
 		session    *session
@@ -108,65 +71,48 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	}
 	n.mutex.Unlock()
 
-	sink := metricSink(output)
-	sink.emitGauge(relayCountMetric, float64(relayCount))
-	sink.emitCounter(handshakeMetric, &n.counters.failedHandshakeCount)
-	sink.emitCounter(relayedBytesMetric, &n.counters.relayedSize)
+	sink.EmitGauge("rollcall_federation_relay_connections", float64(relayCount), "Connections that this server forwards for others.")
+	sink.EmitCounter("rollcall_federation_failed_handshakes_total", n.counters.failedHandshakeCount.Load(), "Inbound connections that failed or were refused.")
+	sink.EmitCounter("rollcall_federation_relay_bytes_total", n.counters.relayedSize.Load(), "Bytes that this server forwarded for others.")
 	for _, snapshot := range snapshots {
-		sink.emitFlag(requiredMetric, snapshot.isRequired, snapshot.peer.name)
-		sink.emitFlag(upMetric, snapshot.session != nil, snapshot.peer.name)
-		sink.emitPeerCounters(snapshot.peer)
+		peerSink := sink.WithLabel("peer", snapshot.peer.name)
+		peerSink.EmitFlag("rollcall_federation_link_required", snapshot.isRequired, "1 if this server requires a link with the peer.")
+		peerSink.EmitFlag("rollcall_federation_link_up", snapshot.session != nil, "1 if the link with the peer is up, on any path.")
+		snapshot.peer.counters.emitMetrics(peerSink)
 		if snapshot.session != nil {
-			sink.emitSessionState(snapshot.peer.name, snapshot.session.getState(n.options.Clock.Now()))
+			snapshot.session.getState(n.options.Clock.Now()).emitMetrics(peerSink)
 		}
 	}
 }
 
-type metricSink chan<- prometheus.Metric
-
-func (s metricSink) emitSessionState(name string, state sessionState) {
-	s.emitFlag(relayedMetric, state.newest.relayName != "", name)
-	s.emitGauge(roundTripMetric, state.roundTrip.Seconds(), name)
-	s.emitGauge(windowMetric, float64(state.windowSize), name)
+func (state sessionState) emitMetrics(sink scrape.Sink) {
+	sink.EmitFlag("rollcall_federation_link_relayed", state.newest.relayName != "", "1 if the link with the peer runs through a third server.")
+	sink.EmitGauge("rollcall_federation_round_trip_seconds", state.roundTrip.Seconds(), "Latest round trip of the link.")
+	sink.EmitGauge("rollcall_federation_window_bytes", float64(state.windowSize), "Bytes that the lanes below events may have in flight.")
 	for lane, laneName := range laneNames {
-		s.emitGauge(queueMetric, float64(state.queueSizes[lane]), name, laneName)
+		sink.WithLabel("lane", laneName).EmitGauge("rollcall_federation_queue_bytes", float64(state.queueSizes[lane]), "Size of a send queue.")
 	}
 }
 
-// emitPeerCounters leaves out drops and closes that never happened, which are most of the series.
+// emitMetrics leaves out drops and closes that never happened, which are most of the series.
 // Alerts watch full queues, so those series start at 0.
-func (s metricSink) emitPeerCounters(p *peer) {
+func (c *peerCounters) emitMetrics(sink scrape.Sink) {
 	for lane, laneName := range laneNames {
-		s.emitCounter(sentMetric, &p.counters.sentSizes[lane], p.name, laneName)
-		s.emitCounter(receivedMetric, &p.counters.receivedSizes[lane], p.name, laneName)
+		laneSink := sink.WithLabel("lane", laneName)
+		laneSink.EmitCounter("rollcall_federation_sent_bytes_total", c.sentSizes[lane].Load(), "Bytes written, with chunk headers.")
+		laneSink.EmitCounter("rollcall_federation_received_bytes_total", c.receivedSizes[lane].Load(), "Payload bytes read.")
 		for reason, reasonName := range dropReasonNames {
-			if counter := &p.counters.dropCounts[lane][reason]; counter.Load() > 0 || dropReason(reason) == dropQueueFull {
-				s.emitCounter(dropMetric, counter, p.name, laneName, reasonName)
+			if count := c.dropCounts[lane][reason].Load(); count > 0 || dropReason(reason) == dropQueueFull {
+				laneSink.WithLabel("reason", reasonName).EmitCounter("rollcall_federation_dropped_messages_total", count, "Messages that were not sent.")
 			}
 		}
 	}
 	for path, pathName := range pathNames {
-		s.emitCounter(dialMetric, &p.counters.dialCounts[path], p.name, pathName)
+		sink.WithLabel("path", pathName).EmitCounter("rollcall_federation_dials_total", c.dialCounts[path].Load(), "Dials for a link.")
 	}
 	for index, class := range closeClasses {
-		if counter := &p.counters.closeCounts[index]; counter.Load() > 0 {
-			s.emitCounter(closeMetric, counter, p.name, class.name)
+		if count := c.closeCounts[index].Load(); count > 0 {
+			sink.WithLabel("reason", class.name).EmitCounter("rollcall_federation_link_closes_total", count, "Links that closed.")
 		}
 	}
-}
-
-func (s metricSink) emitGauge(description *prometheus.Desc, value float64, labels ...string) {
-	s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
-}
-
-func (s metricSink) emitFlag(description *prometheus.Desc, isSet bool, labels ...string) {
-	value := 0.0
-	if isSet {
-		value = 1
-	}
-	s.emitGauge(description, value, labels...)
-}
-
-func (s metricSink) emitCounter(description *prometheus.Desc, counter *atomic.Int64, labels ...string) {
-	s <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(counter.Load()), labels...)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/platform/admission"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/scrape"
 )
 
 // Options configures a Network.
@@ -117,11 +118,8 @@ func New(options Options) *Network {
 // closes listener, and returns after the last HandleLinkDown. It may be called once.
 func (n *Network) Run(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
-	if registerer := n.options.Registerer; registerer != nil {
-		if err := registerer.Register(collector{n}); err != nil {
-			return fmt.Errorf("register federation metrics: %w", err)
-		}
-		defer registerer.Unregister(collector{n})
+	if n.options.Registerer != nil {
+		n.options.Registerer.MustRegister(scrape.Collector(n.collectMetrics))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -3,61 +3,40 @@ package server
 import (
 	"errors"
 
-	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/rollcall/rollcall/internal/platform/scrape"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-var (
-	readyMetric      = prometheus.NewDesc("rollcall_ready", "1 while the server shows rosters and accepts joins.", nil, nil)
-	storageMetric    = prometheus.NewDesc("rollcall_storage_failed", "1 while the store cannot be written.", nil, nil)
-	devicesMetric    = prometheus.NewDesc("rollcall_devices", "Local devices that hold a lease.", nil, nil)
-	callsMetric      = prometheus.NewDesc("rollcall_calls", "Calls that have members.", nil, nil)
-	roomsMetric      = prometheus.NewDesc("rollcall_loaded_rooms", "Rooms in memory.", nil, nil)
-	directoryMetric  = prometheus.NewDesc("rollcall_directory_version", "Version of the installed directory.", nil, nil)
-	healthMetric     = prometheus.NewDesc("rollcall_health_check", "Level of each check of rollcall status: 0 is ok, 1 a warning and 2 a failure.", []string{"check"}, nil)
-	renewalAgeMetric = prometheus.NewDesc("rollcall_renewal_age_seconds", "Age of the last renewal of each peer that shares a room.", []string{"peer"}, nil)
-)
-
-var toGauge = map[bool]float64{true: 1}
-
-func emitGauge(metrics chan<- prometheus.Metric, description *prometheus.Desc, value float64, labels ...string) {
-	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
-}
-
-// statusCollector exports the server's status as gauges.
-type statusCollector struct{ server *server }
-
-// Describe implements prometheus.Collector.
-func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{readyMetric, storageMetric, devicesMetric, callsMetric, roomsMetric, directoryMetric, healthMetric, renewalAgeMetric} {
-		descriptions <- description
-	}
-}
-
-// Collect implements prometheus.Collector.
-func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
-	emit := func(description *prometheus.Desc, value float64, labels ...string) {
-		emitGauge(metrics, description, value, labels...)
-	}
-	c.server.mu.Lock()
-	hasFailed := c.server.failure != nil && !errors.Is(c.server.failure, errNoLeader) && !c.server.health.isDuplicate.Load()
-	c.server.mu.Unlock()
-	status := c.server.getStatus()
-	emit(readyMetric, toGauge[status.IsReady])
-	emit(storageMetric, toGauge[hasFailed])
-	emit(devicesMetric, float64(status.DeviceCount))
-	emit(callsMetric, float64(status.CallCount))
-	emit(roomsMetric, float64(status.LoadedRoomCount))
-	emit(directoryMetric, float64(status.DirectoryVersion))
+// collectStatus exports the status of the server and of its nodes as gauges.
+func (s *server) collectStatus(sink scrape.Sink) {
+	s.mu.Lock()
+	hasFailed := s.failure != nil && !errors.Is(s.failure, errNoLeader) && !s.health.isDuplicate.Load()
+	s.mu.Unlock()
+	status := s.getStatus()
+	sink.EmitFlag("rollcall_ready", status.IsReady, "1 while the server shows rosters and accepts joins.")
+	sink.EmitFlag("rollcall_storage_failed", hasFailed, "1 while the store cannot be written.")
+	sink.EmitGauge("rollcall_devices", float64(status.DeviceCount), "Local devices that hold a lease.")
+	sink.EmitGauge("rollcall_calls", float64(status.CallCount), "Calls that have members.")
+	sink.EmitGauge("rollcall_loaded_rooms", float64(status.LoadedRoomCount), "Rooms in memory.")
+	sink.EmitGauge("rollcall_directory_version", float64(status.DirectoryVersion), "Version of the installed directory.")
 	for _, check := range status.Checks {
-		emit(healthMetric, float64(check.Level-pb.HealthLevel_HEALTH_LEVEL_OK), check.Name)
+		sink.WithLabel("check", check.Name).EmitGauge("rollcall_health_check", float64(check.Level-pb.HealthLevel_HEALTH_LEVEL_OK), "Level of each check of rollcall status: 0 is ok, 1 a warning and 2 a failure.")
 	}
 	for _, peer := range status.Peers {
 		if peer.RenewalAgeMs != nil {
-			emit(renewalAgeMetric, peer.GetRenewalAgeMs()/1000, peer.ServerName)
+			sink.WithLabel("peer", peer.ServerName).EmitGauge("rollcall_renewal_age_seconds", peer.GetRenewalAgeMs()/1000, "Age of the last renewal of each peer that shares a room.")
 		}
+	}
+
+	nodes := s.getNodeStatus()
+	sink.EmitFlag("rollcall_node_leader", nodes.IsLeader, "1 while this node leads its server.")
+	sink.EmitGauge("rollcall_node_term", float64(nodes.Term), "The Raft term, which grows with each election.")
+	for _, listed := range nodes.Nodes {
+		nodeSink := sink.WithLabel("node", listed.Address)
+		nodeSink.EmitFlag("rollcall_node_reachable", listed.IsReachable, "1 while the leader, or else this node, hears the node.")
+		nodeSink.EmitGauge("rollcall_node_lag_entries", float64(listed.LagEntryCount), "Committed log entries that the node has not acknowledged.")
 	}
 }
 

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/node"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -96,33 +94,5 @@ func checkNodes(status node.Status) *pb.HealthCheck {
 		return &pb.HealthCheck{Name: "nodes", Level: pb.HealthLevel_HEALTH_LEVEL_WARNING, Detail: strings.Join(details, "; ")}
 	default:
 		return newHealthCheck("nodes", nil, fmt.Sprintf("%d nodes vote", voterCount))
-	}
-}
-
-var (
-	leaderMetric    = prometheus.NewDesc("rollcall_node_leader", "1 while this node leads its server.", nil, nil)
-	termMetric      = prometheus.NewDesc("rollcall_node_term", "The Raft term, which grows with each election.", nil, nil)
-	reachableMetric = prometheus.NewDesc("rollcall_node_reachable", "1 while the leader, or else this node, hears the node.", []string{"node"}, nil)
-	lagMetric       = prometheus.NewDesc("rollcall_node_lag_entries", "Committed log entries that the node has not acknowledged.", []string{"node"}, nil)
-)
-
-// nodeCollector exports the status of the nodes as gauges.
-type nodeCollector struct{ server *server }
-
-// Describe implements prometheus.Collector.
-func (nodeCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{leaderMetric, termMetric, reachableMetric, lagMetric} {
-		descriptions <- description
-	}
-}
-
-// Collect implements prometheus.Collector.
-func (c nodeCollector) Collect(metrics chan<- prometheus.Metric) {
-	status := c.server.getNodeStatus()
-	emitGauge(metrics, leaderMetric, toGauge[status.IsLeader])
-	emitGauge(metrics, termMetric, float64(status.Term))
-	for _, listed := range status.Nodes {
-		emitGauge(metrics, reachableMetric, toGauge[listed.IsReachable], listed.Address)
-		emitGauge(metrics, lagMetric, float64(listed.LagEntryCount), listed.Address)
 	}
 }

@@ -41,6 +41,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/marker"
+	"github.com/rollcall/rollcall/internal/platform/scrape"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -133,7 +134,7 @@ func Run(ctx context.Context, options Options) error {
 	budgetOptions.Clock = s.Clock
 	packets := budget.New(budgetOptions)
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s}, nodeCollector{s})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), scrape.Collector(s.collectStatus))
 	registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "rollcall_log_dropped_lines_total", Help: "Log lines that were dropped because their reader was slow or gone.",
 	}, func() float64 { return float64(s.GetLogDropCount()) }))

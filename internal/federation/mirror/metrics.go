@@ -3,6 +3,8 @@ package mirror
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/rollcall/rollcall/internal/platform/scrape"
 )
 
 type metrics struct {
@@ -12,7 +14,7 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer, m *Mirror) *metrics {
 	if registerer != nil {
-		registerer.MustRegister(prometheus.CollectorFunc(m.collectGauges))
+		registerer.MustRegister(scrape.Collector(m.collectGauges))
 	}
 	factory := promauto.With(registerer)
 	return &metrics{
@@ -25,20 +27,11 @@ func newMetrics(registerer prometheus.Registerer, m *Mirror) *metrics {
 	}
 }
 
-var (
-	lagDescription       = prometheus.NewDesc("rollcall_mirror_lag_records", "Log records that a mirror has not acknowledged.", []string{"peer"}, nil)
-	connectedDescription = prometheus.NewDesc("rollcall_mirror_connected", "1 if a mirror is linked and accepts records.", []string{"peer"}, nil)
-	heldDescription      = prometheus.NewDesc("rollcall_mirror_held_bytes", "Size of the logs that this server holds for its peers.", nil, nil)
-)
-
-func (m *Mirror) collectGauges(output chan<- prometheus.Metric) {
+func (m *Mirror) collectGauges(sink scrape.Sink) {
 	for _, status := range m.ListMirrors() {
-		connected := 0.0
-		if status.GetIsConnected() {
-			connected = 1
-		}
-		output <- prometheus.MustNewConstMetric(lagDescription, prometheus.GaugeValue, float64(status.GetLagRecordCount()), status.GetServerName())
-		output <- prometheus.MustNewConstMetric(connectedDescription, prometheus.GaugeValue, connected, status.GetServerName())
+		peerSink := sink.WithLabel("peer", status.ServerName)
+		peerSink.EmitGauge("rollcall_mirror_lag_records", float64(status.LagRecordCount), "Log records that a mirror has not acknowledged.")
+		peerSink.EmitFlag("rollcall_mirror_connected", status.IsConnected, "1 if a mirror is linked and accepts records.")
 	}
 	heldSize := uint64(0)
 	m.mutex.Lock()
@@ -46,5 +39,5 @@ func (m *Mirror) collectGauges(output chan<- prometheus.Metric) {
 		heldSize += held.size
 	}
 	m.mutex.Unlock()
-	output <- prometheus.MustNewConstMetric(heldDescription, prometheus.GaugeValue, float64(heldSize))
+	sink.EmitGauge("rollcall_mirror_held_bytes", float64(heldSize), "Size of the logs that this server holds for its peers.")
 }
