@@ -12,11 +12,7 @@ type acceptLossCommand struct {
 	Empty   bool     `help:"Let the restore end with an empty database."`
 }
 
-func (c *acceptLossCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *acceptLossCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	response, err := admin.AcceptLoss(ctx, &pb.AcceptLossRequest{ServerNames: c.Servers, AllowsEmptyDatabase: c.Empty})
 	if err != nil {
 		return err

@@ -79,11 +79,7 @@ type accessArguments struct {
 	User string `arg:"" help:"A user ID of this server, @user:server."`
 }
 
-func (a accessArguments) setAccess(ctx context.Context, console *Console, deviceID string, isDenied bool) error {
-	admin, err := a.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (a accessArguments) setAccess(ctx context.Context, console *Console, admin adminClient, deviceID string, isDenied bool) error {
 	report := console.checkReceipt
 	if isDenied {
 		report = console.reportRemoval
@@ -106,35 +102,31 @@ func (a *deviceArguments) Validate() error {
 
 type userSuspendCommand struct{ accessArguments }
 
-func (c *userSuspendCommand) Run(ctx context.Context, console *Console) error {
-	return c.setAccess(ctx, console, "", true)
+func (c *userSuspendCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
+	return c.setAccess(ctx, console, admin, "", true)
 }
 
 type userReinstateCommand struct{ accessArguments }
 
-func (c *userReinstateCommand) Run(ctx context.Context, console *Console) error {
-	return c.setAccess(ctx, console, "", false)
+func (c *userReinstateCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
+	return c.setAccess(ctx, console, admin, "", false)
 }
 
 type deviceRevokeCommand struct{ deviceArguments }
 
-func (c *deviceRevokeCommand) Run(ctx context.Context, console *Console) error {
-	return c.setAccess(ctx, console, c.Device, true)
+func (c *deviceRevokeCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
+	return c.setAccess(ctx, console, admin, c.Device, true)
 }
 
 type deviceReinstateCommand struct{ deviceArguments }
 
-func (c *deviceReinstateCommand) Run(ctx context.Context, console *Console) error {
-	return c.setAccess(ctx, console, c.Device, false)
+func (c *deviceReinstateCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
+	return c.setAccess(ctx, console, admin, c.Device, false)
 }
 
 type userSuspensionsCommand struct{ adminFlags }
 
-func (c *userSuspensionsCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *userSuspensionsCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	listed, err := admin.ListDenials(ctx, &pb.ListDenialsRequest{})
 	if err != nil {
 		return err

@@ -84,11 +84,7 @@ type restoreCommand struct {
 	NoPeers bool   `help:"State that the federation has had no other server, so that no mirror has later events."`
 }
 
-func (c *restoreCommand) Run(console *Console) error {
-	loaded, secrets, err := c.loadServerFiles()
-	if err != nil {
-		return err
-	}
+func (c *restoreCommand) Run(console *Console, loaded config.Config, secrets *config.Secrets) error {
 	archive := console.Stdin
 	if c.File != standardStream {
 		file, err := os.Open(c.File)

@@ -25,11 +25,7 @@ type configCheckCommand struct {
 	Print bool `help:"Also print the settings in effect, with defaults and environment overrides."`
 }
 
-func (c *configCheckCommand) Run(console *Console) error {
-	loaded, secrets, err := c.loadServerFiles()
-	if err != nil {
-		return err
-	}
+func (c *configCheckCommand) Run(console *Console, loaded config.Config, secrets *config.Secrets) error {
 	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices), auth.CheckSavedOwners(loaded.DataDirectory, loaded.OIDC)); err != nil {
 		return err
 	}

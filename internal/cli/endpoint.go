@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
@@ -28,6 +30,15 @@ const localTokenLifetime = 24 * time.Hour
 // configFlag names the configuration file of a server on this machine.
 type configFlag struct {
 	Config string `short:"c" default:"rollcall.toml" env:"ROLLCALL_CONFIG" placeholder:"FILE" help:"The server's configuration file (default: rollcall.toml)."`
+}
+
+// AfterApply lets a command's Run take the configuration and the secrets as parameters. Like the two other hooks in this
+// file, it defers the work until Run is called, which follows applyPrecedence.
+func (f *configFlag) AfterApply(parsed *kong.Context) error {
+	return errors.Join(
+		parsed.BindSingletonProvider(func() (config.Config, error) { return config.Load(f.Config) }),
+		parsed.BindToProvider(func(loaded config.Config) (*config.Secrets, error) { return config.LoadSecrets(loaded.KeyFile) }),
+	)
 }
 
 func (f configFlag) loadServerFiles() (config.Config, *config.Secrets, error) {
@@ -126,7 +137,12 @@ func (f userFlags) resolveUserEndpoint(prefersLocalSocket bool) (client.Options,
 	return options, err
 }
 
-func (f userFlags) newRoomClient() (roomClient, error) {
+// AfterApply lets Run take a roomClient.
+func (f *userFlags) AfterApply(parsed *kong.Context) error {
+	return parsed.BindToProvider(f.newRoomClient)
+}
+
+func (f *userFlags) newRoomClient() (roomClient, error) {
 	services, err := newServices(f.resolveUserEndpoint(true))
 	if err != nil {
 		return nil, err
@@ -154,7 +170,12 @@ type adminFlags struct {
 	AdminToken string `env:"ROLLCALL_ADMIN_TOKEN" placeholder:"TOKEN" help:"The admin token. Without --server, it comes from the key file of --config."`
 }
 
-func (f adminFlags) newAdminClient() (adminClient, error) {
+// AfterApply lets Run take an adminClient.
+func (f *adminFlags) AfterApply(parsed *kong.Context) error {
+	return parsed.BindToProvider(f.newAdminClient)
+}
+
+func (f *adminFlags) newAdminClient() (adminClient, error) {
 	token := f.AdminToken
 	if token == "" {
 		// The key file's token never goes to a URL that may belong to another operator.

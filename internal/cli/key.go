@@ -16,21 +16,14 @@ type keyCommand struct {
 
 type keyShowCommand struct{ configFlag }
 
-func (c *keyShowCommand) Run(console *Console) error {
-	_, secrets, err := c.loadServerFiles()
-	if err == nil {
-		console.printLine("%s", directory.FormatPublicKey(secrets.GetPublicKey()))
-	}
-	return err
+func (c *keyShowCommand) Run(console *Console, secrets *config.Secrets) error {
+	console.printLine("%s", directory.FormatPublicKey(secrets.GetPublicKey()))
+	return nil
 }
 
 type keyRotateCommand struct{ configFlag }
 
-func (c *keyRotateCommand) Run(console *Console) error {
-	loaded, err := config.Load(c.Config)
-	if err != nil {
-		return err
-	}
+func (c *keyRotateCommand) Run(console *Console, loaded config.Config) error {
 	publicKey, err := config.AddSigningKey(loaded.KeyFile)
 	if err != nil {
 		return err
@@ -42,11 +35,7 @@ func (c *keyRotateCommand) Run(console *Console) error {
 
 type keyCreateCommand struct{ configFlag }
 
-func (c *keyCreateCommand) Run(console *Console) error {
-	loaded, err := config.Load(c.Config)
-	if err != nil {
-		return err
-	}
+func (c *keyCreateCommand) Run(console *Console, loaded config.Config) error {
 	secrets := config.GenerateSecrets()
 	if err := config.CreateKeyFile(loaded.KeyFile, secrets); err != nil {
 		return err

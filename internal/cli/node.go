@@ -21,11 +21,7 @@ type nodeCommand struct {
 
 type nodeListCommand struct{ adminFlags }
 
-func (c *nodeListCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *nodeListCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	listed, err := admin.ListNodes(ctx, &pb.ListNodesRequest{})
 	switch {
 	case err != nil:
@@ -60,11 +56,8 @@ type nodeRemoveCommand struct {
 	Address string `arg:"" help:"The node's nodes.address."`
 }
 
-func (c *nodeRemoveCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err == nil {
-		_, err = admin.RemoveNode(ctx, &pb.RemoveNodeRequest{Address: c.Address})
-	}
+func (c *nodeRemoveCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
+	_, err := admin.RemoveNode(ctx, &pb.RemoveNodeRequest{Address: c.Address})
 	if err == nil {
 		console.printLine("Removed %s. Delete it from nodes.addresses on the other nodes.", c.Address)
 	}
@@ -76,11 +69,7 @@ type nodeDetachCommand struct {
 	AcceptLoss bool `help:"Detach although the other nodes may have acknowledged writes that neither this node nor a mirror has."`
 }
 
-func (c *nodeDetachCommand) Run(console *Console) error {
-	loaded, err := config.Load(c.Config)
-	if err != nil {
-		return err
-	}
+func (c *nodeDetachCommand) Run(console *Console, loaded config.Config) error {
 	if _, err := os.Stat(loaded.DataDirectory); err != nil {
 		return err
 	}

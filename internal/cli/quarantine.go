@@ -16,11 +16,7 @@ type quarantineCommand struct {
 
 type quarantineListCommand struct{ adminFlags }
 
-func (c *quarantineListCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *quarantineListCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	quarantine, err := admin.GetQuarantine(ctx, &pb.GetQuarantineRequest{})
 	if err != nil {
 		return err
@@ -37,21 +33,17 @@ func (c *quarantineListCommand) Run(ctx context.Context, console *Console) error
 
 type quarantineApplyCommand struct{ adminFlags }
 
-func (c *quarantineApplyCommand) Run(ctx context.Context, console *Console) error {
-	return resolveQuarantine(ctx, console, &c.adminFlags, pb.QuarantineAction_QUARANTINE_ACTION_APPLY, "Applied")
+func (c *quarantineApplyCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
+	return resolveQuarantine(ctx, console, admin, pb.QuarantineAction_QUARANTINE_ACTION_APPLY, "Applied")
 }
 
 type quarantineDiscardCommand struct{ adminFlags }
 
-func (c *quarantineDiscardCommand) Run(ctx context.Context, console *Console) error {
-	return resolveQuarantine(ctx, console, &c.adminFlags, pb.QuarantineAction_QUARANTINE_ACTION_DISCARD, "Discarded")
+func (c *quarantineDiscardCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
+	return resolveQuarantine(ctx, console, admin, pb.QuarantineAction_QUARANTINE_ACTION_DISCARD, "Discarded")
 }
 
-func resolveQuarantine(ctx context.Context, console *Console, flags *adminFlags, action pb.QuarantineAction, verb string) error {
-	admin, err := flags.newAdminClient()
-	if err != nil {
-		return err
-	}
+func resolveQuarantine(ctx context.Context, console *Console, admin adminClient, action pb.QuarantineAction, verb string) error {
 	response, err := admin.ResolveQuarantine(ctx, &pb.ResolveQuarantineRequest{Action: action})
 	if err == nil {
 		console.printLine("%s %d records.", verb, response.RecordCount)

@@ -25,11 +25,7 @@ type roomsCommand struct {
 	JSON bool `help:"Print the API's response, with every page."`
 }
 
-func (c *roomsCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *roomsCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	var rooms []*pb.StoredRoom
 	for request := (&pb.ListRoomsRequest{}); ; {
 		page, err := admin.ListRooms(ctx, request)
@@ -68,11 +64,7 @@ type stayRow struct {
 	ApplicationData []string `json:"application_data"`
 }
 
-func (c *userExportCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *userExportCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	installed, err := fetchDirectory(ctx, admin)
 	if err != nil {
 		return err
@@ -148,11 +140,7 @@ type userEraseCommand struct {
 	Status bool          `help:"Only report on the user's latest erasure."`
 }
 
-func (c *userEraseCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *userEraseCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	if !c.Status {
 		response, err := admin.EraseUser(ctx, &pb.EraseUserRequest{UserId: c.User})
 		if err := console.checkReceipt(response, err); err != nil {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/alecthomas/kong"
-
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -30,12 +28,6 @@ type roomCommand struct {
 	Unlock roomUnlockCommand `cmd:"" help:"Admit every user who knows the room ID."`
 	Remove roomRemoveCommand `cmd:"" help:"Remove a user or one device from the call, but not from the room."`
 	End    roomEndCommand    `cmd:"" help:"End the call for everyone."`
-}
-
-// AfterApply gives the subcommands their client, which is created only for a command that runs.
-func (c *roomCommand) AfterApply(parsed *kong.Context) error {
-	// A method value would copy the flags before applyPrecedence.
-	return parsed.BindToProvider(func() (roomClient, error) { return c.newRoomClient() })
 }
 
 type roomArgument struct {

@@ -19,11 +19,7 @@ type rosterCommand struct {
 	JSON    bool `help:"Print the API's response."`
 }
 
-func (c *rosterCommand) Run(ctx context.Context, console *Console) error {
-	rooms, err := c.newRoomClient()
-	if err != nil {
-		return err
-	}
+func (c *rosterCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
 	if c.Compare {
 		return c.compareRosters(ctx, console, rooms)
 	}

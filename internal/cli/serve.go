@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/governor"
 	"github.com/rollcall/rollcall/internal/server"
@@ -18,11 +19,7 @@ import (
 
 type serveCommand struct{ configFlag }
 
-func (c *serveCommand) Run(ctx context.Context, console *Console) error {
-	loaded, secrets, err := c.loadServerFiles()
-	if err != nil {
-		return err
-	}
+func (c *serveCommand) Run(ctx context.Context, console *Console, loaded config.Config, secrets *config.Secrets) error {
 	// Certificate renewal hooks send SIGHUP to mean "reload", which the server does by itself.
 	signal.Ignore(syscall.SIGHUP)
 	logger := loaded.Log.NewLogger(console.Stderr)

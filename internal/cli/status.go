@@ -18,11 +18,7 @@ type statusCommand struct {
 	JSON    bool   `help:"Print the API's status response, without the calls."`
 }
 
-func (c *statusCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *statusCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	status, err := admin.GetStatus(ctx, &pb.GetStatusRequest{})
 	if err != nil {
 		return err
