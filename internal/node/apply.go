@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -100,7 +101,7 @@ func (n *Node) applyEntries(entries []*raftpb.Entry) error {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
 		}
-		batch.PutGroupState(encodeMessage(n.group))
+		batch.PutGroupState(wire.Encode(n.group))
 		n.compactLog(batch)
 		err := n.options.Store.Apply(batch)
 		if err == nil && slices.ContainsFunc(entries, isMemberChange) {

@@ -44,6 +44,22 @@ func (n *Node) isOnOtherBranch(p *peer) bool {
 	return reported != nil && reported.outranksWithout(n.log.getCommittedEntry())
 }
 
+// isMajorityOnBranch reports whether a majority of the voters count: this node if isSelfCounted, and each reachable one
+// on its branch for which isCounted holds.
+func (n *Node) isMajorityOnBranch(isSelfCounted bool, isCounted func(*peer) bool) bool {
+	count := 0
+	for _, member := range n.group.Members {
+		switch p := n.findPeerByID(member.NodeId); {
+		case !member.IsVoter:
+		case member.NodeId == n.log.state.NodeId:
+			count += countTrue(isSelfCounted)
+		case p != nil && n.isInGroup(p) && !n.isOnOtherBranch(p):
+			count += countTrue(isCounted(p))
+		}
+	}
+	return count > len(n.listVoters())/2
+}
+
 // outranksBranchOf reports whether this node's log outranks the committed entries of p, which may be nil, without having them.
 func (n *Node) outranksBranchOf(p *peer) bool {
 	reported := p.getReportedLog()

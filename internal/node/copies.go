@@ -32,15 +32,7 @@ func (n *Node) mayLackLatestTerm() bool {
 // coversUnmarkedMajority reports whether a majority of the voters have no mark, and no log that is ahead of this node's. One of
 // them has each committed entry that a copy has forgotten.
 func (n *Node) coversUnmarkedMajority() bool {
-	coveredCount := 0
-	for _, member := range n.group.Members {
-		switch p := n.findPeerByID(member.NodeId); {
-		case !member.IsVoter:
-		case member.NodeId == n.log.state.NodeId:
-			coveredCount += countTrue(!n.guard.hasCopyMark)
-		case p != nil && n.isInGroup(p) && !n.isOnOtherBranch(p):
-			coveredCount += countTrue(!p.hasCopyMark && comparePositions(p.report.LastEntry, n.log.getLastEntry()) <= 0)
-		}
-	}
-	return coveredCount > len(n.listVoters())/2
+	return n.isMajorityOnBranch(!n.guard.hasCopyMark, func(p *peer) bool {
+		return !p.hasCopyMark && comparePositions(p.report.LastEntry, n.log.getLastEntry()) <= 0
+	})
 }

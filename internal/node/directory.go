@@ -39,11 +39,6 @@ func (l *Leadership) ConfirmDirectory(ctx context.Context) (*directory.Directory
 
 // hasDirectoryMajority reports whether a majority of the voters have version, which is this node's.
 func (n *Node) hasDirectoryMajority(version uint64) bool {
-	voters, holderCount := n.listVoters(), 0
-	for _, address := range voters {
-		if p := n.peers[address]; address == n.options.Address || p != nil && n.isInGroup(p) && p.report.DirectoryVersion == version {
-			holderCount++
-		}
-	}
-	return holderCount > len(voters)/2
+	holderCount := n.countVoters(func(p *peer) bool { return p.report.DirectoryVersion == version })
+	return holderCount+countTrue(n.findMember(n.options.Address).GetIsVoter()) > len(n.listVoters())/2
 }

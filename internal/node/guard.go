@@ -116,14 +116,9 @@ func (n *Node) hearsLeader() bool {
 func (n *Node) rejoinGroup() error {
 	var term uint64
 	term, n.guard.floor = n.summarizeReports()
-	voters, verifiedCount := n.listVoters(), 0
-	for _, address := range voters {
-		if p := n.peers[address]; p != nil && n.isInGroup(p) && p.isVerified && !n.isOnOtherBranch(p) {
-			verifiedCount++
-		}
-	}
+	verifiedCount := n.countVoters(func(p *peer) bool { return p.isVerified && !n.isOnOtherBranch(p) })
 	// One of such a majority has each committed entry, unless this node is on another branch.
-	n.guard.isFloorVerified = verifiedCount > len(voters)/2 && comparePositions(n.guard.floor, n.log.getCommittedEntry()) >= 0
+	n.guard.isFloorVerified = verifiedCount > len(n.listVoters())/2 && comparePositions(n.guard.floor, n.log.getCommittedEntry()) >= 0
 	if n.hasGroupState() && !n.hearsMajorityOfOthers() && !n.hearsLeader() || n.mayLackLatestTerm() {
 		// The silent nodes may know later terms, so skip far ahead. If a term were reused, Raft would treat two
 		// different entries with the same term and index as equal.

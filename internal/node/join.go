@@ -13,6 +13,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -188,7 +189,7 @@ func (n *Node) createGroup() error {
 	n.group.Members = []*pb.GroupMember{{NodeId: n.log.state.NodeId, Address: n.options.Address, IsVoter: true}}
 	n.hasOwnDatabase = false
 	batch := n.options.Store.NewBatch()
-	batch.PutGroupState(encodeMessage(n.group))
+	batch.PutGroupState(wire.Encode(n.group))
 	n.log.reset(batch, n.group.Applied)
 	if err := errors.Join(n.saveLog(batch, true), n.startRaft()); err != nil {
 		return err

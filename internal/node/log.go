@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -28,13 +29,7 @@ func comparePositions(a, b *pb.LogPosition) int {
 	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex()))
 }
 
-// encodeMessage encodes a message whose strings are valid UTF-8, which cannot fail.
-func encodeMessage(message proto.Message) []byte {
-	encoded, _ := proto.Marshal(message)
-	return encoded
-}
-
-func (l *raftLog) save(batch *store.Batch) { batch.PutNodeState(encodeMessage(l.state)) }
+func (l *raftLog) save(batch *store.Batch) { batch.PutNodeState(wire.Encode(l.state)) }
 
 func (l *raftLog) getCompactedIndex() uint64 { return l.state.TermStarts[0].Index }
 
@@ -59,7 +54,7 @@ func (l *raftLog) appendEntries(batch *store.Batch, entries []*raftpb.Entry) {
 		if entry.GetTerm() != l.getLastEntry().Term {
 			state.TermStarts = append(state.TermStarts, &pb.LogPosition{Term: entry.GetTerm(), Index: index})
 		}
-		batch.PutLogEntry(index, encodeMessage(entry))
+		batch.PutLogEntry(index, wire.Encode(entry))
 		state.LastIndex = index
 	}
 }

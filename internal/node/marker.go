@@ -44,15 +44,5 @@ func (n *Node) updateMarker() {
 
 // coversContinuousMajority reports whether this node's log has the continuous logs of a majority of the voters.
 func (n *Node) coversContinuousMajority() bool {
-	coveredCount := 0
-	for _, member := range n.group.Members {
-		switch p := n.findPeerByID(member.NodeId); {
-		case !member.IsVoter:
-		case member.NodeId == n.log.state.NodeId:
-			coveredCount += countTrue(n.guard.isContinuous)
-		case p != nil && n.isInGroup(p) && !n.isOnOtherBranch(p):
-			coveredCount += countTrue(p.report.IsContinuous && n.log.hasEntry(p.report.LastEntry))
-		}
-	}
-	return coveredCount > len(n.listVoters())/2
+	return n.isMajorityOnBranch(n.guard.isContinuous, func(p *peer) bool { return p.report.IsContinuous && n.log.hasEntry(p.report.LastEntry) })
 }

@@ -85,6 +85,15 @@ func (n *Node) isInGroup(p *peer) bool {
 	return n.isReachable(p) && p.groupID == n.log.state.GroupId && p.groupID != 0
 }
 
+// countVoters returns the number of other voters that are in the group, and for which isCounted holds.
+func (n *Node) countVoters(isCounted func(*peer) bool) (count int) {
+	for _, address := range n.listVoters() {
+		p := n.peers[address]
+		count += countTrue(p != nil && n.isInGroup(p) && isCounted(p))
+	}
+	return count
+}
+
 // findPeerByID also finds a node that this one does not know as a member yet, which may be its leader.
 func (n *Node) findPeerByID(nodeID uint64) *peer {
 	for _, p := range n.peers {

@@ -121,6 +121,5 @@ func (n *Node) compactLogUpTo(index uint64) (isCompacted bool, err error) {
 	}
 	batch := n.options.Store.NewBatch()
 	n.log.compact(batch, index)
-	n.log.save(batch)
-	return true, n.options.Store.Apply(batch)
+	return true, n.saveLog(batch, false)
 }

@@ -52,9 +52,6 @@ type Status struct {
 // GetStatus returns the node's status as of its last tick, without blocking.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
 
-// GetLeader returns the present leader, whose Address may be empty.
-func (n *Node) GetLeader() *Leader { return n.leader.Load() }
-
 // AwaitLeader returns the present leader, once there is one. It fails when ctx or Run ends.
 func (n *Node) AwaitLeader(ctx context.Context) (*Leader, error) {
 	for {

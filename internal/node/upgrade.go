@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -60,22 +61,17 @@ func writesNewFormat(entry *raftpb.Entry) bool {
 
 // lacksUpgradedMajority reports whether the voters that this node hears need one of release 0.3 to form a majority.
 func (n *Node) lacksUpgradedMajority() bool {
-	voters, upgradedCount, hasOutdatedVoter := n.listVoters(), 1, false
-	for _, address := range voters {
-		if p := n.peers[address]; p != nil && n.isInGroup(p) {
-			upgradedCount, hasOutdatedVoter = upgradedCount+countTrue(!p.isOutdated()), hasOutdatedVoter || p.isOutdated()
-		}
-	}
-	return hasOutdatedVoter && upgradedCount <= len(voters)/2
+	upgradedCount := 1 + n.countVoters(func(p *peer) bool { return !p.isOutdated() })
+	return n.countVoters((*peer).isOutdated) > 0 && upgradedCount <= len(n.listVoters())/2
 }
 
 // wrapRaftMessage returns message as a NodeMessage.
 func (n *Node) wrapRaftMessage(message *raftpb.Message) *pb.NodeMessage {
 	wrapped := n.newMessage()
 	if (isFromLeader(message) || message.GetType() == raftpb.MsgTimeoutNow) && n.mayHaveNewFormat() {
-		wrapped.Body = &pb.NodeMessage_Format6RaftMessage{Format6RaftMessage: encodeMessage(message)}
+		wrapped.Body = &pb.NodeMessage_Format6RaftMessage{Format6RaftMessage: wire.Encode(message)}
 	} else {
-		wrapped.Body = &pb.NodeMessage_RaftMessage{RaftMessage: encodeMessage(message)}
+		wrapped.Body = &pb.NodeMessage_RaftMessage{RaftMessage: wire.Encode(message)}
 	}
 	return wrapped
 }
