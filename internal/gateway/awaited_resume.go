@@ -73,20 +73,17 @@ func (g *Gateway) checkMayResume(ctx context.Context, userID, deviceID string, r
 	switch {
 	case slices.Contains(answers, membershipAbsent):
 		return refusal
-	case slices.Contains(answers, membershipPresent), g.options.IsDeviceListed != nil && g.options.IsDeviceListed(userID, deviceID):
+	case slices.Contains(answers, membershipPresent), g.options.IsDeviceListed(userID, deviceID):
 		return nil
 	}
 	// P6: a membership that a restore returns must last until the redial.
-	g.reportResumeProbe(g.marks.computeDeviceDigest(userID, deviceID))
+	g.options.ReportResumeProbe(g.marks.computeDeviceDigest(userID, deviceID).toUint32())
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "%s has reached its limit of %d connections, and the server does not know yet whether device %s can resume",
 		userID, g.options.Config.Limits.MaxConnectionsPerUser, deviceID)
 }
 
 // queryMembership returns this node's answer at lacksMembershipPath.
 func (g *Gateway) queryMembership(ctx context.Context, userID, deviceID string) int {
-	if g.options.LacksMembership == nil {
-		return membershipAbsent
-	}
 	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
 	defer cancel()
 	switch isLacking, err := g.options.LacksMembership(ctx, userID, deviceID); {

@@ -36,19 +36,26 @@ func newCPUQueues() cpuQueues {
 func (s semaphore) acquire() { s <- struct{}{} }
 func (s semaphore) release() { <-s }
 
-// waitForIdleThread returns when the goroutines that were runnable before the caller's turn have run, and the
-// key exchanges that were waiting have begun.
-func (s semaphore) waitForIdleThread(ctx context.Context, keyExchanges semaphore) error {
+func (s semaphore) acquireUntilDone(ctx context.Context) error {
 	select {
 	case s <- struct{}{}:
-		defer s.release()
-		runtime.Gosched()
-		keyExchanges.acquire()
-		keyExchanges.release()
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// waitForIdleThread returns when the goroutines that were runnable before the caller's turn have run, and the
+// key exchanges that were waiting have begun.
+func (s semaphore) waitForIdleThread(ctx context.Context, keyExchanges semaphore) error {
+	if err := s.acquireUntilDone(ctx); err != nil {
+		return err
+	}
+	defer s.release()
+	runtime.Gosched()
+	keyExchanges.acquire()
+	keyExchanges.release()
+	return nil
 }
 
 // WaitForFrames returns when the frames that wait for the CPU have had their turn.

@@ -1,10 +1,8 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -79,7 +77,7 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 			defer context.AfterFunc(g.getAbortContext(), func() { socket.Close() })()
 		}
 		leader, isForwarded := g.options.Nodes.RouteRequest(request), request.Context().Value(forwardedKey{}) != nil
-		if !isForwarded && g.options.CheckReady != nil && g.options.CheckReady() != nil {
+		if !isForwarded && g.options.CheckReady() != nil {
 			// P8: a load balancer moves only new connections, and a script cannot close a pooled one. HTTP/2 sends GOAWAY.
 			writer.Header().Set("Connection", "close")
 		}
@@ -120,10 +118,7 @@ func bufferUnaryResponse(response *http.Response) error {
 	if path := response.Request.URL.Path; path == rollcallv1connect.AdminServiceWatchRostersProcedure || path == rollcallv1connect.AdminServiceCreateBackupProcedure {
 		return nil
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return err
+	return bufferBody(&response.Body)
 }
 
 // AbortRequests closes the connections of the running API requests, for a node whose handlers cannot return.

@@ -27,7 +27,7 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// Options configures a Gateway. Config, Backend, Budget, Rooms, Admin, Authenticator and MarkSecret are required.
+// Options configures a Gateway. Only Nodes and Registerer may be nil.
 type Options struct {
 	// Config supplies the server name, the TLS files and the limits.
 	Config        config.Config
@@ -43,17 +43,17 @@ type Options struct {
 	HasLocalSocket bool
 	// Nodes is nil for a server of one node.
 	Nodes Nodes
-	// CheckReady answers /readyz, which shows its error to anyone. Nil means always ready.
+	// CheckReady answers /readyz, which shows its error to anyone.
 	CheckReady func() error
-	// LacksMembership reports whether a device is in no call. It fails if this node cannot know, which only a leader can. Nil means always.
+	// LacksMembership reports whether a device is in no call. It fails if this node cannot know, which only a leader can.
 	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
-	// RefuseSupersededWrite returns writeepoch.ErrSuperseded only if no earlier process or leader has executed the write of ctx. Nil means that none has.
+	// RefuseSupersededWrite returns writeepoch.ErrSuperseded only if no earlier process or leader has executed the write of ctx.
 	RefuseSupersededWrite func(ctx context.Context) error
-	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader. Nil means never.
+	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader.
 	IsDeviceListed func(userID, deviceID string) bool
-	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume. It may be nil.
+	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume.
 	ReportResumeProbe func(markDigest uint32)
-	// ReportMarkedHandshake is called when the first bytes of a connection show a valid resume mark. It may be nil.
+	// ReportMarkedHandshake is called when the first bytes of a connection show a valid resume mark.
 	ReportMarkedHandshake func()
 	// Gatherer answers /metrics.
 	Gatherer prometheus.Gatherer
@@ -95,12 +95,6 @@ var errStopping = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the server 
 
 // New returns a Gateway, or an error if the configured certificate cannot be loaded.
 func New(options Options) (*Gateway, error) {
-	if options.Clock == nil {
-		options.Clock = clock.System{}
-	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
 	g := &Gateway{
 		options:     options,
 		cpu:         newCPUQueues(),
@@ -151,9 +145,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		server.TLSConfig = g.certificate.newTLSConfig(newHandshakeLimiter(g.cpu.keyExchanges))
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 		g.tasks.Go(func() { g.certificate.run(ctx) })
-		if g.options.CheckReady != nil {
-			g.tasks.Go(func() { g.reserveThreadsUntilReady(ctx) })
-		}
+		g.tasks.Go(func() { g.reserveThreadsUntilReady(ctx) })
 	} else {
 		server.Protocols = &http.Protocols{}
 		server.Protocols.SetHTTP1(true)

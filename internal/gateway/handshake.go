@@ -24,13 +24,13 @@ var errAbandoned = errors.New("the client closed the connection before the key e
 // the server's peak memory.
 type handshakeLimiter struct {
 	// slots bounds the handshakes in progress, each of which has a stack of tens of KiB.
-	slots chan struct{}
+	slots semaphore
 	// keyExchanges bounds those that are runnable.
 	keyExchanges semaphore
 }
 
 func newHandshakeLimiter(keyExchanges semaphore) handshakeLimiter {
-	return handshakeLimiter{slots: make(chan struct{}, maxHandshakeCount), keyExchanges: keyExchanges}
+	return handshakeLimiter{slots: make(semaphore, maxHandshakeCount), keyExchanges: keyExchanges}
 }
 
 // admitHandshake is a tls.Config.GetConfigForClient, which runs before the key exchange.
@@ -52,10 +52,8 @@ func (l handshakeLimiter) holdThread(ctx context.Context, socket net.Conn) error
 	if !isTCP {
 		return nil
 	}
-	select {
-	case l.keyExchanges <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := l.keyExchanges.acquireUntilDone(ctx); err != nil {
+		return err
 	}
 	release := sync.OnceFunc(l.keyExchanges.release)
 	raw.CallBeforeWrite(release)
@@ -65,15 +63,13 @@ func (l handshakeLimiter) holdThread(ctx context.Context, socket net.Conn) error
 
 // holdSlot takes a slot until ctx ends or maxHandshakeSlotTime passes.
 func (l handshakeLimiter) holdSlot(ctx context.Context) error {
-	select {
-	case l.slots <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := l.slots.acquireUntilDone(ctx); err != nil {
+		return err
 	}
 	ctx, release := context.WithTimeout(ctx, maxHandshakeSlotTime)
 	context.AfterFunc(ctx, func() {
 		release()
-		<-l.slots
+		l.slots.release()
 	})
 	return nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -188,6 +190,15 @@ func newTestOptions(secrets *config.Secrets, clock clock.Clock) Options {
 		Clock:         clock,
 		Gatherer:      registry,
 		Registerer:    registry,
+		Logger:        slog.New(slog.DiscardHandler),
+		Pages:         http.NotFoundHandler(),
+
+		CheckReady:            func() error { return nil },
+		LacksMembership:       func(context.Context, string, string) (bool, error) { return true, nil },
+		RefuseSupersededWrite: func(context.Context) error { return writeepoch.ErrSuperseded },
+		IsDeviceListed:        func(string, string) bool { return false },
+		ReportResumeProbe:     func(uint32) {},
+		ReportMarkedHandshake: func() {},
 	}
 }
 

@@ -45,27 +45,20 @@ type Budget interface {
 // connection costs a descriptor and a small stack, and no TLS or HTTP state.
 type admissionListener struct {
 	net.Listener
-	options         *Options
-	marks           *markAuthority
-	memberAddresses *memberAddressTable
-	metrics         *metrics
-	cpu             cpuQueues
-	ctx             context.Context
-	admitted        chan net.Conn
-	failures        chan error
+	*Gateway
+	ctx      context.Context
+	admitted chan net.Conn
+	failures chan error
 }
 
 // startAdmissionListener closes the waiting connections when ctx ends. The caller must then close listener.
 func (g *Gateway) startAdmissionListener(ctx context.Context, listener net.Listener) net.Listener {
-	l := &admissionListener{
-		Listener: listener, options: &g.options, marks: g.marks, memberAddresses: &g.memberAddresses, metrics: g.metrics, cpu: g.cpu,
-		ctx: ctx, admitted: make(chan net.Conn), failures: make(chan error),
-	}
-	g.tasks.Go(func() { l.acceptConnections(g.tasks.Go) })
+	l := &admissionListener{Listener: listener, Gateway: g, ctx: ctx, admitted: make(chan net.Conn), failures: make(chan error)}
+	g.tasks.Go(l.acceptConnections)
 	return l
 }
 
-func (l *admissionListener) acceptConnections(startTask func(func())) {
+func (l *admissionListener) acceptConnections() {
 	for l.ctx.Err() == nil {
 		socket, err := l.Listener.Accept()
 		if err != nil {
@@ -76,7 +69,7 @@ func (l *admissionListener) acceptConnections(startTask func(func())) {
 			continue
 		}
 		l.options.Budget.Spend(acceptPacketCount)
-		startTask(func() { l.deliverConnection(socket) })
+		l.tasks.Go(func() { l.deliverConnection(socket) })
 	}
 }
 
@@ -108,7 +101,7 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	hasPriority := first.hasMark
 	if !first.hasMark {
 		first.account, hasPriority = l.memberAddresses.admitConnection(getSourceAddress(socket), l.options.Clock.Now())
-	} else if l.options.ReportMarkedHandshake != nil {
+	} else {
 		l.options.ReportMarkedHandshake()
 	}
 	if hasPriority && l.marks.admitConnection(first.account, first.hasMark, l.options.Clock.Now()) {

@@ -95,12 +95,6 @@ func (g *Gateway) ListMarkDigests(userID, deviceID string) []uint32 {
 	return []uint32{g.marks.computeDeviceDigest(userID, deviceID).toUint32()}
 }
 
-func (g *Gateway) reportResumeProbe(digest markDigest) {
-	if g.options.ReportResumeProbe != nil {
-		g.options.ReportResumeProbe(digest.toUint32())
-	}
-}
-
 func (a *markAuthority) issueMark(digest markDigest, wallTime time.Time) string {
 	var block [aes.BlockSize]byte
 	copy(block[:], wrapInitialValue)

@@ -47,19 +47,15 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 
 	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
 		if digest, hasMark := g.marks.decodeMark([]byte(request.URL.RawQuery), g.options.Clock.WallTime()); hasMark {
-			g.reportResumeProbe(digest)
+			g.options.ReportResumeProbe(digest.toUint32())
 		}
 		writer.Header().Set("Access-Control-Allow-Origin", "*") // See Welcome.has_cross_origin_health_check.
 		writer.Header().Set(ServerNameHeader, g.options.Config.ServerName)
 		fmt.Fprintln(writer, "ok")
 	})
 	router.HandleFunc("GET /readyz", g.serveReadiness)
-	if g.options.Gatherer != nil {
-		router.Handle("GET /metrics", g.requireScope(auth.ScopeMetrics, promhttp.HandlerFor(g.options.Gatherer, promhttp.HandlerOpts{})))
-	}
-	if g.options.Pages != nil {
-		router.Handle("/", g.options.Pages)
-	}
+	router.Handle("GET /metrics", g.requireScope(auth.ScopeMetrics, promhttp.HandlerFor(g.options.Gatherer, promhttp.HandlerOpts{})))
+	router.Handle("/", g.options.Pages)
 	return router
 }
 
@@ -90,11 +86,9 @@ func limitBody(next http.Handler, maxRequestSize int64) http.Handler {
 }
 
 func (g *Gateway) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
-	if g.options.CheckReady != nil {
-		if err := g.options.CheckReady(); err != nil {
-			http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
-			return
-		}
+	if err := g.options.CheckReady(); err != nil {
+		http.Error(writer, "not ready: "+err.Error(), http.StatusServiceUnavailable)
+		return
 	}
 	fmt.Fprintln(writer, "ready")
 }

@@ -49,7 +49,7 @@ func (t fencedTransport) RoundTrip(request *http.Request) (*http.Response, error
 	fenced := request.Clone(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got100Continue: func() { continuedAt.Store(new(t.clock.Now())) }}))
 	fenced.Header.Set("Expect", "100-continue")
 	fenced.Header.Set(fenceHeader, "1")
-	if err := bufferBody(fenced); err != nil {
+	if err := bufferBody(&fenced.Body); err != nil {
 		return nil, err
 	}
 	response, err := t.next.RoundTrip(fenced)
@@ -59,14 +59,14 @@ func (t fencedTransport) RoundTrip(request *http.Request) (*http.Response, error
 	return response, err
 }
 
-// bufferBody replaces the body of request, which may be nil, with a copy in memory.
-func bufferBody(request *http.Request) error {
-	if request.Body == nil {
+// bufferBody replaces *body, which may be nil, with a copy in memory.
+func bufferBody(body *io.ReadCloser) error {
+	if *body == nil {
 		return nil
 	}
-	defer request.Body.Close()
-	body, err := io.ReadAll(request.Body)
-	request.Body = io.NopCloser(bytes.NewReader(body))
+	defer (*body).Close()
+	content, err := io.ReadAll(*body)
+	*body = io.NopCloser(bytes.NewReader(content))
 	return err
 }
 
@@ -95,7 +95,7 @@ func (g *Gateway) newEpochInterceptor(query url.Values, responseHeader http.Head
 			ctx, err = writeepoch.WithWrite(ctx, write), g.writeEpochs.AdmitWrite(write)
 			if err == nil {
 				response, err = next(ctx, request)
-			} else if errors.Is(err, writeepoch.ErrSuperseded) && g.options.RefuseSupersededWrite != nil {
+			} else if errors.Is(err, writeepoch.ErrSuperseded) {
 				err = g.options.RefuseSupersededWrite(ctx)
 			}
 			if errors.Is(err, writeepoch.ErrSuperseded) {
