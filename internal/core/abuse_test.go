@@ -21,6 +21,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -72,10 +73,10 @@ func (g *forger) signLargeRemoval(parents ...event.ID) *event.Event {
 }
 
 // inspectRoom waits for a load, and for the jobs that no test blocks.
-func inspectRoom[Result any](s *testServer, roomID string, inspect func(*room) Result) (result Result) {
+func inspectRoom[Result any](s *testServer, roomID string, inspect func(*rooms.Room) Result) (result Result) {
 	synctest.Wait()
 	_ = s.engine.updateWhenIdle(context.Background(), controlLane, func() error {
-		r, err := s.engine.findRoom(roomID)
+		r, err := s.engine.rooms.FindRoom(roomID)
 		if err == nil {
 			result = inspect(r)
 		}
@@ -85,11 +86,11 @@ func inspectRoom[Result any](s *testServer, roomID string, inspect func(*room) R
 }
 
 func (s *testServer) listHeads(roomID string) []event.ID {
-	return inspectRoom(s, roomID, func(r *room) []event.ID { return r.getState().GetHeads() })
+	return inspectRoom(s, roomID, func(r *rooms.Room) []event.ID { return r.GetState().GetHeads() })
 }
 
 func (s *testServer) countMembers(roomID string) int {
-	return inspectRoom(s, roomID, func(r *room) int { return len(must(listMembers(r.getState()))) })
+	return inspectRoom(s, roomID, func(r *rooms.Room) int { return len(must(listMembers(r.GetState()))) })
 }
 
 func (s *testServer) createPrivateRoom() string {
@@ -199,7 +200,7 @@ func TestExcessStreamsDoNotCloseLinksBetweenOtherServers(t *testing.T) {
 		}
 		parent := m.newForger(roomID).signJoins(1, a.listHeads(roomID)...)[0]
 		must(0, f.injectEvents("m", "a", roomID, waiter.signJoins(1, parent.ID)[0], parent))
-		if count := inspectRoom(a, roomID, func(r *room) int { return len(r.FindOrigin("m").Streams) }); count != stream.MaxStreamsPerOrigin {
+		if count := inspectRoom(a, roomID, func(r *rooms.Room) int { return len(r.FindOrigin("m").Streams) }); count != stream.MaxStreamsPerOrigin {
 			t.Errorf("the origin has %d streams, expected %d", count, stream.MaxStreamsPerOrigin)
 		}
 		f.cut("a", "b")
@@ -351,7 +352,7 @@ func TestLargeEventsAreChargedByTheirSize(t *testing.T) {
 	runFederation(t, []string{"a", "m"}, func(f *testFederation) {
 		roomID, _ := f.startCall([]string{"a", "m"})
 		f.fillPendingQuota("a", roomID)
-		tokens := inspectRoom(f.servers["a"], roomID, func(r *room) float64 { return r.engine.peers["m"].quota.GetRemainingWork() })
+		tokens := inspectRoom(f.servers["a"], roomID, func(r *rooms.Room) float64 { return f.servers["a"].engine.peers["m"].quota.GetRemainingWork() })
 		if charged := inbound.WorkBurst - tokens; charged < float64(maxPendingSize/inbound.BytesPerWorkUnit) {
 			t.Errorf("%d bytes cost %v units, expected at least %d", maxPendingSize, charged, maxPendingSize/inbound.BytesPerWorkUnit)
 		}
@@ -394,7 +395,7 @@ func TestPaddingOfAnEntryIsNotKeptInMemory(t *testing.T) {
 		body.GetCallEntry().ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 7000)))
 		padded := f.servers["m"].signNext(roomID, body)
 		must(0, f.injectEvents("m", "a", roomID, padded))
-		content := inspectRoom(f.servers["a"], roomID, func(r *room) *pb.CallEntry { return r.FindOrigin("m").Entries.Find(padded.MembershipID).Content })
+		content := inspectRoom(f.servers["a"], roomID, func(r *rooms.Room) *pb.CallEntry { return r.FindOrigin("m").Entries.Find(padded.MembershipID).Content })
 		if size := len(content.ProtoReflect().GetUnknown()); size != 0 {
 			t.Errorf("the entry keeps %d bytes of unknown fields", size)
 		}
@@ -418,7 +419,7 @@ func TestLeavesWithoutAJoinAreLimitedForEachUser(t *testing.T) {
 		}
 		must(0, sendLeave(other))
 		device.leave()
-		time.Sleep(idleTimeout)
+		time.Sleep(rooms.IdleTimeout)
 		f.expectRoster(roomID, abc[:1], "@other:a")
 		must(0, sendLeave(device))
 	})

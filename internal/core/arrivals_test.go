@@ -124,7 +124,7 @@ func TestStayWithoutAnArrivalExpiresByItsDateAndItsStream(t *testing.T) {
 		events, _, err := a.engine.options.Store.ListEvents(store.HashRoomID(roomID), nil, 1<<20, 1<<30)
 		must(0, a.engine.await(f.t.Context(), func() error {
 			for _, stored := range must(events, err) {
-				a.engine.getWrites().DeleteArrival(stored.ID)
+				a.engine.loop.GetWrites().DeleteArrival(stored.ID)
 			}
 			return nil
 		}))

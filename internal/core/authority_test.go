@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -27,9 +28,9 @@ func (f *testFederation) blockFetches(reader, source string) {
 
 // isExcluded reports whether a ban of userID applies, whether it is attached or not.
 func (s *testServer) isExcluded(roomID, userID string) bool {
-	return inspectRoom(s, roomID, func(r *room) bool {
-		return r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN ||
-			r.control.GetExclusion(userID, event.MembershipID{}) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+	return inspectRoom(s, roomID, func(r *rooms.Room) bool {
+		return r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN ||
+			r.Control.GetExclusion(userID, event.MembershipID{}) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -37,7 +38,7 @@ func TestLoadOfAnIdleRoomDelaysNoOtherRoomAndLosesNoMessage(t *testing.T) {
 		for _, device := range devices {
 			device.leave()
 		}
-		time.Sleep(3 * idleTimeout)
+		time.Sleep(3 * rooms.IdleTimeout)
 		release := a.blockLoads()
 		defer release()
 		a.join("local", roomID)
@@ -64,14 +65,14 @@ func TestLoadOfAnIdleRoomDelaysNoOtherRoomAndLosesNoMessage(t *testing.T) {
 
 // unloadAfterStart makes it as if the start had not waited for the room.
 func (s *testServer) unloadAfterStart(roomID string) {
-	inspectRoom(s, roomID, func(r *room) *roomLoad {
+	inspectRoom(s, roomID, func(r *rooms.Room) *rooms.Load {
 		for entry := range r.Own.Entries.ListEntries() {
 			s.engine.calls.RemoveMembership(entry.ID, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 		}
 		s.engine.executeEffects()
-		s.engine.unloadRoom(r)
-		load := s.engine.startLoad(roomID)
-		load.isPartOfStart = true
+		s.engine.rooms.UnloadRoom(r)
+		load := s.engine.rooms.StartLoad(roomID)
+		load.IsPartOfStart = true
 		return load
 	})
 }
@@ -147,7 +148,7 @@ func TestCatchUpAfterALoadEndsAtItsTimeout(t *testing.T) {
 			time.Sleep(2 * limits.ResumeGrace)
 			release()
 			startedAt := time.Now()
-			inspectRoom(a, roomID, func(r *room) bool {
+			inspectRoom(a, roomID, func(r *rooms.Room) bool {
 				if hasAnswered {
 					a.stateEvent(r, f.servers["m"].newForger(roomID).signJoins(1, event.ID{})[0])
 				}
@@ -201,13 +202,13 @@ func TestRoomStaysUsableDuringItsRebuild(t *testing.T) {
 		b.join("late", roomID)
 		time.Sleep(5 * time.Second)
 		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
-		if !inspectRoom(b, roomID, func(r *room) bool { return r.control.IsStale() }) {
+		if !inspectRoom(b, roomID, func(r *rooms.Room) bool { return r.Control.IsStale() }) {
 			t.Error("the graph is current, expected a blocked rebuild")
 		}
 
 		resume()
 		time.Sleep(5 * time.Second)
-		if inspectRoom(b, roomID, func(r *room) bool { return r.control.IsStale() }) {
+		if inspectRoom(b, roomID, func(r *rooms.Room) bool { return r.Control.IsStale() }) {
 			t.Error("the graph is stale, expected the rebuild to have ended")
 		}
 		f.expectRoster(roomID, abm[:2], "@late:b", "@u:a", "@u:b")
@@ -241,7 +242,7 @@ func TestIdleRoomAnswersOnceItsPeersHaveAnsweredOrTimedOut(t *testing.T) {
 			device.leave()
 		}
 		for _, expected := range []time.Duration{2 * linkDelay, limits.RecoveryTimeout} {
-			time.Sleep(3 * idleTimeout)
+			time.Sleep(3 * rooms.IdleTimeout)
 			if expected == limits.RecoveryTimeout {
 				f.muteServer("b")
 			}

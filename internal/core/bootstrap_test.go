@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 )
 
@@ -39,7 +40,7 @@ func TestEntrantWaitsForParentsOfASuspendedOrigin(t *testing.T) {
 		roomID, b := f.suspendCreator(), f.servers["b"]
 		b.join("u", roomID)
 		synctest.Wait()
-		for deadline := time.Now().Add(replication.BootstrapTimeout); !inspectRoom(b, roomID, (*room).isCreated) && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(replication.BootstrapTimeout); !inspectRoom(b, roomID, (*rooms.Room).IsCreated) && time.Now().Before(deadline); {
 			time.Sleep(time.Millisecond)
 		}
 		if count := b.countMembers(roomID); count != 0 {

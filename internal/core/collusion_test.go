@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -124,8 +125,8 @@ func TestWaitingBanAppliesAfterTheLoadOfALargeHistory(t *testing.T) {
 		ban := event.NewMemberBody("@owner:a", "@u:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")
 		must(0, f.injectEvents("a", "b", roomID, writer.signEvent(ban, event.ID{})))
 		b.rebuildGraph(roomID)
-		reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason {
-			return r.control.GetExclusion("@u:a", event.MembershipID{})
+		reason := inspectRoom(b, roomID, func(r *rooms.Room) pb.LeaveReason {
+			return r.Control.GetExclusion("@u:a", event.MembershipID{})
 		})
 		if reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
 			t.Errorf("the exclusion is %v, expected REMOVED_FROM_ROOM", reason)
@@ -147,7 +148,7 @@ func TestWaitingRemovalAppliesUntilItIsAttachedAndReplaced(t *testing.T) {
 		replacement := signRemoval(removal.ID)
 		for index, injected := range []*event.Event{removal, parent, replacement} {
 			must(0, f.injectEvents("a", "b", roomID, injected))
-			reason := inspectRoom(b, roomID, func(r *room) pb.LeaveReason { return r.control.GetExclusion("@absent:b", removedID) })
+			reason := inspectRoom(b, roomID, func(r *rooms.Room) pb.LeaveReason { return r.Control.GetExclusion("@absent:b", removedID) })
 			if isRemoved := reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; isRemoved == (injected == replacement) {
 				t.Errorf("after event %d, isRemoved is %t, expected %t", index, isRemoved, !isRemoved)
 			}
@@ -161,7 +162,7 @@ func (f *testFederation) revokeServer(name string) {
 }
 
 func (s *testServer) countControlUnits(roomID, serverName string) int {
-	return inspectRoom(s, roomID, func(r *room) int { return r.control.Usage.GetUnitCount(serverName) })
+	return inspectRoom(s, roomID, func(r *rooms.Room) int { return r.Control.Usage.GetUnitCount(serverName) })
 }
 
 // The colluders also leave server b with 30 times as many missing parents as one request names.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -170,7 +171,7 @@ func TestThirdServerCannotHideALeaveWithAFalseDeletion(t *testing.T) {
 				f.cut("a", "b")
 				time.Sleep(limits.EntryTTL + time.Second)
 			}
-			next := inspectRoom(a, roomID, func(r *room) uint64 { return r.Own.Streams[len(r.Own.Streams)-1].Complete + 1 })
+			next := inspectRoom(a, roomID, func(r *rooms.Room) uint64 { return r.Own.Streams[len(r.Own.Streams)-1].Complete + 1 })
 			forged := &stream.Deletion{
 				Stream: event.Stream{Origin: "a", Incarnation: a.engine.options.Incarnation, Class: event.ClassCall},
 				Ranges: []stream.Range{{First: next, Last: next}}, Anchor: stream.Anchor{Sequence: 1 << 40, Digest: stream.Digest{1}},
@@ -298,7 +299,7 @@ func (c *churn) watchRosters(duration time.Duration) {
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(linkDelay * 5) {
 		for name, server := range c.servers {
 			_ = server.engine.stage(func() error {
-				if r := server.engine.rooms[c.roomID]; r != nil {
+				if r := server.engine.rooms.Loaded[c.roomID]; r != nil {
 					for entry := range r.Roster.ListEntries() {
 						if goneAt, hasLeft := c.goneAt[entry.UserID]; hasLeft && entry.IsShown() && time.Now().After(goneAt) {
 							c.t.Errorf("%s is on the roster of %s after its leave", entry.UserID, name)
@@ -320,7 +321,7 @@ func (c *churn) runStep(names []string) {
 	}
 	switch action := c.random.IntN(12); {
 	case action < 4:
-		if inspectRoom(server, c.roomID, func(r *room) bool { return r != nil && r.Own.IsParticipant }) {
+		if inspectRoom(server, c.roomID, func(r *rooms.Room) bool { return r != nil && r.Own.IsParticipant }) {
 			c.addMember(server)
 		}
 	case action < 7:

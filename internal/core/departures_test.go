@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -15,7 +16,7 @@ func (s *testServer) reportDeparture(userID string, subject *testDevice) {
 	reporter := &testDevice{server: s, userID: userID, roomID: subject.roomID, publicKey: subject.publicKey}
 	reporter.session = must(s.edge.OpenSession(userID, "phone", reporter))
 	resume, prefix := reporter.newJoin(true), event.ComputeMembershipID(subject.roomID, subject.userID, "phone", subject.publicKey).GetPrefix()
-	resume.GetJoin().DepartedPrefixes, resume.GetJoin().DepartureProofs = []uint64{prefix}, []uint64{callHost{s.engine}.ComputeDepartureProof(prefix, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)}
+	resume.GetJoin().DepartedPrefixes, resume.GetJoin().DepartureProofs = []uint64{prefix}, []uint64{rooms.CallHost{Table: s.engine.rooms}.ComputeDepartureProof(prefix, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)}
 	reporter.send(resume)
 }
 

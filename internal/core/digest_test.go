@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/stream"
 )
@@ -27,7 +28,7 @@ func TestStaleDigestOfOneOriginDelaysNoOtherWork(t *testing.T) {
 
 		slow.step.Store(int64(time.Millisecond))
 		must(0, f.injectEvents("m", "a", roomID, fork...))
-		honest := inspectRoom(a, roomID, func(r *room) *stream.Position {
+		honest := inspectRoom(a, roomID, func(r *rooms.Room) *stream.Position {
 			position := r.FindOrigin("b").Streams[0]
 			position.Digest, position.Hashed = stream.Digest{}, 0
 			return position
@@ -36,7 +37,7 @@ func TestStaleDigestOfOneOriginDelaysNoOtherWork(t *testing.T) {
 		if count := a.countMembers(roomID); count != expectedCount {
 			t.Errorf("the room has %d members, expected %d", count, expectedCount)
 		}
-		if inspectRoom(a, roomID, func(*room) bool { return honest.IsDigestStale() }) {
+		if inspectRoom(a, roomID, func(*rooms.Room) bool { return honest.IsDigestStale() }) {
 			t.Error("the digest of server b is still stale")
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -68,7 +69,7 @@ func TestLaterEntrantSendsABanToTheBannedUsersServer(t *testing.T) {
 		f.servers["a"].applyMemberAction("owner", roomID, "@u:b", requests.ActionBan)
 		must(0, f.servers["c"].joinRoom("u", roomID))
 		f.servers["a"].crash()
-		time.Sleep(3 * idleTimeout)
+		time.Sleep(3 * rooms.IdleTimeout)
 		f.connect("b", "c")
 		time.Sleep(5 * time.Second)
 		f.expectRoomRemoval(devices[1])

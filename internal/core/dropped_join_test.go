@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -21,7 +22,7 @@ func TestDroppedJoinEndsAMembershipOnlyAfterTheWholeHeal(t *testing.T) {
 				for range 2 * replication.MaxAnswerSize / largeRemovalSize { // The events arrive in several pages.
 					must(0, a.engine.update(func() error {
 						removal := &pb.CallRemoval{MembershipPrefixes: make([]uint64, limits.MaxCallSize)}
-						_, err := a.engine.commitEvent(a.engine.rooms[roomID], &pb.Event{Sender: "@owner:a", Content: &pb.Event_CallRemoval{CallRemoval: removal}})
+						_, err := a.engine.rooms.Loaded[roomID].CommitEvent(&pb.Event{Sender: "@owner:a", Content: &pb.Event_CallRemoval{CallRemoval: removal}})
 						return err
 					}))
 				}
@@ -35,7 +36,7 @@ func TestDroppedJoinEndsAMembershipOnlyAfterTheWholeHeal(t *testing.T) {
 					expected = []string{"@guest:b"}
 				}
 				f.expectRoster(roomID, abc[:2], expected...)
-				if actual := inspectRoom(b, roomID, func(r *room) int { return r.Own.Entries.CountEntries() }); actual != len(expected) {
+				if actual := inspectRoom(b, roomID, func(r *rooms.Room) int { return r.Own.Entries.CountEntries() }); actual != len(expected) {
 					t.Errorf("server b has %d live memberships, expected %d", actual, len(expected))
 				}
 			})

@@ -29,7 +29,7 @@ func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch))
 		link.edge = e.calls.AddEdge(digests)
 		e.edges[link.edge] = link
 		if e.options.HasOtherNodes {
-			e.getWrites() // A node that returns needs a new checkpoint of the elapsed clock, or it would miss its absence as a leader.
+			e.loop.GetWrites() // A node that returns needs a new checkpoint of the elapsed clock, or it would miss its absence as a leader.
 		}
 		return nil
 	}})
@@ -87,12 +87,12 @@ func (e *Engine) sendEdgeBatches(batches []call.EdgeBatch) {
 		link := e.edges[taken.Edge]
 		send := func() { link.send(taken.Batch) }
 		if taken.Batch.IsComplete {
-			e.pipeline.AddEffect(func() { senders.Go(send) })
+			e.loop.Pipeline.AddEffect(func() { senders.Go(send) })
 		} else {
-			e.pipeline.AddEffect(send)
+			e.loop.Pipeline.AddEffect(send)
 		}
 	}
-	e.pipeline.AddEffect(senders.Wait)
+	e.loop.Pipeline.AddEffect(senders.Wait)
 }
 
 // sendReceipt needs no turn.

@@ -14,11 +14,8 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -27,19 +24,19 @@ import (
 	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/loopstate"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/resync"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
-	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -47,21 +44,12 @@ import (
 const (
 	// tickInterval is the resolution of every timer of the engine.
 	tickInterval = 100 * time.Millisecond
-	// retryDelay is the hint in retryable errors.
-	retryDelay = 500 * time.Millisecond
 )
 
 // Mirror copies the log to other servers.
 type Mirror interface {
 	commit.Mirror
-	// GetLogStatus reports whether the disk may have lost records of earlier runs.
-	GetLogStatus() mirror.LogStatus
-	// RecordLoss adds to batch that later runs must report a loss.
-	RecordLoss(batch *store.Batch)
-	// RecordLostEvent reports an own event that the disk lacked, so that the server can wait for its mirrors.
-	RecordLostEvent(createdAt time.Time)
-	// ClearLoss adds to batch that no live membership depends on lost records any more.
-	ClearLoss(batch *store.Batch)
+	rooms.LossRecorder
 }
 
 // Limits are the operator's bounds on use.
@@ -113,56 +101,30 @@ type Engine struct {
 	*requests.Service
 	options Options
 	lanes   [laneCount]chan *task
-	// stopped is closed when the event loop has ended, and err is then constant.
-	stopped      chan struct{}
-	pipeline     *commit.Pipeline
-	elapsedClock *elapsed.Clock
+	// stopped is closed when the event loop has ended, and loop.Err is then constant.
+	stopped chan struct{}
 
 	// The fields below, and everything reachable from them, belong to the event loop.
-	err error
-	// now is read once for each turn.
-	now      clock.Time
+	loop     *loopstate.State
+	rooms    *rooms.Table
 	recovery *recovery.Machine
-	// unloadedFetchMarkers has the stored fetch markers of the rooms that are not loaded. It is nil until the first load.
-	unloadedFetchMarkers map[string][]*pb.FetchMarker
-	// readinessChanged is closed and replaced when requireReady or requireRosters may have stopped failing.
-	readinessChanged chan struct{}
 
-	rooms map[string]*room
-	// loads has the rooms that are not in rooms yet.
-	loads map[string]*roomLoad
-	// revokedUnitCounts is what this run has taken beyond each room's hard limit.
-	revokedUnitCounts map[store.RoomHash]int
-	graphs            *graph.Pool
-	// waiting has the queue of each busy room.
-	waiting map[string][]func()
-	// timedRooms may have work for a later tick.
-	timedRooms map[*room]struct{}
-	// joiningRooms have a bootstrap that waits for replication.Machine.ConfirmBootstrap.
-	joiningRooms map[*room]struct{}
+	graphs *graph.Pool
 
 	replication *replication.Machine
 	peers       map[string]*peer
 
-	calls         *call.Machine
-	edges         map[*call.Edge]*EdgeLink
-	requestHooks  requests.Hooks
-	accounts      *account.Table
-	erasures      *account.Erasures
-	resync        *resync.Table
-	timeReference retention.TimeReference
+	calls        *call.Machine
+	edges        map[*call.Edge]*EdgeLink
+	requestHooks requests.Hooks
+	accounts     *account.Table
+	erasures     *account.Erasures
+	resync       *resync.Table
 
 	outages        *roomsync.Outages
 	storedSilences store.PeerSilences
 	// nextSilencesWriteAt is in the future after a slow commit.
 	nextSilencesWriteAt clock.Time
-	// request is the API request that runRequest is attempting.
-	request      roomsync.Request
-	nextUnloadAt clock.Time
-	// checkpointsRequestedAt is the time of requestCheckpoints, or zero.
-	checkpointsRequestedAt, nextCheckpointAt clock.Time
-	// retainedRoomCount is the rooms that the last unloading during the replay has left.
-	retainedRoomCount int
 }
 
 // NewIncarnation draws the identifier of one run.
@@ -175,37 +137,22 @@ func NewIncarnation() (incarnation event.Incarnation) {
 // cannot be read. The Engine is not ready before MarkRecovered. Run or Close must return before the store is closed.
 func New(options Options) (*Engine, error) {
 	e := &Engine{
-		options:      options,
-		elapsedClock: options.ElapsedClock,
-		stopped:      make(chan struct{}),
-		now:          options.Clock.Now(),
-		recovery:     recovery.New(recovery.Options{StartedAt: options.StartedAt, MajorityStartedAt: options.MajorityStartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
-		rooms:        make(map[string]*room),
-		timedRooms:   make(map[*room]struct{}),
-		joiningRooms: make(map[*room]struct{}),
-		peers:        make(map[string]*peer),
-		edges:        make(map[*call.Edge]*EdgeLink),
-
-		readinessChanged:  make(chan struct{}),
-		revokedUnitCounts: make(map[store.RoomHash]int),
-		loads:             make(map[string]*roomLoad),
-		waiting:           make(map[string][]func()),
+		options:  options,
+		loop:     loopstate.New(options.Store, options.Clock, options.ElapsedClock),
+		stopped:  make(chan struct{}),
+		recovery: recovery.New(recovery.Options{StartedAt: options.StartedAt, MajorityStartedAt: options.MajorityStartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
+		peers:    make(map[string]*peer),
+		edges:    make(map[*call.Edge]*EdgeLink),
 	}
-	e.nextCheckpointAt = e.now.Add(maxCheckpointInterval)
-	e.pipeline = e.newPipeline()
+	e.loop.Pipeline = e.newPipeline()
 	e.graphs = e.newGraphPool()
 	pendingRemovals, err := options.Store.ListPendingRemovals()
 	if err != nil {
 		return nil, fmt.Errorf("load pending removals: %w", err)
 	}
-	e.calls = call.New(call.Options{
-		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
-		PendingRemovals: pendingRemovals, Host: callHost{e}, Recovery: e.recovery, IsProbed: e.isProbed,
-	})
 	if err := e.loadOutages(); err != nil {
 		return nil, err
 	}
-	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize,
@@ -220,21 +167,29 @@ func New(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("load erasures: %w", err)
 	}
 	e.accounts = account.New(account.Options{
-		Host: requestHost{e}, Pipeline: e.pipeline, Clock: options.Clock, RowCache: options.Store.GetRowCache(),
+		State:           e.loop,
 		MaxRoomsPerUser: options.Limits.MaxRoomsPerUser, GetLogDepth: options.GetLogDepth,
 		EnforceAccess: func(userID string) { e.calls.RecheckUser(userID); e.calls.DisconnectDeniedDevices(userID) },
 	}, rules)
-	e.erasures = account.NewErasures(account.ErasureOptions{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.pipeline}, erasures)
-	e.Service, e.requestHooks = requests.New(requests.Options{
-		ServerName: options.ServerName, Host: requestHost{e}, Calls: e.calls, Accounts: e.accounts, Erasures: e.erasures, Pipeline: e.pipeline, Clock: options.Clock,
-		GetSigningKey: options.GetSigningKey,
+	e.erasures = account.NewErasures(account.ErasureOptions{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.loop.Pipeline}, erasures)
+	e.rooms = rooms.New(rooms.Options{
+		State: e.loop, ServerName: options.ServerName, Incarnation: options.Incarnation, GetSigningKey: options.GetSigningKey, Directory: options.Directory,
+		Mirror: options.Mirror, GetPublishedRoom: options.GetPublishedRoom, CheckQuarantine: options.CheckQuarantine, KeepsVersion2: options.KeepsVersion2,
+		Logger: options.Logger, Metrics: rooms.Metrics{StoredEvents: options.Metrics.storedEvents, ShedJoins: options.Metrics.shedJoins, RefusedEvents: options.Metrics.refusedEvents},
+		Graphs: e.graphs, Recovery: e.recovery, Replication: e.replication, Outages: e.outages, Accounts: e.accounts, Erasures: e.erasures,
+	}, call.Options{
+		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
+		PendingRemovals: pendingRemovals, IsProbed: e.isProbed,
 	})
+	e.calls = e.rooms.Calls
+	e.options.InheritedLeases = nil // It has an element for each membership.
+	e.Service, e.requestHooks = requests.New(e.rooms, requestHost{e})
 	e.startLoop()
 	if err := e.loadActiveRooms(); err != nil {
 		e.Close()
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
-	_ = e.stage(func() error { e.startResync(); e.stepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
+	_ = e.stage(func() error { e.startResync(); e.rooms.StepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
 	return e, nil
 }
 
@@ -248,11 +203,11 @@ func (e *Engine) Run(ctx context.Context) error {
 			_ = e.update(e.runTimers) // The pipeline reports a failure.
 		}
 	})
-	err := e.pipeline.Run(ctx)
+	err := e.loop.Pipeline.Run(ctx)
 	if err != nil {
 		e.Fail(err)
 		<-e.stopped
-		err = e.err
+		err = e.loop.Err
 	}
 	stopTicks()
 	ticker.Wait()
@@ -263,7 +218,7 @@ func (e *Engine) Run(ctx context.Context) error {
 // Close stops the engine and its jobs. A second call has no effect.
 func (e *Engine) Close() {
 	_ = e.stage(func() error { // It may have stopped already.
-		e.stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.options.ServerName))
+		e.loop.Stop(apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", e.options.ServerName))
 		return nil
 	})
 	<-e.stopped
@@ -274,7 +229,7 @@ func (e *Engine) Close() {
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released <-chan struct{}
 	err := e.updateWhenIdle(ctx, readLane, func() error {
-		released = e.pipeline.GetReleased()
+		released = e.loop.Pipeline.GetReleased()
 		return change()
 	})
 	if err != nil {
@@ -294,58 +249,29 @@ func receive[Value any](ctx context.Context, e *Engine, channel <-chan Value) (v
 	case value = <-channel:
 		return value, nil
 	case <-e.stopped:
-		return value, e.err
+		return value, e.loop.Err
 	case <-ctx.Done():
 		return value, ctx.Err()
 	}
 }
 
-// NewStorageError returns what callers are told while the store is failing.
-func NewStorageError(cause error) error {
-	if _, isReportable := errors.AsType[*apierror.Error](cause); isReportable {
-		return cause
-	}
-	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, time.Second, "the server's storage has failed: %v", cause)
-}
-
 // Fail stops the engine because the store failed outside it.
 func (e *Engine) Fail(cause error) {
-	_ = e.stage(func() error { e.checkStore(cause); return nil }) // It may have stopped already.
-}
-
-// checkStore stops the engine if err, from the store, is not nil. The caller may carry on with a
-// zero result, since nothing that it does afterwards is written or released.
-func (e *Engine) checkStore(err error) {
-	if err != nil {
-		e.stop(NewStorageError(err))
-	}
-}
-
-func (e *Engine) stop(cause error) {
-	if e.err == nil {
-		e.err = cause
-	}
+	_ = e.stage(func() error { e.loop.CheckStore(cause); return nil }) // It may have stopped already.
 }
 
 // runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
 func (e *Engine) runTimers() error {
-	e.storeDueCheckpoint()
+	e.loop.StoreDueCheckpoint()
 	e.replication.Tick()
 	e.advanceSilences()
 	e.advanceResync()
 	e.executeEffects()
-	for _, timed := range slices.Collect(maps.Keys(e.timedRooms)) {
-		// The deletion comes first, because a request that one timer resumes can start another with markTimed.
-		delete(e.timedRooms, timed)
-		if e.runRoomTimers(timed) {
-			e.markTimed(timed)
-		}
-		e.migrateRoom(timed)
-	}
-	if e.now >= e.nextUnloadAt {
+	e.rooms.RunTimedRooms()
+	if e.loop.Now >= e.rooms.NextUnloadAt {
 		e.executeEffects()
-		e.nextUnloadAt = e.now.Add(idleTimeout / 4)
-		e.unloadIdleRooms()
+		e.rooms.NextUnloadAt = e.loop.Now.Add(rooms.IdleTimeout / 4)
+		e.rooms.UnloadIdleRooms()
 		e.accounts.ClearRoomCounts()
 	}
 	e.graphs.RunTimers()
@@ -355,13 +281,21 @@ func (e *Engine) runTimers() error {
 	return nil
 }
 
-// runRoomTimers reports whether the room still has a timer.
-func (e *Engine) runRoomTimers(r *room) bool {
-	isBehind := e.advanceRevocations(r) || r.control.HasWork()
-	if isBehind {
-		r.control.SearchProofs()
-		e.applyGraphUpdate(r)
+func (e *Engine) newGraphPool() *graph.Pool {
+	options := graph.Options{
+		ServerName: e.options.ServerName, Store: e.options.Store, Clock: e.options.Clock, Tuning: e.options.GraphTuning,
+		Observe: func(control *graph.Graph) { e.rooms.ObserveGraph(control) }, FlushWrites: e.loop.ApplyWrites, Fail: e.loop.CheckStore,
+		RunTurn: func(change func()) {
+			_ = e.update(func() error { change(); return nil }) // A stopped engine needs no result.
+		},
+		IsLinked: func(serverName string) bool { return e.peers[serverName] != nil && e.peers[serverName].link != nil },
 	}
-	isSyncing := e.advanceSync(r)
-	return e.advanceEntryMarker(r) || isSyncing || isBehind
+	if pool := e.options.Preloaded.Pool; pool != nil {
+		pool.SetOptions(options)
+		return pool
+	}
+	return graph.NewPool(options)
 }
+
+// NewStorageError returns what callers are told while the store is failing.
+var NewStorageError = loopstate.NewStorageError

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -90,7 +91,7 @@ func TestBanDuringALoadAppliesWithoutTheCatchUp(t *testing.T) {
 			must(0, f.injectEvents("a", "b", roomID, ban))
 			f.dropMessages("b", "a")
 			release()
-			inspectRoom(b, roomID, func(r *room) bool {
+			inspectRoom(b, roomID, func(r *rooms.Room) bool {
 				if hasAnswered {
 					b.stateEvent(r, ban)
 				}
@@ -290,20 +291,20 @@ func TestBanDuringALoadIsNotLoggedBeforeTheMirrorsAreReplayed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Millisecond) // It ends the receipt's wait for b.
 		defer cancel()
 		must(a.engine.ChangeMember(ctx, roomID, "@owner:a", "@other:b", requests.ActionBan, ""))
-		ban := inspectRoom(a, roomID, func(r *room) *event.Event {
-			return must(a.engine.getStore().FindControlEvent(r.hash, r.getState().GetHeads()[0]))
+		ban := inspectRoom(a, roomID, func(r *rooms.Room) *event.Event {
+			return must(a.engine.loop.GetStore().FindControlEvent(r.Hash, r.GetState().GetHeads()[0]))
 		})
 		must(0, f.injectEvents("a", "b", roomID, ban))
 		release()
-		inspectRoom(b, roomID, func(*room) bool {
-			if e := b.engine; e.recovery.HasReplayed() || e.pipeline.GetMirrorIndex() != 0 || len(e.getLogRecord(0).Events) > 0 {
+		inspectRoom(b, roomID, func(*rooms.Room) bool {
+			if e := b.engine; e.recovery.HasReplayed() || e.loop.Pipeline.GetMirrorIndex() != 0 || len(e.loop.GetLogRecord(0).Events) > 0 {
 				t.Errorf("isRecovered is %t, mirrorIndex is %d and the open record has %d events, expected false, 0 and 0",
-					e.recovery.HasReplayed(), e.pipeline.GetMirrorIndex(), len(e.getLogRecord(0).Events))
+					e.recovery.HasReplayed(), e.loop.Pipeline.GetMirrorIndex(), len(e.loop.GetLogRecord(0).Events))
 			}
 			return true
 		})
 		time.Sleep(time.Second)
-		if actual := inspectRoom(b, roomID, func(r *room) pb.RoomMembership { return r.getState().GetMembership("@other:b") }); actual != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+		if actual := inspectRoom(b, roomID, func(r *rooms.Room) pb.RoomMembership { return r.GetState().GetMembership("@other:b") }); actual != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
 			t.Errorf("the membership is %v after the replay, expected a ban", actual)
 		}
 	})
@@ -328,7 +329,7 @@ func TestBanByANewModeratorAppliesDuringALongResolution(t *testing.T) {
 		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@moderator:a", 50))
 		must(a.engine.ChangeMember(ctx, roomID, "@moderator:a", "@u:m", requests.ActionBan, ""))
 		time.Sleep(time.Second)
-		if inspectRoom(b, roomID, func(r *room) bool { return r.getState().GetMembership("@moderator:a") != 0 }) {
+		if inspectRoom(b, roomID, func(r *rooms.Room) bool { return r.GetState().GetMembership("@moderator:a") != 0 }) {
 			t.Fatal("the moderator's join is attached, expected it to wait")
 		}
 		f.expectRoster(roomID, abm[1:2], "@u:a", "@u:b")
@@ -381,8 +382,8 @@ func TestPeersRemovalOfOwnDevicesIsNotKept(t *testing.T) {
 func (s *testServer) countExclusions(roomID string) int { return s.getGraphStats(roomID).AppliedCount }
 
 func (s *testServer) countStoredLinks(roomID string) int {
-	return inspectRoom(s, roomID, func(r *room) int {
-		rows, _, err := s.engine.getStore().ListProofLinks(r.hash, nil, math.MaxInt)
+	return inspectRoom(s, roomID, func(r *rooms.Room) int {
+		rows, _, err := s.engine.loop.GetStore().ListProofLinks(r.Hash, nil, math.MaxInt)
 		return len(must(rows, err))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
@@ -43,7 +44,7 @@ func runAfterInterruptedFetch(t *testing.T, check func(f *testFederation, b *tes
 					time.Sleep(time.Minute)
 					b.replayLate(records...)
 				}
-				time.Sleep(3 * idleTimeout)
+				time.Sleep(3 * rooms.IdleTimeout)
 				check(f, b, roomID)
 			})
 		})

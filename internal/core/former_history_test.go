@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -117,7 +118,7 @@ func TestExportFailsWhileNoPeerHasAReadLimit(t *testing.T) {
 		}
 		c := f.servers["c"]
 		for range 2 {
-			time.Sleep(2 * idleTimeout)
+			time.Sleep(2 * rooms.IdleTimeout)
 			expectErrorCode(f.t, c.engine.WaitForResync(context.Background()), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "withholds stays")
 			_, err := c.engine.ListRoomEvents(context.Background(), &pb.ListEventsRequest{RoomId: roomID})
 			expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "withholds stays")

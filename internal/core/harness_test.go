@@ -170,7 +170,7 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 	})
 	if s.retentionPeriod != nil {
 		worker := &retention.Worker{
-			ServerName: s.name, Period: *s.retentionPeriod, Store: opened, Engine: started, ElapsedClock: started.elapsedClock, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
+			ServerName: s.name, Period: *s.retentionPeriod, Store: opened, Engine: started, ElapsedClock: started.loop.ElapsedClock, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
 			CompactLog: func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
 		}
 		if s.hasPeerClock {
@@ -245,7 +245,7 @@ func (s *testServer) createRoom() string {
 func (s *testServer) listUsers(roomID string) (userIDs []string) {
 	synctest.Wait()
 	_ = s.engine.stage(func() error {
-		for entry := range must(s.engine.ensureRoom(roomID)).Roster.ListEntries() {
+		for entry := range must(s.engine.rooms.EnsureRoom(roomID)).Roster.ListEntries() {
 			if entry.IsShown() {
 				userIDs = append(userIDs, entry.UserID)
 			}

@@ -7,20 +7,21 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
 
 func (s *testServer) findEventOfReceipt(roomID string, receipt *pb.Receipt) *event.Event {
-	return inspectRoom(s, roomID, func(r *room) *event.Event {
-		return must(s.engine.getStore().FindControlEvent(r.hash, event.ID(receipt.EventId)))
+	return inspectRoom(s, roomID, func(r *rooms.Room) *event.Event {
+		return must(s.engine.loop.GetStore().FindControlEvent(r.Hash, event.ID(receipt.EventId)))
 	})
 }
 
 func (s *testServer) buildProof(roomID string, eventID []byte) []*pb.ProofLink {
-	return inspectRoom(s, roomID, func(r *room) []*pb.ProofLink {
-		return r.control.AnswerProofRequest(&pb.ProofRequest{EventIds: [][]byte{eventID}}).Links
+	return inspectRoom(s, roomID, func(r *rooms.Room) []*pb.ProofLink {
+		return r.Control.AnswerProofRequest(&pb.ProofRequest{EventIds: [][]byte{eventID}}).Links
 	})
 }
 
@@ -85,7 +86,7 @@ func TestAcknowledgedBanWaitsForNoLevelChange(t *testing.T) {
 			f.muteServer("m")
 			f.cut("a", "b")
 			f.blockFetches("b", "c")
-			body := inspectRoom(c, roomID, func(r *room) *pb.Event { return r.getState().BuildLevelChange("@u:m", 0) })
+			body := inspectRoom(c, roomID, func(r *rooms.Room) *pb.Event { return r.GetState().BuildLevelChange("@u:m", 0) })
 			body.Sender = "@u:m"
 			modify(body)
 			must(0, f.injectEvents("m", "c", roomID, f.servers["m"].newForger(roomID).signEvent(body, c.listHeads(roomID)...)))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -44,8 +45,8 @@ func TestServersAgreeOnAMembersInviteFromThePreviousRelease(t *testing.T) {
 
 // commitBody commits an event that the API of this release does not write.
 func (s *testServer) commitBody(roomID string, body *pb.Event) {
-	must(0, inspectRoom(s, roomID, func(r *room) error {
-		_, err := s.engine.commitEvent(r, body)
+	must(0, inspectRoom(s, roomID, func(r *rooms.Room) error {
+		_, err := r.CommitEvent(body)
 		return err
 	}))
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
@@ -90,21 +91,21 @@ func (s *testServer) suspendGraph(roomID string) (release func()) {
 }
 
 func (s *testServer) rebuildGraph(roomID string) {
-	inspectRoom(s, roomID, func(r *room) bool { r.control.StartRebuild(); return true })
+	inspectRoom(s, roomID, func(r *rooms.Room) bool { r.Control.StartRebuild(); return true })
 	synctest.Wait()
 }
 
 func (s *testServer) getGraphStats(roomID string) graph.Stats {
-	return inspectRoom(s, roomID, func(r *room) graph.Stats { return r.control.GetStats() })
+	return inspectRoom(s, roomID, func(r *rooms.Room) graph.Stats { return r.Control.GetStats() })
 }
 
 func (s *testServer) isBusy(roomID string) bool {
-	return inspectRoom(s, roomID, func(r *room) bool { return r.control.IsBusy() })
+	return inspectRoom(s, roomID, func(r *rooms.Room) bool { return r.Control.IsBusy() })
 }
 
 func (s *testServer) expectMembership(roomID, userID string, expected pb.RoomMembership) {
 	s.federation.t.Helper()
-	if actual := inspectRoom(s, roomID, func(r *room) pb.RoomMembership { return r.getState().GetMembership(userID) }); actual != expected {
+	if actual := inspectRoom(s, roomID, func(r *rooms.Room) pb.RoomMembership { return r.GetState().GetMembership(userID) }); actual != expected {
 		s.federation.t.Errorf("server %s: the membership of %s is %v, expected %v", s.name, userID, actual, expected)
 	}
 }
@@ -149,7 +150,7 @@ func TestLongResolutionDelaysNoOtherRoomAndYieldsToLocalEvents(t *testing.T) {
 			a.join("late", roomID)
 			// ChangeMember would also wait for the muted server.
 			must(requestHost{a.engine}.Write(f.t.Context(), func(finish func(*event.Event, error)) {
-				finish(roomState{a.engine.rooms[roomID]}.CommitEvent(event.NewMemberBody("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")))
+				finish(a.engine.rooms.Loaded[roomID].CommitRequest(event.NewMemberBody("@owner:a", "@u:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN, "")))
 			}))
 			if slices.Contains(a.listUsers(roomID), "@u:m") {
 				t.Error("the roster has the banned user after the ban's receipt")
@@ -184,9 +185,9 @@ func TestRecoveredEntryWaitsForItsJoinToBeAttached(t *testing.T) {
 		body.GetCallEntry().DeviceId = "phone"
 		entry := a.newForger(roomID).signEvent(body, join.ID)
 		release := a.suspendGraph(roomID)
-		inspectRoom(a, roomID, func(r *room) bool {
-			a.engine.applyEvent(r, join, fromPeer)
-			a.engine.applyEvent(r, entry, fromPeer)
+		inspectRoom(a, roomID, func(r *rooms.Room) bool {
+			r.ApplyEvent(join, rooms.FromPeer)
+			r.ApplyEvent(entry, rooms.FromPeer)
 			return true
 		})
 		device := &testDevice{server: a, userID: join.Body.Sender, roomID: roomID, publicKey: body.GetCallEntry().PublicKey, additions: make(map[string]int)}
@@ -210,7 +211,7 @@ func TestBanFollowsTheLocalEventThatItDependsOn(t *testing.T) {
 			must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@u:a", 50))
 			release := a.suspendGraph(roomID)
 			must(requestHost{a.engine}.Write(ctx, func(finish func(*event.Event, error)) {
-				finish(a.engine.commitEvent(a.engine.rooms[roomID], earlier))
+				finish(a.engine.rooms.Loaded[roomID].CommitEvent(earlier))
 			}))
 			time.AfterFunc(time.Second, release)
 			if _, err := a.engine.ChangeMember(ctx, roomID, "@u:a", "@u:m", requests.ActionBan, ""); apierror.Encode(err).GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
@@ -330,7 +331,7 @@ func TestRosterIsFirstPublishedWhenItsReplayIsAttached(t *testing.T) {
 		a := f.servers["a"]
 		roomID, _ := f.startCall(abc[:2])
 		record := &pb.LogRecord{Events: listSigned(a.newForger(roomID).signJoins(1, a.listHeads(roomID)...))}
-		countPublished := func(r *room) int { return len(slices.Collect(r.Roster.ListPublished())) }
+		countPublished := func(r *rooms.Room) int { return len(slices.Collect(r.Roster.ListPublished())) }
 		a.crash()
 		a.start()
 		release := a.suspendGraph(roomID)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -88,9 +89,9 @@ func (e *Engine) addMissingBaseline(roomID string, deviceKey event.MembershipID)
 		return err
 	})
 	_ = e.stage(func() error {
-		if leave != nil && proto.Equal(callHost{e}.FindExpiry(deviceKey[:]), expiry) {
+		if leave != nil && proto.Equal(rooms.CallHost{Table: e.rooms}.FindExpiry(deviceKey[:]), expiry) {
 			expiry.ControlParents = append(expiry.ControlParents, leave.Body.ControlParents...)
-			e.getWrites().PutExpiry(expiry)
+			e.loop.GetWrites().PutExpiry(expiry)
 		}
 		return nil
 	})

@@ -1,34 +1,11 @@
 package core
 
 import (
-	"crypto/sha256"
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-func TestLeaveFilterContainsEveryLeaveAndFewOthers(t *testing.T) {
-	getID := func(index int) event.MembershipID { return sha256.Sum256(fmt.Append(nil, index)) }
-	const leaveCount, otherCount = 20, 1000
-	filter := leaveFilter{isComplete: true}
-	for index := range leaveCount {
-		filter.addLeave(getID(index))
-	}
-	falsePositiveCount := 0
-	for index := range leaveCount + otherCount {
-		if isContained := filter.mayContain(getID(index)); index < leaveCount && !isContained {
-			t.Errorf("the filter lacks leave %d", index)
-		} else if index >= leaveCount && isContained {
-			falsePositiveCount++
-		}
-	}
-	if falsePositiveCount > otherCount/20 {
-		t.Errorf("the filter contains %d of %d other IDs, expected at most 5%%", falsePositiveCount, otherCount)
-	}
-}
 
 func TestLeaveIsFinalInARoomLoadedFromTheStore(t *testing.T) {
 	runFederation(t, abc[:1], func(f *testFederation) {

@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // downgradeExpiry reduces the stored Expiry of d to the fields of version 0.2.
 func (d *testDevice) downgradeExpiry() {
 	engine, key := d.server.engine, admission.ComputeDeviceKey(d.roomID, d.userID, "phone")
-	inspectRoom(d.server, d.roomID, func(*room) bool {
-		expiry := callHost{engine}.FindExpiry(key[:])
+	inspectRoom(d.server, d.roomID, func(*rooms.Room) bool {
+		expiry := rooms.CallHost{Table: engine.rooms}.FindExpiry(key[:])
 		expiry.PredecessorPrefixes, expiry.ControlParents, expiry.FirstJoin, expiry.ObservedHeads = nil, nil, nil, nil
-		engine.getWrites().PutExpiry(expiry)
+		engine.loop.GetWrites().PutExpiry(expiry)
 		return true
 	})
 	time.Sleep(time.Second)
@@ -89,11 +90,11 @@ func TestOutlastedCallEndForbidsNoRejoinAfterAnUpgrade(t *testing.T) {
 			f.connect("a", "b")
 			time.Sleep(10 * time.Second)
 			device.expireLease()
-			inspectRoom(b, roomID, func(*room) bool {
+			inspectRoom(b, roomID, func(*rooms.Room) bool {
 				key := admission.ComputeDeviceKey(roomID, device.userID, "phone")
-				if expiry := (callHost{b.engine}).FindExpiry(key[:]); isDowngraded { // Builds before release 0.3 wrote neither list.
+				if expiry := (rooms.CallHost{Table: b.engine.rooms}).FindExpiry(key[:]); isDowngraded { // Builds before release 0.3 wrote neither list.
 					expiry.ObservedHeads, expiry.FirstJoin = nil, &pb.FirstJoin{}
-					b.engine.getWrites().PutExpiry(expiry)
+					b.engine.loop.GetWrites().PutExpiry(expiry)
 				}
 				return true
 			})

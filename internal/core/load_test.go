@@ -107,8 +107,8 @@ func TestStartStopsWithTheErrorOfAFullPageFile(t *testing.T) {
 		h.storeEvents(opened)
 	}
 	const maxLoadedCount = 75 // The two write queues hold the pages of 70 rooms.
-	if err := loaded.loadActiveRooms(); !errors.Is(err, syscall.ENOSPC) || len(loaded.rooms) > maxLoadedCount {
-		t.Errorf("loadActiveRooms = %v after %d rooms, expected ENOSPC after at most %d", err, len(loaded.rooms), maxLoadedCount)
+	if err := loaded.loadActiveRooms(); !errors.Is(err, syscall.ENOSPC) || len(loaded.rooms.Loaded) > maxLoadedCount {
+		t.Errorf("loadActiveRooms = %v after %d rooms, expected ENOSPC after at most %d", err, len(loaded.rooms.Loaded), maxLoadedCount)
 	}
 }
 
@@ -146,8 +146,8 @@ func BenchmarkRestart(b *testing.B) {
 			b.ReportMetric(float64(longestWait.Milliseconds()), "ms/hold")
 			time.Sleep(time.Second) // The page writes finish.
 			loadedSize := readHeapSize()
-			if len(loaded.rooms) != shape.roomCount {
-				b.Fatalf("%d rooms are loaded, expected %d", len(loaded.rooms), shape.roomCount)
+			if len(loaded.rooms.Loaded) != shape.roomCount {
+				b.Fatalf("%d rooms are loaded, expected %d", len(loaded.rooms.Loaded), shape.roomCount)
 			}
 			*loaded = Engine{}
 			b.ReportMetric(float64(loadedSize-readHeapSize())/(1<<20), "MiB")

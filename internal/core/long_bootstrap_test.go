@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -20,7 +21,7 @@ func (s *testServer) addLargeControlEvents(roomID string) {
 	for range 30 {
 		must(0, s.engine.update(func() error {
 			body := &pb.Event{Sender: s.getUserID("owner"), Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{MembershipPrefixes: make([]uint64, 20_000)}}}
-			_, err := s.engine.commitEvent(s.engine.rooms[roomID], body)
+			_, err := s.engine.rooms.Loaded[roomID].CommitEvent(body)
 			return err
 		}))
 	}
@@ -97,10 +98,10 @@ func TestMembersReturnWhenRenewalsResumeOnTheSameLink(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID := f.shareRoom("a", "b")
 		f.servers["a"].join("owner", roomID)
-		time.Sleep(2 * idleTimeout)
+		time.Sleep(2 * rooms.IdleTimeout)
 		link := f.getLink("a", "b")
 		link.configure(func() { link.isDropping = true })
-		time.Sleep(limits.EntryTTL + idleTimeout)
+		time.Sleep(limits.EntryTTL + rooms.IdleTimeout)
 		link.configure(func() { link.isDropping = false })
 		time.Sleep(2 * time.Second)
 		f.expectRoster(roomID, abc[:2], "@owner:a")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime/debug"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
 // lane is one queue of the event loop. The loop takes commitLane first and otherwise any lane that has a task, with
@@ -51,7 +53,7 @@ func (e *Engine) startLoop() {
 // runLoop is the only goroutine that runs turns. It ends when the engine has stopped.
 func (e *Engine) runLoop() {
 	defer close(e.stopped)
-	for e.err == nil {
+	for e.loop.Err == nil {
 		e.runTask(e.takeTask())
 	}
 }
@@ -78,8 +80,8 @@ func (e *Engine) runTask(t *task) {
 		}
 		close(t.done)
 		// The goroutine that is woken last runs first.
-		if t.needsCommit || e.err != nil {
-			e.pipeline.Wake()
+		if t.needsCommit || e.loop.Err != nil {
+			e.loop.Pipeline.Wake()
 		}
 	}()
 	t.err = e.runTurn(t.change)
@@ -87,16 +89,16 @@ func (e *Engine) runTask(t *task) {
 
 // runTurn reads the clock, runs change and executes its effects, unless the engine has stopped.
 func (e *Engine) runTurn(change func() error) (err error) {
-	if e.err != nil {
-		return e.err
+	if e.loop.Err != nil {
+		return e.loop.Err
 	}
 	defer e.graphs.EndTurn()
 	defer e.recoverPageError(&err)
-	previous := e.now
-	e.now = e.options.Clock.Now()
-	e.replication.SetTime(e.now)
-	e.calls.SetTime(e.now)
-	e.detectStall(e.now.Sub(previous))
+	previous := e.loop.Now
+	e.loop.Now = e.options.Clock.Now()
+	e.replication.SetTime(e.loop.Now)
+	e.calls.SetTime(e.loop.Now)
+	e.detectStall(e.loop.Now.Sub(previous))
 	err = change()
 	e.executeEffects()
 	return err
@@ -104,14 +106,14 @@ func (e *Engine) runTurn(change func() error) (err error) {
 
 // executeEffects runs until no state machine has an effect left.
 func (e *Engine) executeEffects() {
-	for e.err == nil {
+	for e.loop.Err == nil {
 		if effects := e.calls.Ready(); len(effects) > 0 {
 			for _, effect := range effects {
 				e.executeCallEffect(effect)
 			}
 		} else if ready := e.replication.Ready(); ready != nil {
 			e.executeReplication(ready)
-		} else if !e.confirmBootstraps() {
+		} else if !e.rooms.ConfirmBootstraps() {
 			return
 		}
 	}
@@ -124,7 +126,7 @@ func (e *Engine) submit(t *task) error {
 	select {
 	case e.lanes[t.lane] <- t:
 	case <-e.stopped:
-		return e.err
+		return e.loop.Err
 	}
 	select {
 	case <-t.done:
@@ -132,7 +134,7 @@ func (e *Engine) submit(t *task) error {
 		select {
 		case <-t.done:
 		default:
-			return e.err
+			return e.loop.Err
 		}
 	}
 	if t.panicMessage != "" {
@@ -145,7 +147,7 @@ func (e *Engine) submit(t *task) error {
 // process each task costs its submitter a pass of the scheduler; see journal/lock-convoys.md. It stops at the first error.
 func (e *Engine) submitGroup(group task, count int, change func(index int) error) (runCount int, duration time.Duration, err error) {
 	group.change = func() (err error) {
-		for startedAt := e.now; runCount < count && err == nil && duration < maxTaskDuration; runCount++ {
+		for startedAt := e.loop.Now; runCount < count && err == nil && duration < maxTaskDuration; runCount++ {
 			err = e.runTurn(func() error { return change(runCount) })
 			duration = e.options.Clock.Now().Sub(startedAt)
 		}
@@ -168,4 +170,13 @@ func (e *Engine) stage(change func() error) error {
 // WaitForQueues returns when the peers' messages that are waiting for the event loop have been applied.
 func (e *Engine) WaitForQueues() {
 	_ = e.submit(&task{lane: peerLane, change: func() error { return nil }}) // A stopped engine has no backlog.
+}
+
+// recoverPageError is deferred in each turn. It turns a failure of the page file into a failure of the
+// store, so the next Engine rebuilds the graph from its events.
+func (e *Engine) recoverPageError(result *error) {
+	if err := paged.ConvertPanic(recover()); err != nil {
+		e.loop.CheckStore(err)
+		*result = e.loop.Err
+	}
 }

@@ -11,8 +11,10 @@ import (
 
 	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/loopstate"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
@@ -98,7 +100,8 @@ func TestPanicOfATaskContinuesInItsSubmitter(t *testing.T) {
 func TestStopFailsTheWaitingTasksWithoutRunningThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := &Engine{
-			options: Options{Clock: clock.NewRuntime()}, stopped: make(chan struct{}), pipeline: commit.New(commit.Options{}), graphs: &graph.Pool{},
+			options: Options{Clock: clock.NewRuntime()}, stopped: make(chan struct{}), loop: &loopstate.State{Pipeline: commit.New(commit.Options{})}, graphs: &graph.Pool{},
+			rooms:    &rooms.Table{},
 			recovery: recovery.New(recovery.Options{}), calls: call.New(call.Options{}), replication: replication.New(replication.Options{}),
 		}
 		e.startLoop()

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
@@ -43,9 +44,9 @@ func measureEngineHeap(t *testing.T, roomCount, userCount int) int {
 			remainingDevices = append(remainingDevices, server.join(owner, must(roomID, err)))
 			server.addDepartedUsers(roomID, userCount)
 		}
-		time.Sleep(idleTimeout / 2)
+		time.Sleep(rooms.IdleTimeout / 2)
 	})
-	if loadedCount := len(server.engine.rooms); loadedCount != roomCount {
+	if loadedCount := len(server.engine.rooms.Loaded); loadedCount != roomCount {
 		t.Fatalf("%d rooms are loaded, expected %d", loadedCount, roomCount)
 	}
 	for _, device := range remainingDevices {

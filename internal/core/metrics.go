@@ -1,8 +1,9 @@
 package core
 
 import (
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // Metrics are the counters of an Engine.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -20,13 +21,13 @@ func (f *testFederation) keepRoomVersion2() { f.setKeepsVersion2(true) }
 func (f *testFederation) setKeepsVersion2(keepsVersion2 bool) {
 	f.keepsVersion2 = keepsVersion2
 	for _, s := range f.servers {
-		_ = s.engine.update(func() error { s.engine.options.KeepsVersion2 = keepsVersion2; s.engine.markAllDirty(); return nil }) // It may have crashed.
+		_ = s.engine.update(func() error { s.engine.rooms.KeepsVersion2 = keepsVersion2; s.engine.rooms.MarkAllDirty(); return nil }) // It may have crashed.
 	}
 }
 
 func (s *testServer) getRoomVersion(roomID string) (version uint32) {
 	must(0, s.engine.update(func() error {
-		version = s.engine.rooms[roomID].getState().GetVersion()
+		version = s.engine.rooms.Loaded[roomID].GetState().GetVersion()
 		return nil
 	}))
 	return version
@@ -44,7 +45,7 @@ func (f *testFederation) expectRoomVersion(roomID string, serverNames []string, 
 func (f *testFederation) expectJoinRule(roomID string, serverNames []string, expected pb.JoinRule) {
 	f.t.Helper()
 	for _, name := range serverNames {
-		if actual := inspectRoom(f.servers[name], roomID, func(r *room) pb.JoinRule { return r.getState().GetJoinRule() }); actual != expected {
+		if actual := inspectRoom(f.servers[name], roomID, func(r *rooms.Room) pb.JoinRule { return r.GetState().GetJoinRule() }); actual != expected {
 			f.t.Errorf("server %s: the join rule is %v, expected %v", name, actual, expected)
 		}
 	}
@@ -156,17 +157,17 @@ func (f *testFederation) forkResignation(roomID string, moderate func(b *testSer
 
 // Version 2 misjudges each fork. A new room resolves it, and so does a stored one once any of its servers migrates.
 func TestMigrationRestoresWhatVersion2Loses(t *testing.T) {
-	hasMembership := func(userID string, expected pb.RoomMembership) func(*room) bool {
-		return func(r *room) bool { return r.getState().GetMembership(userID) == expected }
+	hasMembership := func(userID string, expected pb.RoomMembership) func(*rooms.Room) bool {
+		return func(r *rooms.Room) bool { return r.GetState().GetMembership(userID) == expected }
 	}
 	for name, test := range map[string]struct {
 		fork      func(f *testFederation, roomID string)
-		isCorrect func(*room) bool
+		isCorrect func(*rooms.Room) bool
 	}{
 		"ban before a resignation": {func(f *testFederation, roomID string) {
 			f.forkResignation(roomID, func(b *testServer) { b.applyMemberAction("junior", roomID, "@late:a", requests.ActionBan) })
 		}, hasMembership("@late:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)},
-		"promotion by a banned user": {(*testFederation).forkPromotion, func(r *room) bool { return r.getState().GetPowerLevels().Users["@guest:b"] == 0 }},
+		"promotion by a banned user": {(*testFederation).forkPromotion, func(r *rooms.Room) bool { return r.GetState().GetPowerLevels().Users["@guest:b"] == 0 }},
 		"second ban and a promotion": {func(f *testFederation, roomID string) {
 			f.servers["b"].applyMemberAction("senior", roomID, "@guest:b", requests.ActionBan)
 			time.Sleep(time.Second)
@@ -188,7 +189,7 @@ func TestMigrationRestoresWhatVersion2Loses(t *testing.T) {
 			f.servers["b"].isolate()
 			must(f.servers["b"].engine.SetJoinRule(f.t.Context(), roomID, "@senior:b", pb.JoinRule_JOIN_RULE_INVITE))
 			must(f.servers["a"].engine.SetRoomName(f.t.Context(), roomID, "@owner:a", "concurrent"))
-		}, func(r *room) bool { return r.getState().GetJoinRule() == pb.JoinRule_JOIN_RULE_INVITE }},
+		}, func(r *rooms.Room) bool { return r.GetState().GetJoinRule() == pb.JoinRule_JOIN_RULE_INVITE }},
 	} {
 		for _, migrated := range []string{"", "a", "b", "c"} {
 			t.Run(name+"/"+cmp.Or(migrated, "new room"), func(t *testing.T) {

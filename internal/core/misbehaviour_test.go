@@ -17,6 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -43,7 +44,7 @@ func (f *testFederation) injectEvents(from, to, roomID string, events ...*event.
 // signNext returns the server's next event, which the server itself does not store.
 func (s *testServer) signNext(roomID string, body *pb.Event) (signed *event.Event) {
 	_ = s.engine.stage(func() error {
-		signed = must(s.engine.signEvent(must(s.engine.findRoom(roomID)), body))
+		signed = must(s.engine.rooms.SignEvent(must(s.engine.rooms.FindRoom(roomID)), body))
 		return nil
 	})
 	return signed
@@ -172,7 +173,7 @@ func TestForwarderCannotKeepADeadServersMembers(t *testing.T) {
 		forwarded.MembershipPrefixes = []uint64{event.ComputeMembershipID(roomID, "@u:b", "phone", devices[1].publicKey).GetPrefix()}
 		summary := &pb.RoomSummary{ForwardedRenewals: []*pb.ForwardedRenewal{forwarded}}
 		_ = m.stage(func() error {
-			for _, writer := range must(m.findRoom(roomID)).Origins {
+			for _, writer := range must(m.rooms.FindRoom(roomID)).Origins {
 				for _, position := range writer.Streams {
 					summary.Marks = append(summary.Marks, position.GetWatermark().Encode())
 				}
@@ -258,8 +259,8 @@ func TestAnyDeliveryOrderGivesTheSameStateAndRoster(t *testing.T) {
 					countBefore = z.countEvents()
 					random.Shuffle(len(history), func(i, j int) { history[i], history[j] = history[j], history[i] })
 					_ = z.engine.update(func() error {
-						r := must(z.engine.findRoom(roomID))
-						z.engine.applyPeerEvents(r, r.FindOrigin("b"), inbound.Events{Events: history}, federation.LaneHistory)
+						r := must(z.engine.rooms.FindRoom(roomID))
+						r.ApplyPeerEvents(r.FindOrigin("b"), inbound.Events{Events: history}, federation.LaneHistory)
 						return nil
 					})
 				}
@@ -368,7 +369,7 @@ func listSigned(events []*event.Event) (signed []*pb.SignedEvent) {
 }
 
 // stateEvent has the origin of stated send a summary whose mark includes it.
-func (s *testServer) stateEvent(r *room, stated *event.Event) {
+func (s *testServer) stateEvent(r *rooms.Room, stated *event.Event) {
 	mark := stream.Watermark{Stream: stated.Stream}
 	mark.Advance(stated)
 	sender, marks := s.engine.replication.EnsurePeer(stated.Stream.Origin), map[string][]stream.Watermark{stated.Stream.Origin: {mark}}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -70,8 +71,8 @@ func (f *testFederation) runModerationSchedule(random *rand.Rand, upgradeStep in
 	if time.Sleep(10 * time.Second); a.countStoredEvents(roomID) != eventCount {
 		f.t.Errorf("the servers go on writing events after the first %d", eventCount)
 	}
-	describeState := func(r *room) string {
-		return fmt.Sprint(must(listMembers(r.getState())), r.getState().GetJoinRule(), r.getState().GetPowerLevels().Users)
+	describeState := func(r *rooms.Room) string {
+		return fmt.Sprint(must(listMembers(r.GetState())), r.GetState().GetJoinRule(), r.GetState().GetPowerLevels().Users)
 	}
 	for _, server := range f.servers {
 		if actual, expected := inspectRoom(server, roomID, describeState), inspectRoom(a, roomID, describeState); actual != expected {

@@ -21,7 +21,8 @@ const (
 // peer is one server's link, and the bounds on what it may send.
 type peer struct {
 	*replication.Peer
-	link federation.Link
+	engine *Engine
+	link   federation.Link
 	// releaseLink is set while a link is required.
 	releaseLink func()
 	quota       *inbound.Quota
@@ -37,7 +38,7 @@ type peer struct {
 func (e *Engine) ensurePeer(name string) *peer {
 	found := e.peers[name]
 	if found == nil {
-		found = &peer{Peer: e.replication.EnsurePeer(name), quota: inbound.NewQuota()}
+		found = &peer{Peer: e.replication.EnsurePeer(name), engine: e, quota: inbound.NewQuota()}
 		e.peers[name] = found
 	}
 	return found
@@ -78,10 +79,10 @@ func (e *Engine) HandleLinkDown(link federation.Link) {
 }
 
 // updateLinkDemand follows a change of NeedsLink.
-func (e *Engine) updateLinkDemand(p *peer) {
+func (p *peer) updateLinkDemand() {
 	switch {
 	case p.NeedsLink() && p.releaseLink == nil:
-		p.releaseLink = e.options.RequireLink(p.Name)
+		p.releaseLink = p.engine.options.RequireLink(p.Name)
 	case !p.NeedsLink() && p.releaseLink != nil:
 		p.releaseLink()
 		p.releaseLink = nil
@@ -96,10 +97,10 @@ func (e *Engine) getQueuedSize(p *replication.Peer) int {
 }
 
 // sendFrames sends on the present link, if there is one, once the open batch is durable.
-func (e *Engine) sendFrames(p *peer, lane federation.Lane, frames [][]byte) {
+func (p *peer) sendFrames(lane federation.Lane, frames [][]byte) {
 	if link := p.link; link != nil {
-		suffix := wire.Encode(&pb.ReplicationFrame{ElapsedOffsetUs: new(int64(e.elapsedClock.GetTimeAt(0)))})
-		e.pipeline.AddEffect(func() {
+		suffix := wire.Encode(&pb.ReplicationFrame{ElapsedOffsetUs: new(int64(p.engine.loop.ElapsedClock.GetTimeAt(0)))})
+		p.engine.loop.Pipeline.AddEffect(func() {
 			for _, frame := range frames {
 				link.Send(lane, append(frame, suffix...))
 			}

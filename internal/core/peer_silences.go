@@ -26,11 +26,11 @@ func (e *Engine) loadOutages() (err error) {
 	e.storedSilences, err = e.options.Store.ReadPeerSilences()
 	silences := e.storedSilences.ByName
 	// The elapsed clock omits the downtime of a reboot.
-	isAgeKnown := e.options.InheritedLeases != nil || e.storedSilences.BootID == e.elapsedClock.GetBootID()
-	if !isAgeKnown || e.getElapsedTime().Sub(e.storedSilences.ObservedAt) > maxSilencesAge {
+	isAgeKnown := e.options.InheritedLeases != nil || e.storedSilences.BootID == e.loop.ElapsedClock.GetBootID()
+	if !isAgeKnown || e.loop.GetElapsedTime().Sub(e.storedSilences.ObservedAt) > maxSilencesAge {
 		silences = nil
 	}
-	e.outages = roomsync.NewOutages(e.now, silences)
+	e.outages = roomsync.NewOutages(e.loop.Now, silences)
 	return err
 }
 
@@ -38,18 +38,18 @@ func (e *Engine) loadOutages() (err error) {
 func (e *Engine) advanceSilences() {
 	for p := range e.replication.ListPeers() {
 		// A room that is still loading may have any peer.
-		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.loads) == 0 {
-			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.now)
+		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.rooms.Loads) == 0 {
+			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.loop.Now)
 		}
 	}
-	if e.pipeline.GetSyncDuration(e.now) >= silenceResolution {
+	if e.loop.Pipeline.GetSyncDuration(e.loop.Now) >= silenceResolution {
 		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.
-		e.nextSilencesWriteAt = e.now.Add(maxSilencesAge)
+		e.nextSilencesWriteAt = e.loop.Now.Add(maxSilencesAge)
 	}
-	silences, now := e.outages.ListSilences(silenceResolution, e.now), e.getElapsedTime()
+	silences, now := e.outages.ListSilences(silenceResolution, e.loop.Now), e.loop.GetElapsedTime()
 	isDue := len(silences) > 0 && now.Sub(e.storedSilences.ObservedAt) >= silencesRefreshInterval
-	if e.recovery.HasReplayed() && e.now >= e.nextSilencesWriteAt && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
-		e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: now, BootID: e.elapsedClock.GetBootID()}
-		e.getWrites().PutPeerSilences(e.storedSilences)
+	if e.recovery.HasReplayed() && e.loop.Now >= e.nextSilencesWriteAt && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
+		e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: now, BootID: e.loop.ElapsedClock.GetBootID()}
+		e.loop.GetWrites().PutPeerSilences(e.storedSilences)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -85,9 +86,9 @@ func TestSmallRoomWithStoredProofsLoadsInTheBackground(t *testing.T) {
 		devices[1].leave()
 		must(0, f.injectEvents("a", "b", roomID, f.signUnattachable(roomID, newBan("@owner:a", "@target:b"))))
 		time.Sleep(time.Second)
-		isLoading := inspectRoom(b, roomID, func(r *room) bool {
-			b.engine.unloadRoom(r)
-			_, err := b.engine.findRoom(roomID)
+		isLoading := inspectRoom(b, roomID, func(r *rooms.Room) bool {
+			b.engine.rooms.UnloadRoom(r)
+			_, err := b.engine.rooms.FindRoom(roomID)
 			return err != nil
 		})
 		if isExcluded := b.isExcluded(roomID, "@target:b"); !isLoading || !isExcluded {
@@ -108,20 +109,20 @@ func TestProofPageEndsAtItsTimeLimit(t *testing.T) {
 			ids = append(ids, ban.ID[:])
 		}
 		for step, maxCount := range map[time.Duration]int{10 * time.Millisecond: 11, time.Second: 1} {
-			page := inspectRoom(b, roomID, func(r *room) *pb.ProofPage {
+			page := inspectRoom(b, roomID, func(r *rooms.Room) *pb.ProofPage {
 				slow.step.Store(int64(step))
 				defer slow.step.Store(0)
-				return r.control.AnswerProofRequest(&pb.ProofRequest{EventIds: ids})
+				return r.Control.AnswerProofRequest(&pb.ProofRequest{EventIds: ids})
 			})
 			if count := len(page.Links); count == 0 || count > maxCount || int(page.AnsweredCount) != count {
 				t.Errorf("at %v for each link, the page has %d links and answered_count %d, expected 1 to %d of both", step, count, page.AnsweredCount, maxCount)
 			}
 		}
 		time.Sleep(time.Second)
-		relayedCount := inspectRoom(b, roomID, func(r *room) int {
+		relayedCount := inspectRoom(b, roomID, func(r *rooms.Room) int {
 			slow.step.Store(int64(time.Second))
 			defer slow.step.Store(0)
-			return len(r.control.BuildRelayPage("c", 1).Links)
+			return len(r.Control.BuildRelayPage("c", 1).Links)
 		})
 		if relayedCount != 1 {
 			t.Errorf("at 1 s for each link, the relayed page has %d links, expected 1", relayedCount)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -101,9 +102,9 @@ func (s *authoritySchedule) injectNoise() {
 
 // attachNextEvent gives server b the first event of missing that it can attach, and returns the others.
 func (s *authoritySchedule) attachNextEvent(missing []*event.Event) []*event.Event {
-	index := inspectRoom(s.servers["b"], s.roomID, func(r *room) int {
+	index := inspectRoom(s.servers["b"], s.roomID, func(r *rooms.Room) int {
 		return slices.IndexFunc(missing, func(next *event.Event) bool {
-			_, isMissing := r.getState().FindMissingParent(next)
+			_, isMissing := r.GetState().FindMissingParent(next)
 			return !isMissing && next.Body.Sequence <= r.GetWatermark(next.Stream).Applied+1
 		})
 	})
@@ -154,7 +155,7 @@ func TestExclusionsApplyExactlyWithTheirAuthority(t *testing.T) {
 						s.injectNoise()
 					}
 					// The room serves nobody until its catch-up has ended.
-					for release(); inspectRoom(b, s.roomID, func(r *room) bool { return r.isBlocked(roomsync.UseState) }); {
+					for release(); inspectRoom(b, s.roomID, func(r *rooms.Room) bool { return r.IsBlocked(roomsync.UseState) }); {
 						time.Sleep(time.Millisecond)
 					}
 					s.expectExclusions("before the fetch", s.bannedIDs)
@@ -182,8 +183,8 @@ func (s *authoritySchedule) hasConflictingDemotion(bannedID string) bool {
 	history := s.listControlEvents()
 	ban := history[slices.IndexFunc(history, func(listed *event.Event) bool { return listed.Body.GetMember().GetUserId() == bannedID })]
 	promotionID := s.servers["c"].buildProof(s.roomID, ban.ID[:])[0].AuthEventIds[roomgraph.RolePromotion]
-	return inspectRoom(s.servers["b"], s.roomID, func(r *room) bool {
-		return r.getState().Has(event.ID(promotionID)) && r.getState().GetPowerLevels().Users[ban.Body.Sender] == 0
+	return inspectRoom(s.servers["b"], s.roomID, func(r *rooms.Room) bool {
+		return r.GetState().Has(event.ID(promotionID)) && r.GetState().GetPowerLevels().Users[ban.Body.Sender] == 0
 	})
 }
 

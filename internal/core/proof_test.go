@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -127,26 +128,26 @@ func TestProofAnswersSkipAttachedEventsAndCoverEveryRequestedOne(t *testing.T) {
 			}
 		})
 		const removalCount = 4 * replication.MaxPageSize / largeRemovalSize
-		inspectRoom(c, roomID, func(r *room) bool {
+		inspectRoom(c, roomID, func(r *rooms.Room) bool {
 			for index := range removalCount {
-				must(c.engine.commitEvent(r, newDistinctRemoval("@u:c", index)))
+				must(r.CommitEvent(newDistinctRemoval("@u:c", index)))
 			}
 			return true
 		})
 		if time.Sleep(time.Second); b.countExclusions(roomID) != removalCount {
 			t.Errorf("%d removals apply, expected %d", b.countExclusions(roomID), removalCount)
 		}
-		inspectRoom(c, roomID, func(r *room) bool { // The push proves only the first, so server b sends another request.
+		inspectRoom(c, roomID, func(r *rooms.Room) bool { // The push proves only the first, so server b sends another request.
 			for index := range 2 {
-				must(c.engine.commitEvent(r, newDistinctRemoval("@u:c", removalCount+index)))
+				must(r.CommitEvent(newDistinctRemoval("@u:c", removalCount+index)))
 			}
 			return true
 		})
 		time.Sleep(time.Second)
 		f.cut("b", "c")
 		head := c.listHeads(roomID)[0]
-		page := inspectRoom(c, roomID, func(r *room) *pb.ProofPage {
-			return r.control.AnswerProofRequest(&pb.ProofRequest{EventIds: [][]byte{head[:]}, AttachedEventIds: attachedIDs})
+		page := inspectRoom(c, roomID, func(r *rooms.Room) *pb.ProofPage {
+			return r.Control.AnswerProofRequest(&pb.ProofRequest{EventIds: [][]byte{head[:]}, AttachedEventIds: attachedIDs})
 		})
 		if len(page.Links) != 2 {
 			t.Errorf("the next answer has %d events, expected the removal and the promotion", len(page.Links))
@@ -161,8 +162,8 @@ func TestWaitingBanAppliesAfterALoadWithoutStoredLinks(t *testing.T) {
 		roomID, _ := f.startCall(abc[:2])
 		must(0, f.injectEvents("a", "b", roomID, f.signUnattachable(roomID, newBan("@owner:a", "@target:b"))))
 		f.servers["a"].crash()
-		inspectRoom(b, roomID, func(r *room) bool {
-			b.engine.getWrites().DeleteProofLinks(r.hash, store.ProofSource{ServerName: "a"})
+		inspectRoom(b, roomID, func(r *rooms.Room) bool {
+			b.engine.loop.GetWrites().DeleteProofLinks(r.Hash, store.ProofSource{ServerName: "a"})
 			return true
 		})
 		time.Sleep(time.Second)
@@ -207,7 +208,9 @@ func TestBanAppliesDuringItsOwnResolution(t *testing.T) {
 		slow.step.Store(int64(50 * time.Millisecond))
 		ban := f.servers["a"].newForger(roomID).signEvent(newBan("@owner:a", "@target:b"), base...)
 		must(0, f.injectEvents("a", "b", roomID, ban))
-		isResolving := inspectRoom(b, roomID, func(r *room) bool { return r.getState().Has(ban.ID) && r.getState().GetMembership("@target:b") == 0 })
+		isResolving := inspectRoom(b, roomID, func(r *rooms.Room) bool {
+			return r.GetState().Has(ban.ID) && r.GetState().GetMembership("@target:b") == 0
+		})
 		if isExcluded := b.isExcluded(roomID, "@target:b"); !isResolving || !isExcluded {
 			t.Errorf("isResolving is %t and isExcluded is %t, expected both", isResolving, isExcluded)
 		}
@@ -346,7 +349,7 @@ func TestReviewOfAnotherServersBansDelaysNoBan(t *testing.T) {
 		slow.step.Store(int64(time.Millisecond))
 		must(f.servers["a"].engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:a", 50))
 		time.Sleep(time.Second)
-		isReviewing := inspectRoom(b, roomID, func(r *room) bool { return r.control.IsProving() })
+		isReviewing := inspectRoom(b, roomID, func(r *rooms.Room) bool { return r.Control.IsProving() })
 		if isExcluded := b.isExcluded(roomID, "@target:b"); !isExcluded || !isReviewing {
 			t.Errorf("isExcluded is %t and isReviewing is %t, expected both", isExcluded, isReviewing)
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -46,7 +47,7 @@ func TestGetRoomReleasesTheMutexBetweenPagesAndSurvivesARebuild(t *testing.T) {
 			}
 		}}
 		actual := must(a.engine.GetRoom(ctx, roomID, "@owner:a")).Members
-		expected := inspectRoom(a, roomID, func(r *room) []*pb.RoomMember { return must(listMembers(r.getState())) })
+		expected := inspectRoom(a, roomID, func(r *rooms.Room) []*pb.RoomMember { return must(listMembers(r.GetState())) })
 		if !slices.EqualFunc(actual, expected, func(first, second *pb.RoomMember) bool { return first.UserId == second.UserId }) || waitCount != 4 {
 			t.Errorf("%d members were listed in %d pages, expected %d in 1 page before the rebuild and 3 after it", len(actual), waitCount, len(expected))
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -136,7 +137,7 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 		writeUntilRefused := func(createBody func(userID string) *pb.Event) int {
 			for index := range 2 * testControlQuota {
 				err := a.engine.update(func() error {
-					_, err := a.engine.commitEvent(must(a.engine.findRoom(roomID)), createBody(fmt.Sprintf("@u%d:a", index%userCount)))
+					_, err := must(a.engine.rooms.FindRoom(roomID)).CommitEvent(createBody(fmt.Sprintf("@u%d:a", index%userCount)))
 					return err
 				})
 				if err != nil {
@@ -146,7 +147,7 @@ func TestHonestServerStopsBelowItsQuota(t *testing.T) {
 					break
 				}
 			}
-			return inspectRoom(a, roomID, func(r *room) int { return r.control.Usage.GetUnitCount("a") })
+			return inspectRoom(a, roomID, func(r *rooms.Room) int { return r.Control.Usage.GetUnitCount("a") })
 		}
 		createJoin := func(userID string) *pb.Event {
 			return event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
@@ -177,7 +178,7 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 		roomID := a.createRoom()
 		commitEvent := func(body *pb.Event) error {
 			return a.engine.update(func() error {
-				_, err := a.engine.commitEvent(must(a.engine.findRoom(roomID)), body)
+				_, err := must(a.engine.rooms.FindRoom(roomID)).CommitEvent(body)
 				return err
 			})
 		}
@@ -197,7 +198,7 @@ func TestModeratorsCannotUseUpTheReserveForModeration(t *testing.T) {
 			for range testControlQuota {
 				_ = banUser(moderator, "@target:a") // The usage shows how many were refused.
 			}
-			actual = append(actual, inspectRoom(a, roomID, func(r *room) int { return r.control.Usage.GetUnitCount("a") }))
+			actual = append(actual, inspectRoom(a, roomID, func(r *rooms.Room) int { return r.Control.Usage.GetUnitCount("a") }))
 		}
 		if expected := []int{128, 192, 256, 320, 384, 384, 384, 384}; !slices.Equal(actual, expected) {
 			t.Errorf("the moderators were refused at %v units, expected %v", actual, expected)
@@ -225,17 +226,17 @@ func TestPendingQuotaCoversUnloadedRooms(t *testing.T) {
 		expectCharge := func(phase string, expectedRoomCount int) {
 			must(0, a.engine.stage(func() error {
 				size := a.engine.graphs.GetPendingSize("m")
-				if size < maxPendingSize || size > maxPendingSize+limits.MaxEventSize || len(a.engine.rooms) != expectedRoomCount {
-					t.Errorf("%s: %d bytes are charged with %d loaded rooms, expected %d and %d", phase, size, len(a.engine.rooms), maxPendingSize, expectedRoomCount)
+				if size < maxPendingSize || size > maxPendingSize+limits.MaxEventSize || len(a.engine.rooms.Loaded) != expectedRoomCount {
+					t.Errorf("%s: %d bytes are charged with %d loaded rooms, expected %d and %d", phase, size, len(a.engine.rooms.Loaded), maxPendingSize, expectedRoomCount)
 				}
 				return nil
 			}))
 		}
-		time.Sleep(3 * idleTimeout)
+		time.Sleep(3 * rooms.IdleTimeout)
 		expectCharge("after the unload", 0)
 		a.listHeads(roomID)
 		expectCharge("after the next load", 1)
-		time.Sleep(3 * idleTimeout)
+		time.Sleep(3 * rooms.IdleTimeout)
 		f.servers["m"].crash()
 		a.crash()
 		a.start()

@@ -9,7 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/inbound"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -26,8 +26,8 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	err := e.submit(&task{lane: peerLane, change: func() error {
 		from.peer = e.ensurePeer(link.GetPeerName())
 		backlog = from.queueDrained
-		if e.pipeline.IsFull() {
-			backlog = e.pipeline.GetReleased()
+		if e.loop.Pipeline.IsFull() {
+			backlog = e.loop.Pipeline.GetReleased()
 		}
 		return nil
 	}})
@@ -39,9 +39,9 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	}
 	return inbound.HandleFrames(inbound.Options{
 		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped,
-		ElapsedClock: e.elapsedClock, ReceivedAt: receivedAt,
+		ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt,
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
-			return e.submitGroup(task{lane: peerLane, needsCommit: true}, len(inputs), func(index int) error { return e.applyInput(from, inputs[index]) })
+			return e.submitGroup(task{lane: peerLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
 		},
 	}, frames)
 }
@@ -55,56 +55,56 @@ type sender struct {
 	chargedMessage *pb.ReplicationMessage
 }
 
-func (e *Engine) applyInput(from *sender, input inbound.Input) error {
+func (from *sender) applyInput(input inbound.Input) error {
 	switch body := input.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
-		return e.handleRenewal(from.peer, body.Renewal, replication.FullRenewal, input.Dating)
+		return from.peer.handleRenewal(body.Renewal, replication.FullRenewal, input.Dating)
 	case *pb.ReplicationMessage_PartialRenewal:
-		return e.handleRenewal(from.peer, body.PartialRenewal, replication.PartialRenewal, input.Dating)
+		return from.peer.handleRenewal(body.PartialRenewal, replication.PartialRenewal, input.Dating)
 	case *pb.ReplicationMessage_ReturnedRenewal:
-		e.handleReturnedRenewal(from.peer, body.ReturnedRenewal, input.Dating)
+		from.peer.handleReturnedRenewal(body.ReturnedRenewal, input.Dating)
 	case *pb.ReplicationMessage_Announcement:
-		e.handleAnnouncement(from.peer, store.RoomHash(body.Announcement))
+		from.peer.handleAnnouncement(store.RoomHash(body.Announcement))
 	case *pb.ReplicationMessage_Offer:
-		e.replication.HandleOffer(from.Peer, body.Offer)
+		from.engine.replication.HandleOffer(from.Peer, body.Offer)
 	case *pb.ReplicationMessage_RoomListRequest:
-		if e.recovery.HasReplayed() {
-			e.resync.ServePage(from.Peer, body.RoomListRequest)
+		if from.engine.recovery.HasReplayed() {
+			from.engine.resync.ServePage(from.Peer, body.RoomListRequest)
 		}
 	case *pb.ReplicationMessage_RoomListPage:
-		e.resync.HandlePage(from.Peer, body.RoomListPage)
+		from.engine.resync.HandlePage(from.Peer, body.RoomListPage)
 	case *pb.ReplicationMessage_RosterReport:
-		e.requestHooks.HandleRosterReport(from.Name, body.RosterReport)
+		from.engine.requestHooks.HandleRosterReport(from.Name, body.RosterReport)
 	case *pb.ReplicationMessage_ErasureRequest:
-		e.erasures.HandleRequest(from.Peer, body.ErasureRequest)
+		from.engine.erasures.HandleRequest(from.Peer, body.ErasureRequest)
 	case *pb.ReplicationMessage_ErasureConfirmation:
-		e.erasures.HandleConfirmation(from.Peer, body.ErasureConfirmation)
+		from.engine.erasures.HandleConfirmation(from.Peer, body.ErasureConfirmation)
 	case inbound.OwnRoom:
-		_, _ = e.ensureRoom(input.Message.RoomId) // The next input waits for a load.
+		_, _ = from.engine.rooms.EnsureRoom(input.Message.RoomId) // The next input waits for a load.
 	default:
-		e.applyOrEnqueue(from, input)
+		from.applyOrEnqueue(input)
 	}
 	return nil
 }
 
-func (e *Engine) handleRenewal(p *peer, renewal *pb.Renewal, kind replication.RenewalKind, dating clock.Dating) error {
-	e.outages.RecordMessage(p.Name, e.now)
-	p.renewalLag = e.now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs)))
-	e.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(p.renewalLag.Seconds())
-	return e.replication.HandleRenewal(p.Peer, renewal, kind, dating)
+func (p *peer) handleRenewal(renewal *pb.Renewal, kind replication.RenewalKind, dating clock.Dating) error {
+	p.engine.outages.RecordMessage(p.Name, p.engine.loop.Now)
+	p.renewalLag = p.engine.loop.Now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs)))
+	p.engine.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(p.renewalLag.Seconds())
+	return p.engine.replication.HandleRenewal(p.Peer, renewal, kind, dating)
 }
 
-func (e *Engine) handleAnnouncement(p *peer, hash store.RoomHash) {
-	roomID, err := e.getStore().FindRoomID(hash)
-	e.checkStore(err)
-	e.replication.HandleAnnouncement(p.Peer, hash[:], roomID)
+func (p *peer) handleAnnouncement(hash store.RoomHash) {
+	roomID, err := p.engine.loop.GetStore().FindRoomID(hash)
+	p.engine.loop.CheckStore(err)
+	p.engine.replication.HandleAnnouncement(p.Peer, hash[:], roomID)
 }
 
 // applyOrEnqueue puts the input for a loading room in the room's queue, since waiting would delay the peer's other rooms.
-func (e *Engine) applyOrEnqueue(from *sender, input inbound.Input) {
-	r, err := e.findRoom(input.Message.RoomId)
+func (from *sender) applyOrEnqueue(input inbound.Input) {
+	r, err := from.engine.rooms.FindRoom(input.Message.RoomId)
 	if err == nil {
-		e.applyRoomInput(from, r, input)
+		from.applyRoomInput(r, input)
 		return
 	}
 	size := 0
@@ -113,69 +113,61 @@ func (e *Engine) applyOrEnqueue(from *sender, input inbound.Input) {
 	}
 	from.addQueuedSize(size)
 	queued := input // Only this copy escapes.
-	e.enqueueIfBusy(err, func() {
+	from.engine.rooms.EnqueueIfBusy(err, func() {
 		from.addQueuedSize(-size)
-		e.applyRoomInput(from, e.rooms[queued.Message.RoomId], queued)
+		from.applyRoomInput(from.engine.rooms.Loaded[queued.Message.RoomId], queued)
 	})
 }
 
 // applyRoomInput is given nil for an unknown room. Events and proofs are signed; all else holds only on the link that carried it.
-func (e *Engine) applyRoomInput(from *sender, r *room, input inbound.Input) {
+func (from *sender) applyRoomInput(r *rooms.Room, input inbound.Input) {
 	isLinked := from.peer.link == from.link
 	switch body := input.Body.(type) {
 	case inbound.Events:
 		if r != nil {
-			source := e.ensureOrigin(r, from.Name)
-			e.observeBacklog(r, source, body.Events)
-			e.applyPeerEvents(r, source, body, from.lane)
+			source := r.EnsureOrigin(from.Name)
+			r.Backlog.ObserveBacklog(source, body.Events)
+			r.ApplyPeerEvents(source, body, from.lane)
 		}
 	case inbound.ProofLinks:
-		if r != nil && r.isCreated() {
+		if r != nil && r.IsCreated() {
 			r.MarkNeedsPush()
-			r.control.AddProofLinks(store.ProofSource{ServerName: from.Name, IsRelayed: body.Page.IsRelayed}, body.Links, body.Events)
-			e.applyGraphUpdate(r)
+			r.Control.AddProofLinks(store.ProofSource{ServerName: from.Name, IsRelayed: body.Page.IsRelayed}, body.Links, body.Events)
+			r.ApplyGraphUpdate()
 		}
 	case inbound.Summary:
 		if isLinked {
-			e.handleSummary(from.peer, r, input, body)
+			from.peer.handleSummary(r, input, body)
 		}
 	default:
 		if isLinked && r != nil {
-			e.applyOriginInput(r, e.ensureOrigin(r, from.Name), input.Body)
+			from.engine.applyOriginInput(r, r.EnsureOrigin(from.Name), input.Body)
 		}
 	}
 }
 
-func (e *Engine) handleSummary(p *peer, r *room, input inbound.Input, summary inbound.Summary) {
+func (p *peer) handleSummary(r *rooms.Room, input inbound.Input, summary inbound.Summary) {
 	if r != nil && (summary.IsAnswer || summary.NeedsAnswer) {
 		// A peer sends one after each cause of a lost message: a new link, and its entry into the room.
-		r.control.RestartProofExchange(p.Name)
-		e.applyGraphUpdate(r)
+		r.Control.RestartProofExchange(p.Name)
+		r.ApplyGraphUpdate()
 	}
-	if r != nil && r.isCreated() {
-		e.dropProvisionalRanges(r, e.ensureOrigin(r, p.Name), summary.WatermarksByOrigin[p.Name])
-		e.adoptFetchMarkers(r, e.ensureOrigin(r, p.Name), summary.FetchMarkers)
+	if r != nil && r.IsCreated() {
+		r.DropProvisionalRanges(r.EnsureOrigin(p.Name), summary.WatermarksByOrigin[p.Name])
+		r.Backlog.AdoptFetchMarkers(r.EnsureOrigin(p.Name), summary.FetchMarkers)
 	}
-	e.replication.HandleSummary(p.Peer, r.getReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
-	e.outages.RecordMessage(p.Name, e.now)
-	if r == nil {
-		return
-	}
-	r.hasCheckedAdmissions = false
-	e.writeServerMarkers(r)
-	if r.sync.FollowsOutage(e.now) && e.recovery.HasReplayed() {
-		e.startSync(r, roomsync.OutageControlEvents, roomsync.OutageEntries)
-	}
-	if r.sync.IsPending(roomsync.ControlEvents) {
-		e.advanceSync(r)
+	p.engine.replication.HandleSummary(p.Peer, r.GetReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
+	p.engine.outages.RecordMessage(p.Name, p.engine.loop.Now)
+	if r != nil {
+		r.ObserveSummary()
 	}
 }
 
 // applyOriginInput applies an input about the part o of its sender in r.
-func (e *Engine) applyOriginInput(r *room, o *replication.Origin, body any) {
+func (e *Engine) applyOriginInput(r *rooms.Room, o *replication.Origin, body any) {
 	switch body := body.(type) {
 	case inbound.SummaryChanges:
-		e.adoptFetchMarkers(r, o, body.FetchMarkers)
+		r.Backlog.AdoptFetchMarkers(o, body.FetchMarkers)
 		e.replication.HandleSummaryChanges(o, body.SummaryChanges, body.WatermarksByOrigin)
 	case inbound.Absences:
 		e.replication.SetAbsences(o, body.Absences)
@@ -184,7 +176,7 @@ func (e *Engine) applyOriginInput(r *room, o *replication.Origin, body any) {
 	case inbound.Checkpoint:
 		e.replication.ApplyCheckpoint(o, body.Marks, body.LiveIDs)
 	case inbound.Deletions:
-		e.handleDeletions(r, o, body)
+		r.HandleDeletions(o, body)
 	case inbound.HistoryRequest:
 		e.replication.ServeHistory(o, body.Cursors)
 	case inbound.WithheldCursors:
@@ -198,8 +190,8 @@ func (e *Engine) applyOriginInput(r *room, o *replication.Origin, body any) {
 	case *pb.ReplicationMessage_ProofRequest:
 		e.serveProofs(r, o, body.ProofRequest)
 	case *pb.ReplicationMessage_RelayAcknowledgement:
-		r.control.AcknowledgeRelayPage(o.Peer.Name, body.RelayAcknowledgement)
-		e.applyGraphUpdate(r)
+		r.Control.AcknowledgeRelayPage(o.Peer.Name, body.RelayAcknowledgement)
+		r.ApplyGraphUpdate()
 	case *pb.ReplicationMessage_RosterQuery:
 		if o.IsParticipant && e.recovery.IsServing() {
 			report := requests.NewRosterReport(r.Roster, body.RosterQuery)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -124,10 +125,10 @@ func TestRemovalOfVersion02ForbidsARejoinOnlyIfItAddsAMarker(t *testing.T) {
 			a, roomID := f.servers["a"], f.shareRoom(abc...)
 			must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@u:c", 50))
 			commitRemoval := func(s *testServer, moderatorID, deviceID string) {
-				must(0, inspectRoom(s, roomID, func(r *room) error {
-					markers := r.call.ListRemovalMarkers("@u:b", deviceID)
+				must(0, inspectRoom(s, roomID, func(r *rooms.Room) error {
+					markers := r.Call.ListRemovalMarkers("@u:b", deviceID)
 					removal := &pb.CallRemoval{UserId: "@u:b", MembershipPrefixes: markers[:len(markers)-1]}
-					_, err := s.engine.commitEvent(r, &pb.Event{Sender: moderatorID, Content: &pb.Event_CallRemoval{CallRemoval: removal}})
+					_, err := r.CommitEvent(&pb.Event{Sender: moderatorID, Content: &pb.Event_CallRemoval{CallRemoval: removal}})
 					return err
 				}))
 				time.Sleep(2 * time.Second)

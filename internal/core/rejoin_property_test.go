@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -104,7 +105,7 @@ func (s *rejoinSchedule) observeFirstMembership() {
 		return
 	}
 	previousCount := len(s.unseenIDs)
-	s.unseenIDs = inspectRoom(s.home, s.roomID, func(r *room) []event.ID { return slices.DeleteFunc(s.unseenIDs, r.getState().Has) })
+	s.unseenIDs = inspectRoom(s.home, s.roomID, func(r *rooms.Room) []event.ID { return slices.DeleteFunc(s.unseenIDs, r.GetState().Has) })
 	s.hasSparedDecision = s.hasSparedDecision || len(s.unseenIDs) < previousCount
 }
 

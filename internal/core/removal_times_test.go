@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -121,7 +122,7 @@ func TestJoinsReadNoFactsOnTheEventLoop(t *testing.T) {
 		a.join("direct", roomID)
 		time.Sleep(time.Second)
 		release := a.suspendGraph(roomID)
-		inspectRoom(a, roomID, func(r *room) bool { r.control.StartRebuild(); return true })
+		inspectRoom(a, roomID, func(r *rooms.Room) bool { r.Control.StartRebuild(); return true })
 		a.join("parked", roomID)
 		time.Sleep(time.Second)
 		release()

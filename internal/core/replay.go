@@ -2,10 +2,13 @@ package core
 
 import (
 	"context"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -58,43 +61,34 @@ func decodeRecord(payload []byte) (replayedRecord, error) {
 func (e *Engine) replayGroup(group []replayedRecord) error {
 	return e.updateWhenIdle(context.Background(), writeLane, func() error {
 		for ; len(group) > 0; group = group[1:] {
-			if err := e.runTurn(func() error { return e.applyRecord(group[0]) }); err != nil {
+			if err := e.runTurn(func() error { return e.rooms.ApplyRecord(group[0].LogRecord, group[0].events) }); err != nil {
 				return err
 			}
-			e.unloadReplayedRooms()
+			e.rooms.UnloadReplayedRooms()
 		}
 		return nil
 	})
 }
 
-func (e *Engine) applyRecord(record replayedRecord) error {
-	e.accounts.ReplayWriteValues(record.WriteValues)
-	if err := e.replayFetchMarkers(record.FetchMarkers); err != nil {
-		return err
-	}
-	for _, replayed := range record.events {
-		r, err := e.ensureRoom(replayed.RoomID)
+// decodeRecords converts the readings in payloads, which any run may have written, to this run's clock. It needs no turn. It
+// observes all the checkpoints first, since a later one bounds the age of an earlier one.
+func (e *Engine) decodeRecords(payloads [][]byte) (records []replayedRecord, err error) {
+	records = make([]replayedRecord, len(payloads))
+	now, checkpoints := e.options.Clock.Now(), make([]elapsed.Checkpoint, len(payloads))
+	for index, payload := range payloads {
+		if records[index], err = decodeRecord(payload); err == nil {
+			checkpoints[index], err = elapsed.DecodeCheckpoint(records[index].ElapsedCheckpoint)
+		}
 		if err != nil {
-			return err
+			return nil, fmt.Errorf("decode log record: %w", err)
 		}
-		e.applyEvent(r, replayed, fromMirror)
+		e.loop.ElapsedClock.Observe(checkpoints[index], now)
 	}
-	for _, rule := range record.AccessRules {
-		e.accounts.ReplayAccessRule(rule)
+	for index, record := range records {
+		record.ElapsedCheckpoint = nil
+		commit.ConvertReadings(record.LogRecord, func(reading elapsed.Time) elapsed.Time {
+			return e.loop.ElapsedClock.ConvertReading(reading, checkpoints[index], now)
+		})
 	}
-	for _, deletion := range record.Deletions {
-		if err := e.replayDeletion(deletion); err != nil {
-			return err
-		}
-	}
-	for _, replayed := range record.Erasures {
-		e.erasures.ApplyErasure(replayed)
-	}
-	for _, readable := range record.ReadableRanges {
-		e.getWrites().PutReadableRange(readable)
-	}
-	e.applyDecisions(record.LogRecord)
-	e.deleteReplayedJoinTimes(record.events)
-	e.applyWrites()
-	return e.err
+	return records, nil
 }

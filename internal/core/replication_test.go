@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -131,8 +132,8 @@ func TestEachRenewalOfABacklogIsPushedUntilOneIsRecent(t *testing.T) {
 		e := f.servers["b"].engine
 		for _, age := range []time.Duration{limits.SilentOriginAge + time.Second, 0} {
 			_ = e.update(func() error {
-				renewal := &pb.Renewal{Incarnation: f.servers["a"].engine.options.Incarnation[:], AsOfUs: int64(e.now.Add(-age))}
-				must(0, e.replication.HandleRenewal(e.peers["a"].Peer, renewal, replication.FullRenewal, clock.Dating{WrittenAt: e.now, PeerSentAt: e.now}))
+				renewal := &pb.Renewal{Incarnation: f.servers["a"].engine.options.Incarnation[:], AsOfUs: int64(e.loop.Now.Add(-age))}
+				must(0, e.replication.HandleRenewal(e.peers["a"].Peer, renewal, replication.FullRenewal, clock.Dating{WrittenAt: e.loop.Now, PeerSentAt: e.loop.Now}))
 				e.seal()
 				return nil
 			})
@@ -229,7 +230,7 @@ func TestRolledBackServerRecoversFromPeersAndRevivesNobody(t *testing.T) {
 		resumer.connect(true)
 		time.Sleep(limits.GracePeriod - time.Second)
 		_ = f.servers["b"].engine.stage(func() error {
-			for entry := range f.servers["b"].engine.rooms[roomID].Roster.ListEntries() {
+			for entry := range f.servers["b"].engine.rooms.Loaded[roomID].Roster.ListEntries() {
 				if entry.IsUnconfirmed() != (entry.UserID == "@silent:a") {
 					t.Errorf("IsUnconfirmed of %s is %t, expected it only for the entry without a keep-alive", entry.UserID, entry.IsUnconfirmed())
 				}
@@ -301,7 +302,7 @@ func TestIdleRoomIsUnloadedAndServedAgain(t *testing.T) {
 		for _, device := range devices {
 			device.leave()
 		}
-		time.Sleep(2 * idleTimeout)
+		time.Sleep(2 * rooms.IdleTimeout)
 		for name, server := range f.servers {
 			if count := server.engine.GetStatus().LoadedRoomCount; count != 0 {
 				t.Errorf("server %s has %d rooms in memory", name, count)
@@ -353,7 +354,7 @@ func TestHistoryPageOmitsAStreamWithoutEventsBelowItsMark(t *testing.T) {
 		hasSent, request := f.recordMessages("a", "b"), &pb.HistoryRequest{Cursors: []*pb.StreamMark{{Origin: "m", Incarnation: writer.incarnation[:]}}}
 		must(0, f.inject("b", "a", &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_HistoryRequest{HistoryRequest: request}}))
 		time.Sleep(time.Second)
-		isStored := inspectRoom(f.servers["a"], roomID, func(r *room) bool { return r.getState().Has(awaited.ID) })
+		isStored := inspectRoom(f.servers["a"], roomID, func(r *rooms.Room) bool { return r.GetState().Has(awaited.ID) })
 		if isSent := hasSent(awaited.Body.Sender); !isStored || isSent {
 			t.Errorf("isStored is %t and isSent is %t for the event after the gap, expected true and false", isStored, isSent)
 		}

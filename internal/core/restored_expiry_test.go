@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -26,8 +27,8 @@ func (d *testDevice) expireDuringRestore(hasJoinRecord bool, isDelayed func(*pb.
 	}
 	record := &pb.LogRecord{Events: listSigned(attached)}
 	if hasJoinRecord {
-		record.Joins = append(record.Joins, inspectRoom(s, d.roomID, func(*room) *pb.JoinRecord {
-			return callHost{s.engine}.FindJoinRecord(event.ComputeMembershipID(d.roomID, d.userID, "phone", d.publicKey))
+		record.Joins = append(record.Joins, inspectRoom(s, d.roomID, func(*rooms.Room) *pb.JoinRecord {
+			return rooms.CallHost{Table: s.engine.rooms}.FindJoinRecord(event.ComputeMembershipID(d.roomID, d.userID, "phone", d.publicKey))
 		}))
 	}
 

@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/resync"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -22,10 +23,14 @@ const maxResyncWait = 5 * time.Second
 // startResync precedes the replay, whose end clears Store.NeedsRestore.
 func (e *Engine) startResync() {
 	needsRestore, err := e.options.Store.NeedsRestore()
-	e.checkStore(err)
-	e.resync = resync.New(resync.Options{ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication, Host: resyncHost{e}}, needsRestore)
+	e.loop.CheckStore(err)
+	findRoom := func(roomID string) (*replication.Room, error) {
+		r, err := e.rooms.FindRoom(roomID)
+		return r.GetReplication(), err
+	}
+	e.resync = resync.New(resync.Options{ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication, State: e.loop, FindRoom: findRoom}, needsRestore)
 	e.resync.RecordStart()
-	e.applyWrites()
+	e.loop.ApplyWrites()
 }
 
 func (e *Engine) advanceResync() {
@@ -33,7 +38,7 @@ func (e *Engine) advanceResync() {
 		e.resync.RecordLoss()
 	}
 	if e.recovery.IsServing() {
-		e.resync.Tick(e.now)
+		e.resync.Tick(e.loop.Now)
 	}
 }
 
@@ -42,7 +47,7 @@ func (e *Engine) advanceResync() {
 func (e *Engine) WaitForResync(ctx context.Context) error {
 	var progress resync.Progress
 	for deadline := e.options.Clock.Now().Add(maxResyncWait); ; {
-		if err := e.stage(func() error { progress = e.resync.GetProgress(); return e.requireReady() }); err != nil {
+		if err := e.stage(func() error { progress = e.resync.GetProgress(); return e.rooms.CheckReady() }); err != nil {
 			return err
 		}
 		if !progress.IsRunning || e.options.Clock.Now() >= deadline {
@@ -78,7 +83,7 @@ func (e *Engine) WaitForResync(ctx context.Context) error {
 
 // checkResync fails if r may lack lost events, because no participant has been heard and some server of r is not compared.
 // In a room that this server has left, every server must be compared.
-func (e *Engine) checkResync(r *room) error {
+func (e requestHost) checkResync(r *rooms.Room) error {
 	for _, remote := range r.ListRemoteOrigins() {
 		if slices.Contains(e.resync.ListWithheldRooms(remote.Peer.Name), r.ID) {
 			return e.newWithheldEventsError(remote.Peer.Name, r.ID)
@@ -121,14 +126,6 @@ func (e *Engine) newWithheldEventsError(peerName, roomID string) error {
 		e.options.ServerName, peerName, roomID)
 }
 
-// resyncHost implements resync.Host.
-type resyncHost struct{ engine *Engine }
-
-func (h resyncHost) GetStore() *store.Store  { return h.engine.getStore() }
-func (h resyncHost) CheckStore(err error)    { h.engine.checkStore(err) }
-func (h resyncHost) GetWrites() *store.Batch { return h.engine.getWrites() }
-
-func (h resyncHost) FindRoom(roomID string) (*replication.Room, error) {
-	r, err := h.engine.findRoom(roomID)
-	return r.getReplication(), err
+func (e requestHost) CheckHistory(r *rooms.Room) error {
+	return cmp.Or(e.checkResync(r), e.replication.CheckHistory(r.Room))
 }

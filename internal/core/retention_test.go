@@ -70,7 +70,7 @@ func TestStayThatEndsDuringASweepIsKeptWholeForThePeriod(t *testing.T) {
 			})
 			worker := &retention.Worker{
 				ServerName: sweeperName, Period: shortPeriod, Store: sweeper.engine.options.Store, Clock: f.clock, Logger: slog.New(slog.DiscardHandler),
-				ElapsedClock: sweeper.engine.elapsedClock,
+				ElapsedClock: sweeper.engine.loop.ElapsedClock,
 				Engine:       hookedEngine{sweeper.engine, endStay},
 				CompactLog:   func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
 			}

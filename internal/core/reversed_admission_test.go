@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -38,7 +39,7 @@ func TestPartOfAFetchedBacklogAdmitsNobody(t *testing.T) {
 				}
 				setRestricted(a, roomID, true)
 				f.connect("a", "b")
-				for deadline := time.Now().Add(5 * time.Second); inspectRoom(b, roomID, func(r *room) error { return r.authorizeJoin("@guest:b") }) != nil; time.Sleep(time.Millisecond) {
+				for deadline := time.Now().Add(5 * time.Second); inspectRoom(b, roomID, func(r *rooms.Room) error { return r.AuthorizeJoin("@guest:b") }) != nil; time.Sleep(time.Millisecond) {
 					if time.Now().After(deadline) {
 						t.Error("no state during the fetch admits the guest")
 						return
@@ -77,7 +78,7 @@ func (f *testFederation) stallFetchAfterUnban(source string) (roomID string) {
 		link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetHistoryRequest() != nil }
 	})
 	time.Sleep(3 * time.Second)
-	must(0, inspectRoom(b, roomID, func(r *room) error { return r.authorizeJoin("@guest:b") }))
+	must(0, inspectRoom(b, roomID, func(r *rooms.Room) error { return r.AuthorizeJoin("@guest:b") }))
 	return roomID
 }
 
@@ -124,7 +125,7 @@ func TestBacklogThatPrecedesItsSummaryAdmitsNobody(t *testing.T) {
 			link.isDropped = func(message *pb.ReplicationMessage) bool { return message.GetSummary() != nil }
 		})
 		time.Sleep(time.Second)
-		must(0, inspectRoom(b, roomID, func(r *room) error { return r.authorizeJoin("@guest:b") }))
+		must(0, inspectRoom(b, roomID, func(r *rooms.Room) error { return r.AuthorizeJoin("@guest:b") }))
 		result := make(chan error, 1)
 		go func() { result <- b.joinRoom("guest", roomID) }()
 		time.Sleep(time.Second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -29,7 +30,7 @@ func TestExclusionThatIsReversedInItsBatchEndsTheMembership(t *testing.T) {
 				}
 				// Both requests queue behind a blocked turn.
 				release := make(chan struct{})
-				go inspectRoom(a, roomID, func(*room) struct{} { return <-release })
+				go inspectRoom(a, roomID, func(*rooms.Room) struct{} { return <-release })
 				for _, isExcluded := range []bool{true, false} {
 					time.Sleep(time.Millisecond)
 					go setExclusion(isExcluded)

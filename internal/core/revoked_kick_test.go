@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -37,11 +38,11 @@ func (f *testFederation) revokeKickDuringCatchUp(user string, isUnattached bool)
 	}
 	a.isolate()
 	must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:c", 0))
-	inspectRoom(b, roomID, func(r *room) bool { b.engine.startSync(r, roomsync.PeerEvents); return true })
+	inspectRoom(b, roomID, func(r *rooms.Room) bool { r.StartSync(roomsync.PeerEvents); return true })
 	kickedAt := time.Now()
 	c.applyMemberAction("u", roomID, device.userID, requests.ActionLeave)
 	time.Sleep(500*time.Millisecond - time.Since(kickedAt))
-	if !inspectRoom(b, roomID, func(r *room) bool { return r.Own.Entries.CountEntries() == 1 && r.Own.Entries.CountShown() == 0 }) {
+	if !inspectRoom(b, roomID, func(r *rooms.Room) bool { return r.Own.Entries.CountEntries() == 1 && r.Own.Entries.CountShown() == 0 }) {
 		f.t.Error("after the kick, the local entry is not both live and hidden")
 	}
 	f.connect("a", "b")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -29,7 +30,7 @@ func TestInviteIsDeclinedOnAnyServer(t *testing.T) {
 				must(c.engine.LeaveRoom(ctx, roomID, "@carol:c"))
 				if fault != "none" {
 					c.isolate() // The leave is in flight.
-					if time.Sleep(2 * idleTimeout); fault == "cut and restart" {
+					if time.Sleep(2 * rooms.IdleTimeout); fault == "cut and restart" {
 						c.restart()
 					} else {
 						f.connect("a", "c")

@@ -1,8 +1,10 @@
 package core
 
 import (
+	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/federation"
 )
 
@@ -11,7 +13,7 @@ import (
 func (e *Engine) seal() {
 	isRenewing := e.recovery.IsRenewing()
 	if isRenewing {
-		e.visitDirtyRooms(e.migrateRoom)
+		e.visitDirtyRooms((*rooms.Room).Migrate)
 		e.commitDueLeaves()
 		e.renewOwnEntries()
 	}
@@ -20,19 +22,19 @@ func (e *Engine) seal() {
 	e.visitDirtyRooms(e.sealRoom)
 	e.replication.ClearDirtyRooms()
 	e.sendEdgeBatches(e.calls.TakeBatches(e.replication.ListRenewals, e.newLeaseUpdate))
-	e.applyWrites()
+	e.loop.ApplyWrites()
 	if isRenewing {
-		e.replication.SendRenewals(e.getRenewalKind(), e.pipeline.GetMirrorIndex(), e.calls.IsOverloaded())
+		e.replication.SendRenewals(e.getRenewalKind(), e.loop.Pipeline.GetMirrorIndex(), e.calls.IsOverloaded())
 	}
 	for _, outgoing := range e.replication.TakeFrames() {
-		e.sendFrames(e.ensurePeer(outgoing.Peer.Name), federation.LaneEvents, outgoing.Frames)
+		e.ensurePeer(outgoing.Peer.Name).sendFrames(federation.LaneEvents, outgoing.Frames)
 	}
 }
 
 // visitDirtyRooms also executes the effects of visit.
-func (e *Engine) visitDirtyRooms(visit func(*room)) {
+func (e *Engine) visitDirtyRooms(visit func(*rooms.Room)) {
 	for _, dirty := range e.replication.ListDirtyRooms() {
-		visit(e.rooms[dirty.ID])
+		visit(e.rooms.Loaded[dirty.ID])
 	}
 	e.executeEffects()
 }
@@ -40,17 +42,17 @@ func (e *Engine) visitDirtyRooms(visit func(*room)) {
 func (e *Engine) commitDueLeaves() {
 	e.calls.FireLeases()
 	e.executeEffects()
-	e.visitDirtyRooms(func(r *room) { e.calls.EndExcludedMemberships(r.call) })
+	e.visitDirtyRooms(func(r *rooms.Room) { e.calls.EndExcludedMemberships(r.Call) })
 	e.calls.ExpireDepartures()
 }
 
 func (e *Engine) renewOwnEntries() {
 	if e.calls.HasAbsences() {
-		e.visitDirtyRooms(func(r *room) { e.calls.StateAbsences(r.call) })
+		e.visitDirtyRooms(func(r *rooms.Room) { e.calls.StateAbsences(r.Call) })
 	}
 	kind := e.getRenewalKind()
 	e.replication.RenewOwnEntries(kind)
-	e.stepRecovery(recovery.Renewed{IsFull: kind == replication.FullRenewal})
+	e.rooms.StepRecovery(recovery.Renewed{IsFull: kind == replication.FullRenewal})
 	e.executeEffects()
 }
 
@@ -61,17 +63,26 @@ func (e *Engine) getRenewalKind() replication.RenewalKind {
 	return replication.FullRenewal
 }
 
-func (e *Engine) sealRoom(r *room) {
-	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
-	// removal from a room that was never published.
-	if e.recovery.IsServing() && (r.isPublished || !r.hasPendingReplay()) {
-		r.isPublished = true
-		changes := r.Roster.TakeChanges()
-		e.requestHooks.NotifyWatchers(r.ID, changes)
-		e.calls.PublishRoom(r.call, changes, r.TakeOriginChanges())
-	}
+func (e *Engine) sealRoom(r *rooms.Room) {
+	r.PublishRoster(e.requestHooks.NotifyWatchers)
 	if e.recovery.HasReplayed() {
-		e.replication.ReplicateRoom(r.Room, r.control.BuildPushedProofs(r.Outgoing))
+		e.replication.ReplicateRoom(r.Room, r.Control.BuildPushedProofs(r.Outgoing))
 		e.relayExclusions(r)
 	}
+}
+
+func (e *Engine) newPipeline() *commit.Pipeline {
+	e.options.Store.NewRowCache()
+	return commit.New(commit.Options{
+		Store: e.options.Store, Mirror: e.options.Mirror, Clock: e.options.Clock, ElapsedClock: e.loop.ElapsedClock,
+		ObserveDuration: e.options.Metrics.commitDuration.Observe,
+		Seal: func() (sealed *commit.Batch, err error) {
+			err = e.submit(&task{lane: commitLane, change: func() error {
+				e.seal()
+				sealed = e.loop.Pipeline.TakeBatch(e.loop.Now, e.calls.IsOverloaded())
+				return e.loop.Err
+			}})
+			return sealed, err
+		},
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -19,7 +20,7 @@ func (s *testServer) replaySlowly(roomID string, records [][]byte, duration time
 	for startedAt := time.Now(); time.Since(startedAt) < duration; time.Sleep(250 * time.Millisecond) {
 		check()
 	}
-	if !inspectRoom(s, roomID, func(r *room) bool { return r.control.HasPendingReplay() }) {
+	if !inspectRoom(s, roomID, func(r *rooms.Room) bool { return r.Control.HasPendingReplay() }) {
 		s.federation.t.Error("the graph has attached the records before its release")
 	}
 	release()
@@ -68,7 +69,7 @@ func TestSlowReplayEnforcesOnlyItsOutcome(t *testing.T) {
 				guest := a.join("guest", roomID)
 				time.Sleep(time.Second)
 				a.replaySlowly(roomID, records, 30*time.Second, func() {
-					if !test.isKept && inspectRoom(a, roomID, func(r *room) bool { return r.isPublished && r.Roster.Len() > 0 }) {
+					if !test.isKept && inspectRoom(a, roomID, func(r *rooms.Room) bool { return r.IsPublished && r.Roster.Len() > 0 }) {
 						f.t.Fatal("the banned guest is published during the replay")
 					}
 				}, guest)
@@ -102,7 +103,7 @@ func TestSlowReplayHidesNoRemoteUserWhoseBanItLifts(t *testing.T) {
 		b.join("guest", roomID)
 		time.Sleep(time.Second)
 		a.replaySlowly(roomID, records, 30*time.Second, func() {
-			if inspectRoom(a, roomID, func(r *room) bool { return r.isPublished && r.Roster.Len() == 0 }) {
+			if inspectRoom(a, roomID, func(r *rooms.Room) bool { return r.IsPublished && r.Roster.Len() == 0 }) {
 				f.t.Fatal("a roster without the guest is published during the replay")
 			}
 		})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -37,7 +38,7 @@ func (s *testServer) countStoredEvents(roomID string) int { return len(s.listHis
 // waitForUnloading fails unless the named servers have no loaded room after the idle timeout.
 func (f *testFederation) waitForUnloading(names ...string) {
 	f.t.Helper()
-	time.Sleep(2 * idleTimeout)
+	time.Sleep(2 * rooms.IdleTimeout)
 	for _, name := range names {
 		if count := f.servers[name].engine.GetStatus().LoadedRoomCount; count != 0 {
 			f.t.Fatalf("server %s has %d loaded rooms, expected none", name, count)
@@ -145,7 +146,7 @@ func TestBanInAnIdleRoomReachesTheBannedUsersServer(t *testing.T) {
 				a.applyMemberAction("owner", roomID, "@u:b", requests.ActionBan)
 				switch fault {
 				case "cut":
-					time.Sleep(3 * idleTimeout)
+					time.Sleep(3 * rooms.IdleTimeout)
 					f.connect("a", "b")
 				case "restart":
 					a.leaveRoom("owner", roomID)

@@ -19,7 +19,7 @@ func TestReadLimitFromBeforeARollbackWithholdsNoStay(t *testing.T) {
 		b.leaveRoom("u", roomID)
 		time.Sleep(5 * time.Second)
 		must(0, a.engine.stage(func() error {
-			a.engine.getWrites().PutReadLimit(store.HashRoomID(roomID), "b", firstLimit)
+			a.engine.loop.GetWrites().PutReadLimit(store.HashRoomID(roomID), "b", firstLimit)
 			return nil
 		}))
 		a.createRoom() // Its commit syncs that write.

@@ -31,9 +31,9 @@ type PeerStatus struct {
 func (e *Engine) GetStatus() Status {
 	status := Status{Peers: make(map[string]PeerStatus)}
 	status.Unready = e.stage(func() error {
-		status.DeviceCount, status.LoadedRoomCount = e.calls.CountMemberships(), len(e.rooms)
+		status.DeviceCount, status.LoadedRoomCount = e.calls.CountMemberships(), len(e.rooms.Loaded)
 		hasEntries := map[*replication.Peer]bool{}
-		for _, r := range e.rooms {
+		for _, r := range e.rooms.Loaded {
 			status.CallCount += min(r.Roster.Len(), 1)
 			for _, o := range r.Origins {
 				if o.IsParticipant && o.Entries.CountEntries() > 0 {
@@ -42,14 +42,14 @@ func (e *Engine) GetStatus() Status {
 			}
 		}
 		for p := range e.replication.ListPeers() {
-			age := e.now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
+			age := e.loop.Now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
 			isRenewing := hasEntries[p] || age < limits.LinkTimeout
 			status.Peers[p.Name] = PeerStatus{SharedRoomCount: p.GetSharedRoomCount(), RenewalAge: age, HasRenewalAge: isRenewing && p.GetSharedRoomCount() > 0}
 			if !isRenewing {
 				e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)
 			}
 		}
-		return e.requireReady()
+		return e.rooms.CheckReady()
 	})
 	return status
 }

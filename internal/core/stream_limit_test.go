@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
@@ -19,7 +20,7 @@ import (
 // fillOwnStreams adds the streams of earlier runs until the server has streamCount in the room.
 func (s *testServer) fillOwnStreams(roomID string, streamCount int) {
 	must(0, s.engine.stage(func() error {
-		for own := must(s.engine.findRoom(roomID)).Own; len(own.Streams) < streamCount; {
+		for own := must(s.engine.rooms.FindRoom(roomID)).Own; len(own.Streams) < streamCount; {
 			added := event.Stream{Origin: s.name, Class: event.ClassCall}
 			rand.Read(added.Incarnation[:])
 			own.Streams.Ensure(added)
@@ -57,11 +58,11 @@ func (s *testServer) writeAsRuns(roomID string, runCount int) {
 	e, userID := s.engine, s.getUserID("u")
 	for range runCount {
 		must(0, e.update(func() error {
-			defer func(previous event.Incarnation) { e.options.Incarnation = previous }(e.options.Incarnation)
-			e.options.Incarnation = NewIncarnation()
+			defer func(previous event.Incarnation) { e.rooms.Incarnation = previous }(e.rooms.Incarnation)
+			e.rooms.Incarnation = NewIncarnation()
 			leave := &pb.CallLeave{DeviceId: rand.Text(), PublicKey: make([]byte, event.PublicKeySize), Reason: pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED}
-			_, callErr := e.commitEvent(must(e.findRoom(roomID)), &pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: leave}})
-			_, controlErr := e.commitEvent(must(e.findRoom(roomID)), event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+			_, callErr := must(e.rooms.FindRoom(roomID)).CommitEvent(&pb.Event{Sender: userID, Content: &pb.Event_CallLeave{CallLeave: leave}})
+			_, controlErr := must(e.rooms.FindRoom(roomID)).CommitEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			return errors.Join(callErr, controlErr)
 		}))
 	}
@@ -81,7 +82,7 @@ func TestRoomTakesWritesFromMoreRunsThanTheStreamLimit(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.expectRoster(roomID, abc, "@late:a", "@u:a", "@u:b", "@u:c")
 		f.expectSameView(devices...)
-		if count := inspectRoom(a, roomID, func(r *room) int { return len(r.Own.Streams) }); count != 2*stream.ReuseThreshold {
+		if count := inspectRoom(a, roomID, func(r *rooms.Room) int { return len(r.Own.Streams) }); count != 2*stream.ReuseThreshold {
 			t.Errorf("the server has %d streams, expected %d", count, 2*stream.ReuseThreshold)
 		}
 	})
@@ -138,7 +139,7 @@ func TestRollbackThatForksAContinuedStreamRevivesNobody(t *testing.T) {
 func TestStaleDigestsAreComputedAfterALoad(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, devices := f.startCall(abc[:2])
-		listMarks := func(r *room) map[event.Stream]stream.Watermark {
+		listMarks := func(r *rooms.Room) map[event.Stream]stream.Watermark {
 			marks := make(map[event.Stream]stream.Watermark)
 			for _, writer := range r.Origins {
 				for _, position := range writer.Streams {
@@ -151,9 +152,9 @@ func TestStaleDigestsAreComputedAfterALoad(t *testing.T) {
 		for _, device := range devices {
 			server, hash := device.server, store.HashRoomID(roomID)
 			must(0, server.engine.update(func() error {
-				for _, position := range must(server.engine.getStore().ReadRoomWithoutGraph(hash)).Positions {
+				for _, position := range must(server.engine.loop.GetStore().ReadRoomWithoutGraph(hash)).Positions {
 					position.Digest, position.Hashed = stream.Digest{}, 0
-					server.engine.getWrites().PutPosition(hash, position)
+					server.engine.loop.GetWrites().PutPosition(hash, position)
 				}
 				return nil
 			}))

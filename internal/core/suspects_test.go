@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -15,7 +16,7 @@ import (
 // expectSuspects compares the users whose entries are shown, but unconfirmed.
 func (s *testServer) expectSuspects(roomID string, expected ...string) {
 	s.federation.t.Helper()
-	actual := inspectRoom(s, roomID, func(r *room) (userIDs []string) {
+	actual := inspectRoom(s, roomID, func(r *rooms.Room) (userIDs []string) {
 		for entry := range r.Roster.ListEntries() {
 			if entry.IsShown() && entry.IsUnconfirmed() {
 				userIDs = append(userIDs, entry.UserID)
@@ -44,7 +45,7 @@ func TestDelayedBanWithholdsKeysAtOnce(t *testing.T) {
 				f.blockFetches("b", name)
 				f.blockFetches(name, "b")
 			}
-			heads, demotion := a.listHeads(roomID), inspectRoom(a, roomID, func(r *room) *pb.Event { return r.getState().BuildLevelChange(moderator, 0) })
+			heads, demotion := a.listHeads(roomID), inspectRoom(a, roomID, func(r *rooms.Room) *pb.Event { return r.GetState().BuildLevelChange(moderator, 0) })
 			demotion.Sender = "@u:m"
 			must(0, f.injectEvents("m", "a", roomID, m.newForger(roomID).signJoins(1, heads...)...))
 			must(0, f.injectEvents("m", "b", roomID, m.newForger(roomID).signEvent(demotion, heads...)))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -37,7 +38,7 @@ func (f *testFederation) injectSlowEvents(roomID string, slow *slowClock) {
 
 func (s *testServer) expectSlowEventsToWait(roomID string) {
 	s.federation.t.Helper()
-	if inspectRoom(s, roomID, func(*room) int { return s.engine.graphs.GetPendingSize("m") }) == 0 {
+	if inspectRoom(s, roomID, func(*rooms.Room) int { return s.engine.graphs.GetPendingSize("m") }) == 0 {
 		s.federation.t.Errorf("server %s has attached every event of server m, expected some to wait", s.name)
 	}
 }

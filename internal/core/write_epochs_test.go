@@ -12,6 +12,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -44,7 +45,7 @@ func TestWriteInABusyRoomIsRefusedOnlyIfSuperseded(t *testing.T) {
 	for laterQuery, expected := range map[string]error{"epoch=0&request=2": nil, "epoch=1&request=2": writeepoch.ErrSuperseded} {
 		runModeratedRoom(t, func(r moderatedRoom) {
 			results := make(chan error)
-			var attemptErr error = newBusyError("busy")
+			var attemptErr error = rooms.NewBusyError("busy")
 			go func() {
 				_, err := requestHost{r.engine}.Write(newWriteContext("epoch=0&request=1"), func(finish func(*event.Event, error)) { finish(nil, attemptErr) })
 				results <- err
@@ -53,7 +54,7 @@ func TestWriteInABusyRoomIsRefusedOnlyIfSuperseded(t *testing.T) {
 			r.expectRenameResult(t, r.roomID, laterQuery, nil)
 			err := r.engine.update(func() error {
 				attemptErr = nil
-				r.engine.resumeWaiting("busy")
+				r.engine.rooms.ResumeWaiting("busy")
 				return nil
 			})
 			if err := errors.Join(err, <-results); !errors.Is(err, expected) {

@@ -3,25 +3,13 @@
 package account
 
 import (
-	"github.com/rollcall/rollcall/internal/commit"
-	"github.com/rollcall/rollcall/internal/platform/clock"
-	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/core/loopstate"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Host is the core, as a Table sees it.
-type Host interface {
-	// GetStore returns the store with every write so far visible. CheckStore stops the core unless err is nil.
-	GetStore() *store.Store
-	CheckStore(err error)
-}
-
 // Options are the dependencies of a Table.
 type Options struct {
-	Host            Host
-	Pipeline        *commit.Pipeline
-	Clock           clock.Clock
-	RowCache        *store.RowCache
+	*loopstate.State
 	MaxRoomsPerUser int
 	// GetLogDepth is nil, or returns the AccessRule.LogDepth of a new decision.
 	GetLogDepth func() uint64

@@ -12,12 +12,12 @@ func (t *Table) CheckRoomCount(userID string) error {
 	if bound, isKnown := t.roomCountBounds[userID]; isKnown && bound < t.options.MaxRoomsPerUser {
 		return nil
 	}
-	if bound, isKnown := t.options.RowCache.FindRoomCountBound(userID); isKnown && bound < t.options.MaxRoomsPerUser {
+	if bound, isKnown := t.options.Store.GetRowCache().FindRoomCountBound(userID); isKnown && bound < t.options.MaxRoomsPerUser {
 		return nil
 	}
-	roomCount, err := t.options.Host.GetStore().CountJoinedRooms(userID)
+	roomCount, err := t.options.GetStore().CountJoinedRooms(userID)
 	t.roomCountBounds[userID] = roomCount
-	t.options.Host.CheckStore(err)
+	t.options.CheckStore(err)
 	if roomCount >= t.options.MaxRoomsPerUser {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s is in %d rooms, which is max_rooms_per_user", userID, roomCount)
 	}

@@ -48,8 +48,8 @@ func (t *Table) admitSuspendedWrite(ctx context.Context, userID string, denial e
 }
 
 func (t *Table) readWriteValue(digest writeepoch.Digest) uint64 {
-	value, err := t.options.Host.GetStore().ReadWriteValue(digest[:])
-	t.options.Host.CheckStore(err)
+	value, err := t.options.GetStore().ReadWriteValue(digest[:])
+	t.options.CheckStore(err)
 	return value
 }
 
@@ -74,7 +74,7 @@ func (t *Table) ReplayWriteValues(values []*pb.WriteValue) {
 }
 
 func (t *Table) storeWriteValue(digest writeepoch.Digest, value uint64) uint64 {
-	previous, err := t.options.Host.GetStore().RaiseWriteValue(t.options.Pipeline.GetWrites, digest, value)
-	t.options.Host.CheckStore(err)
+	previous, err := t.options.GetStore().RaiseWriteValue(t.options.Pipeline.GetWrites, digest, value)
+	t.options.CheckStore(err)
 	return previous
 }

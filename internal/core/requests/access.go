@@ -21,9 +21,9 @@ func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (
 			return nil, err
 		}
 		for _, userID := range result.UserIds {
-			s.options.Calls.EndExcludedMembershipsOf(userID)
+			s.rooms.Calls.EndExcludedMembershipsOf(userID)
 			previousCount := s.countPermittedMemberships(userID)
-			s.options.Accounts.DecideAccess(userID, request.DeviceId, request.IsDenied)
+			s.rooms.Accounts.DecideAccess(userID, request.DeviceId, request.IsDenied)
 			result.EndedMembershipCount += uint32(max(previousCount-s.countPermittedMemberships(userID), 0))
 		}
 		return nil, nil
@@ -39,10 +39,10 @@ func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.Moderat
 			return nil, apierror.WrapInvalidArgument(err)
 		}
 	}
-	isKnown, likelyIDs := s.isInAnyRoom, s.options.Calls.ListUsers()
+	isKnown, likelyIDs := s.isInAnyRoom, s.rooms.Calls.ListUsers()
 	if !request.IsDenied {
-		isKnown = func(userID string) bool { return s.options.Accounts.IsDenied(userID, request.DeviceId) }
-		likelyIDs = s.options.Accounts.ListRuleUsers
+		isKnown = func(userID string) bool { return s.rooms.Accounts.IsDenied(userID, request.DeviceId) }
+		likelyIDs = s.rooms.Accounts.ListRuleUsers
 	}
 	result, err := resolveTarget(request.UserId, isKnown, likelyIDs)
 	if err != nil {
@@ -54,11 +54,11 @@ func (s *Service) resolveAccessTarget(request *pb.SetAccessRequest) (*pb.Moderat
 // checkAccessTarget refuses a user of another server. It also refuses to revoke a device ID that differs only in
 // letter case from one that is in a call, which is probably a typing error.
 func (s *Service) checkAccessTarget(userID string, request *pb.SetAccessRequest) error {
-	if event.GetServerName(userID) != s.options.ServerName {
-		return apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s", userID, s.options.ServerName))
+	if event.GetServerName(userID) != s.rooms.ServerName {
+		return apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s", userID, s.rooms.ServerName))
 	}
 	var err error
-	for _, deviceID := range s.options.Calls.ListDevices(userID) {
+	for _, deviceID := range s.rooms.Calls.ListDevices(userID) {
 		switch {
 		case deviceID == request.DeviceId:
 			return nil
@@ -70,14 +70,14 @@ func (s *Service) checkAccessTarget(userID string, request *pb.SetAccessRequest)
 }
 
 func (s *Service) isInAnyRoom(userID string) bool {
-	roomCount, err := s.host.GetStore().CountJoinedRooms(userID)
-	s.host.CheckStore(err)
+	roomCount, err := s.rooms.GetStore().CountJoinedRooms(userID)
+	s.rooms.CheckStore(err)
 	return roomCount > 0
 }
 
 func (s *Service) countPermittedMemberships(userID string) (membershipCount int) {
-	for _, deviceID := range s.options.Calls.ListDevices(userID) {
-		if s.options.Accounts.CheckAccess(userID, deviceID) == nil {
+	for _, deviceID := range s.rooms.Calls.ListDevices(userID) {
+		if s.rooms.Accounts.CheckAccess(userID, deviceID) == nil {
 			membershipCount++
 		}
 	}
@@ -87,8 +87,8 @@ func (s *Service) countPermittedMemberships(userID string) (membershipCount int)
 // ListDenials returns the suspensions and revocations that are in force.
 func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, err error) {
 	err = s.host.Read(ctx, func() error {
-		denials = s.options.Accounts.ListDenials()
-		return s.host.CheckReady()
+		denials = s.rooms.Accounts.ListDenials()
+		return s.rooms.CheckReady()
 	})
 	slices.SortFunc(denials, func(a, b *pb.AccessDenial) int {
 		return cmp.Or(cmp.Compare(a.UserId, b.UserId), cmp.Compare(a.DeviceId, b.DeviceId))
@@ -100,14 +100,14 @@ func (s *Service) ListDenials(ctx context.Context) (denials []*pb.AccessDenial, 
 func (s *Service) LacksMembership(ctx context.Context, userID, deviceID string) (bool, error) {
 	isLacking := false
 	err := s.host.Read(ctx, func() error {
-		isLacking = !slices.Contains(s.options.Calls.ListDevices(userID), deviceID)
+		isLacking = !slices.Contains(s.rooms.Calls.ListDevices(userID), deviceID)
 		switch {
 		case !isLacking:
 			return nil
-		case !s.options.Calls.HasAllMemberships():
+		case !s.rooms.Calls.HasAllMemberships():
 			return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server may still recover a membership of device %s", deviceID)
 		}
-		return s.host.CheckReady()
+		return s.rooms.CheckReady()
 	})
 	return err == nil && isLacking, err
 }

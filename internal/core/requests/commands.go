@@ -27,26 +27,26 @@ func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, cmp.Or(r.CheckIdle(), r.CheckOperation(roomsync.ReadEvents))
+	return r, cmp.Or(r.CheckIdle(), r.CheckRequest(roomsync.ReadEvents))
 }
 
 // findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
 // to its graph. Any other user gets the same error whether or not the room exists.
 func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
-	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.host.CheckReady(), s.options.Accounts.CheckAccess(userID, "")); err != nil {
+	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.rooms.CheckReady(), s.rooms.Accounts.CheckAccess(userID, "")); err != nil {
 		return nil, err
 	}
-	r, err := s.host.FindRoom(roomID)
+	r, err := s.findRoom(roomID)
 	switch {
 	case r == nil:
-	case r.getState().CheckVersion() != nil:
-		err = r.getState().CheckVersion()
-	case r.CheckOperation(roomsync.UseState) != nil:
-		err = r.CheckOperation(roomsync.UseState)
-	case r.getState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.Control.HasWaitingExclusion(userID):
+	case r.GetState().CheckVersion() != nil:
+		err = r.GetState().CheckVersion()
+	case r.CheckRequest(roomsync.UseState) != nil:
+		err = r.CheckRequest(roomsync.UseState)
+	case r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.Control.HasWaitingExclusion(userID):
 		return r, nil
-	case r.getState().GetCreator() != "" && r.getState().HasDroppedJoin(userID):
-		err = cmp.Or(r.CheckIdle(), r.CheckOperation(roomsync.RefuseJoin))
+	case r.GetState().GetCreator() != "" && r.GetState().HasDroppedJoin(userID):
+		err = cmp.Or(r.CheckIdle(), r.CheckRequest(roomsync.RefuseJoin))
 	default:
 		err = r.CheckIdle()
 	}
@@ -75,15 +75,15 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 				return cmp.Or(r.CheckIdle(), r.checkRefusal(err))
 			}
 			if mayGrantAccess(body) {
-				if err := r.CheckOperation(roomsync.GrantAccess); err != nil {
+				if err := r.CheckRequest(roomsync.GrantAccess); err != nil {
 					return err
 				}
 			}
 			body.Sender = userID
-			if committed, err = r.CommitEvent(body); apierror.IsFinal(err) {
+			if committed, err = r.CommitRequest(body); apierror.IsFinal(err) {
 				return r.checkRefusal(err)
 			}
-			affectedServers, committedAt = append(affectedServers, r.listAffectedServers(body)...), s.host.GetTime()
+			affectedServers, committedAt = append(affectedServers, r.listAffectedServers(body)...), s.rooms.Now
 			return err
 		})
 		return committed, err
@@ -105,7 +105,7 @@ func (r *Room) checkRefusal(err error) error {
 	if !apierror.IsFinal(err) {
 		return err
 	}
-	return cmp.Or(r.CheckOperation(roomsync.RefuseRequest), err)
+	return cmp.Or(r.CheckRequest(roomsync.RefuseRequest), err)
 }
 
 // CreateRoom creates a room whose only member is userID.
@@ -125,16 +125,16 @@ func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule 
 		}
 	}
 	receipt, err = s.commitRequest(ctx, func() (*event.Event, error) {
-		if err := cmp.Or(s.options.Accounts.CheckAccess(userID, ""), s.host.CheckLoad()); err != nil {
+		if err := cmp.Or(s.rooms.Accounts.CheckAccess(userID, ""), s.rooms.CheckLoad()); err != nil {
 			return nil, err
 		}
-		r, create, err := s.host.CreateRoom(userID)
+		r, create, err := s.rooms.CreateRoom(userID)
 		if err != nil {
 			return nil, err
 		}
 		roomID = r.ID
 		for _, body := range settings {
-			if _, err := r.CommitEvent(body); err != nil {
+			if _, err := r.CommitRequest(body); err != nil {
 				return nil, err
 			}
 		}
@@ -149,11 +149,11 @@ func (s *Service) JoinRoom(ctx context.Context, roomID, userID string) (*pb.Rece
 		return nil, apierror.WrapInvalidArgument(err)
 	}
 	return s.host.Write(ctx, func(finish func(*event.Event, error)) {
-		if err := cmp.Or(s.options.Accounts.CheckAccess(userID, ""), s.host.CheckLoad()); err != nil {
+		if err := cmp.Or(s.rooms.Accounts.CheckAccess(userID, ""), s.rooms.CheckLoad()); err != nil {
 			finish(nil, err)
 			return
 		}
-		s.host.JoinRoom(ctx, roomID, userID, finish)
+		s.rooms.JoinRoom(ctx, roomID, userID, finish)
 	})
 }
 
@@ -224,9 +224,9 @@ func (s *Service) SetJoinRule(ctx context.Context, roomID, userID string, joinRu
 // SetPowerLevel changes the level of the user typedID.
 func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
 	return s.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *Room, targetID string) (*pb.Event, error) {
-		body := r.getState().BuildLevelChange(targetID, level)
+		body := r.GetState().BuildLevelChange(targetID, level)
 		switch {
-		case targetID == r.getState().GetCreator():
+		case targetID == r.GetState().GetCreator():
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s created the room, so their power level cannot be changed", targetID)
 		case len(body.GetPowerLevels().GetUsers()) > limits.MaxPowerLevelCount:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has reached its limit of %d users with a power level; set another user's to 0", r.ID, limits.MaxPowerLevelCount)
@@ -247,7 +247,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 			if targetID == userID && !r.isModerator(userID) {
 				return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is no moderator of room %s, and so must name that user_id and one device_id", userID, r.ID)
 			}
-			if err := cmp.Or(r.CheckOperation(roomsync.RemoveFromCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
+			if err := cmp.Or(r.CheckRequest(roomsync.RemoveFromCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err
 			}
 			return r.buildRemoval(userID, targetID, deviceID), nil
@@ -256,7 +256,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", ""), cmp.Or(r.CheckOperation(roomsync.RemoveFromCall))
+		return r.buildRemoval(userID, "", ""), cmp.Or(r.CheckRequest(roomsync.RemoveFromCall))
 	})
 	return attachResult(receipt, result), err
 }
@@ -266,7 +266,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 // device ID differs only in case.
 func (r *Room) checkRemovalTarget(typedID, targetID, deviceID string) error {
 	loginIDs, _ := event.ListLoginIDs(typedID) // resolveMember has validated typedID.
-	isAccepted := r.getState().GetMembership(targetID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	isAccepted := r.GetState().GetMembership(targetID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 	for entry := range r.Roster.ListEntries() {
 		if entry.UserID == targetID && (deviceID == "" || entry.Content.DeviceId == deviceID) {
 			return nil
@@ -297,7 +297,7 @@ func (r *Room) buildRemoval(moderatorID, targetID, deviceID string) *pb.Event {
 	}
 	if targetID != "" {
 		added := slices.Concat(removal.MembershipPrefixes, r.Call.ListRemovalMarkers(targetID, deviceID))
-		repeated := slices.DeleteFunc(r.getState().ListRemovedPrefixes(moderatorID, targetID), func(prefix uint64) bool { return slices.Contains(added, prefix) })
+		repeated := slices.DeleteFunc(r.GetState().ListRemovedPrefixes(moderatorID, targetID), func(prefix uint64) bool { return slices.Contains(added, prefix) })
 		removal.MembershipPrefixes = slices.Concat(repeated[max(len(repeated)-maxRepeatedPrefixCount, 0):], added)
 	}
 	return &pb.Event{Content: &pb.Event_CallRemoval{CallRemoval: removal}}

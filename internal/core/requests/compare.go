@@ -29,7 +29,7 @@ func (s *Service) CompareRosters(ctx context.Context, roomID, userID string) ([]
 	err := s.host.Run(ctx, func() error {
 		r, err := s.findMemberRoom(roomID, userID)
 		if err == nil {
-			query = s.startRosterQuery(r, r.getState().ListServers())
+			query = s.startRosterQuery(r, r.GetState().ListServers())
 		}
 		return err
 	})
@@ -47,13 +47,13 @@ func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb
 	var calls []*pb.CallStatus
 	var queries []*rosterQuery
 	err := s.host.Run(ctx, func() error {
-		if err := s.host.CheckReady(); err != nil {
+		if err := s.rooms.CheckReady(); err != nil {
 			return err
 		}
 		var rooms []*Room
-		for r := range s.host.ListRooms(func(string) bool { return true }) {
+		for _, r := range s.rooms.Loaded {
 			if r.Roster.Len() > 0 {
-				rooms = append(rooms, r)
+				rooms = append(rooms, &Room{r})
 			}
 		}
 		slices.SortFunc(rooms, func(a, b *Room) int {
@@ -61,7 +61,7 @@ func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb
 		})
 		for _, r := range rooms[:min(limit, len(rooms))] {
 			call := &pb.CallStatus{
-				RoomId: r.ID, Name: r.getState().GetName(), Servers: r.getState().ListServers(),
+				RoomId: r.ID, Name: r.GetState().GetName(), Servers: r.GetState().ListServers(),
 				MemberCount: uint32(r.Roster.Len()), LocalMemberCount: uint32(r.Own.Entries.CountShown()),
 			}
 			calls = append(calls, call)
@@ -83,16 +83,16 @@ func (s *Service) startRosterQuery(r *Room, serverNames []string) *rosterQuery {
 	query := &rosterQuery{id: s.queryCount, remainingCount: 1, answered: make(chan struct{})}
 	s.queries[query.id] = query
 	for _, name := range serverNames {
-		if name != s.options.ServerName && r.IsRevoked(name) {
+		if name != s.rooms.ServerName && r.IsRevoked(name) {
 			continue
 		}
 		query.digests = append(query.digests, &pb.RosterDigest{ServerName: name})
-		isSent := s.host.SendToPeer(name, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: query.id}})
-		if isSent {
+		if p := s.rooms.Replication.EnsurePeer(name); p.IsLinked() {
+			s.rooms.Replication.SendToPeer(p, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: query.id}})
 			query.remainingCount++
 		}
 	}
-	s.handleRosterReport(s.options.ServerName, NewRosterReport(r.Roster, query.id))
+	s.handleRosterReport(s.rooms.ServerName, NewRosterReport(r.Roster, query.id))
 	return query
 }
 

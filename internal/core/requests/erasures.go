@@ -15,15 +15,15 @@ import (
 func (s *Service) EraseUser(ctx context.Context, userIDs []string, newestEventMs int64) (*pb.Receipt, error) {
 	return s.commitRequest(ctx, func() (*event.Event, error) {
 		for _, userID := range userIDs {
-			if event.GetServerName(userID) != s.options.ServerName {
-				return nil, apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s; only the user's own server can erase", userID, s.options.ServerName))
+			if event.GetServerName(userID) != s.rooms.ServerName {
+				return nil, apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s; only the user's own server can erase", userID, s.rooms.ServerName))
 			}
-			if len(s.options.Calls.ListDevices(userID)) > 0 {
+			if len(s.rooms.Calls.ListDevices(userID)) > 0 {
 				return nil, apierror.WrapInvalidArgument(fmt.Errorf("user %s is in a call; wait for its end, or suspend the user first", userID))
 			}
 		}
 		for _, userID := range userIDs {
-			s.options.Erasures.EraseUser(userID, max(s.options.Clock.WallTime().UnixMilli(), newestEventMs))
+			s.rooms.Erasures.EraseUser(userID, max(s.rooms.Clock.WallTime().UnixMilli(), newestEventMs))
 		}
 		return nil, nil
 	})
@@ -34,11 +34,11 @@ func (s *Service) GetErasure(ctx context.Context, userIDs []string) (response *p
 	err = s.host.Read(ctx, func() error {
 		var servers, unconfirmed []string
 		for _, userID := range userIDs {
-			if erasure := s.options.Erasures.FindOwn(userID); erasure != nil {
-				unconfirmed = slices.Concat(unconfirmed, erasure.UnconfirmedServers, s.options.Erasures.ListUnasked(erasure))
-				servers = slices.Concat(servers, erasure.ConfirmedServers, unconfirmed, []string{s.options.ServerName})
+			if erasure := s.rooms.Erasures.FindOwn(userID); erasure != nil {
+				unconfirmed = slices.Concat(unconfirmed, erasure.UnconfirmedServers, s.rooms.Erasures.ListUnasked(erasure))
+				servers = slices.Concat(servers, erasure.ConfirmedServers, unconfirmed, []string{s.rooms.ServerName})
 				if !erasure.IsDone {
-					unconfirmed = append(unconfirmed, s.options.ServerName)
+					unconfirmed = append(unconfirmed, s.rooms.ServerName)
 				}
 			}
 		}
@@ -51,10 +51,10 @@ func (s *Service) GetErasure(ctx context.Context, userIDs []string) (response *p
 				response.ConfirmedServers = append(response.ConfirmedServers, name)
 			}
 		}
-		if err := s.host.CheckReady(); err != nil || len(servers) > 0 {
+		if err := s.rooms.CheckReady(); err != nil || len(servers) > 0 {
 			return err
 		}
-		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s has no erasure of user %s", s.options.ServerName, userIDs[0])
+		return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s has no erasure of user %s", s.rooms.ServerName, userIDs[0])
 	})
 	return response, err
 }

@@ -52,7 +52,7 @@ func newPageTokenError() error {
 
 // isModerator reports whether userID may end the call, and so read its attendance.
 func (r *Room) isModerator(userID string) bool {
-	return r.getState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) == nil
+	return r.GetState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) == nil
 }
 
 // isReadableByMember reports whether body shows nothing about the attendance of a user other than userID.
@@ -72,14 +72,14 @@ func isReadableByMember(body *pb.Event, userID string) bool {
 // ListRoomEvents returns a page of a room's whole history, for the operator. It is empty for a room that the server never entered.
 func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (response *pb.ListEventsResponse, err error) {
 	findRoom := func() (*Room, error) {
-		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(request.RoomId)), s.host.CheckReady()); err != nil {
+		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(request.RoomId)), s.rooms.CheckReady()); err != nil {
 			return nil, err
 		}
-		r, err := s.host.FindRoom(request.RoomId)
+		r, err := s.findRoom(request.RoomId)
 		if r == nil {
 			return nil, err
 		}
-		if err := r.CheckOperation(roomsync.ReadEvents); err != nil || r.IsUnentered() {
+		if err := r.CheckRequest(roomsync.ReadEvents); err != nil || r.IsUnentered() {
 			return nil, err
 		}
 		return r, nil
@@ -101,7 +101,7 @@ func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest
 	if len(request.PageToken) > 0 && !store.IsEventPageToken(request.PageToken) {
 		return newPageTokenError()
 	}
-	for deadline := s.options.Clock.Now().Add(maxHistoryWait); ; {
+	for deadline := s.rooms.Clock.Now().Add(maxHistoryWait); ; {
 		var incomplete error
 		err := s.host.Read(ctx, func() error {
 			r, err := findRoom()
@@ -110,17 +110,17 @@ func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest
 			case r == nil:
 				incomplete = s.host.CheckUnknownRooms()
 			default:
-				incomplete = r.CheckHistory()
+				incomplete = s.host.CheckHistory(r.Room)
 			}
 			if err == nil && incomplete == nil {
 				read(r)
 			}
 			return err
 		})
-		if err != nil || incomplete == nil || s.options.Clock.Now() >= deadline {
+		if err != nil || incomplete == nil || s.rooms.Clock.Now() >= deadline {
 			return cmp.Or(err, incomplete)
 		}
-		if err := s.options.Clock.Sleep(ctx, historyPollInterval); err != nil {
+		if err := s.rooms.Clock.Sleep(ctx, historyPollInterval); err != nil {
 			return err
 		}
 	}
@@ -128,19 +128,19 @@ func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest
 
 func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsResponse {
 	pageSize := min(cmp.Or(request.PageSize, maxEventPageCount), maxEventPageCount)
-	events, nextToken, err := s.host.GetStore().ListEvents(store.HashRoomID(request.RoomId), request.PageToken, int(pageSize), maxEventPageSize)
-	s.host.CheckStore(err)
+	events, nextToken, err := s.rooms.GetStore().ListEvents(store.HashRoomID(request.RoomId), request.PageToken, int(pageSize), maxEventPageSize)
+	s.rooms.CheckStore(err)
 	response := &pb.ListEventsResponse{NextPageToken: nextToken}
 	if err != nil {
 		return response
 	}
-	positions, err := s.host.GetStore().ListPositions(store.HashRoomID(request.RoomId))
-	s.host.CheckStore(err)
+	positions, err := s.rooms.GetStore().ListPositions(store.HashRoomID(request.RoomId))
+	s.rooms.CheckStore(err)
 	deletions := stream.Set(slices.DeleteFunc(positions, func(position *stream.Position) bool { return !position.Deletion.HasRangeAfter(0) }))
 	response.HasDeletedEvents = len(request.PageToken) == 0 && len(deletions) > 0
 	storedCount := len(events)
-	events, err = retention.OmitErasedEvents(s.host.GetStore(), events)
-	s.host.CheckStore(err)
+	events, err = retention.OmitErasedEvents(s.rooms.GetStore(), events)
+	s.rooms.CheckStore(err)
 	response.HasDeletedEvents = response.HasDeletedEvents || len(events) < storedCount
 	for _, listed := range events {
 		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.GetPublicForm(), Event: listed.Body}

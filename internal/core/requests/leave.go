@@ -17,11 +17,11 @@ func (s *Service) LeaveRoom(ctx context.Context, roomID, userID string) (*pb.Rec
 		return receipt, leaveErr
 	}
 	receipt, err := s.host.Write(ctx, func(finish func(*event.Event, error)) {
-		if err := s.options.Accounts.CheckAccess(userID, ""); err != nil {
+		if err := s.rooms.Accounts.CheckAccess(userID, ""); err != nil {
 			finish(nil, err)
 			return
 		}
-		s.host.DeclineInvite(ctx, roomID, userID, finish)
+		s.rooms.DeclineInvite(ctx, roomID, userID, finish)
 	})
 	if isRefusal(err) {
 		// A join may have replaced the invite since the first attempt.

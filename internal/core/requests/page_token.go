@@ -20,7 +20,7 @@ const (
 )
 
 func (s *Service) newTokenCipher() cipher.AEAD {
-	secret := kdf.Extract(s.options.GetSigningKey().Seed())
+	secret := kdf.Extract(s.rooms.GetSigningKey().Seed())
 	key := kdf.Expand(&secret, []byte("rollcall.v1 page token"))
 	block, _ := aes.NewCipher(key[:])              // The key has a valid size.
 	aead, _ := cipher.NewGCMWithRandomNonce(block) // The cipher is AES.

@@ -20,7 +20,7 @@ func (s *Service) readRoom(ctx context.Context, roomID, userID string, read func
 	return s.host.Read(ctx, func() error {
 		r, err := s.findMemberRoom(roomID, userID)
 		if err == nil {
-			err = r.CheckOperation(roomsync.ListMembers)
+			err = r.CheckRequest(roomsync.ListMembers)
 		}
 		if err == nil {
 			read(r)
@@ -42,11 +42,11 @@ func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRo
 				return err
 			}
 			// A rebuilt or reloaded graph numbers its state keys differently, so the listing starts again.
-			if r.getState() != state {
-				if err := cmp.Or(r.CheckIdle(), r.CheckOperation(roomsync.ReadEvents), r.CheckOperation(roomsync.ListMembers)); err != nil {
+			if r.GetState() != state {
+				if err := cmp.Or(r.CheckIdle(), r.CheckRequest(roomsync.ReadEvents), r.CheckRequest(roomsync.ListMembers)); err != nil {
 					return err
 				}
-				response, state, members = s.describeRoom(r), r.getState(), roomgraph.MemberList{}
+				response, state, members = s.describeRoom(r), r.GetState(), roomgraph.MemberList{}
 			}
 			isComplete, err = state.ReadMemberPage(&members)
 			return err
@@ -92,13 +92,13 @@ func (s *Service) GetRoster(ctx context.Context, roomID, userID string) (*pb.Get
 }
 
 func (s *Service) listEntries(r *Room, isListed func(*roster.Entry) bool) (entries []*pb.RosterEntry) {
-	wallTime := s.options.Clock.WallTime()
+	wallTime := s.rooms.Clock.WallTime()
 	for _, o := range r.Origins {
 		for entry := range o.Entries.ListEntries() {
 			if isListed(entry) {
 				var expiresAt *timestamppb.Timestamp
 				if expiry := o.Entries.GetExpiryTime(entry); expiry != 0 {
-					expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.host.GetTime())).Truncate(time.Millisecond))
+					expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.rooms.Now)).Truncate(time.Millisecond))
 				}
 				content := entry.Content
 				entries = append(entries, &pb.RosterEntry{

@@ -22,24 +22,24 @@ func (r *Room) listAffectedServers(body *pb.Event) []string {
 	if targetID := cmp.Or(body.GetMember().GetUserId(), body.GetCallRemoval().GetUserId()); targetID != "" {
 		return []string{event.GetServerName(targetID)}
 	}
-	return r.getState().ListServers()
+	return r.GetState().ListServers()
 }
 
 // waitForDelivery returns when each of serverNames has a removal that has been pushed. A server dates a removal late
 // by its delay, so it could otherwise refuse a join that is requested after the receipt. That date is at most
 // limits.MaxDatingError after committedAt, which bounds the wait.
 func (s *Service) waitForDelivery(ctx context.Context, roomID string, serverNames []string, committedAt clock.Time) {
-	serverNames = slices.DeleteFunc(serverNames, func(name string) bool { return name == s.options.ServerName })
+	serverNames = slices.DeleteFunc(serverNames, func(name string) bool { return name == s.rooms.ServerName })
 	if len(serverNames) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, committedAt.Add(limits.MaxDatingError).Sub(s.options.Clock.Now()))
+	ctx, cancel := context.WithTimeout(ctx, committedAt.Add(limits.MaxDatingError).Sub(s.rooms.Clock.Now()))
 	defer cancel()
 	// A query follows the push on the same lane, so its report confirms the push. The removal is durable whatever fails here.
 	var query *rosterQuery
 	_ = s.host.Run(context.WithoutCancel(ctx), func() error {
-		if r, _ := s.host.FindRoom(roomID); r != nil {
-			query = s.startRosterQuery(r, append(slices.Compact(serverNames), s.options.ServerName))
+		if r, _ := s.findRoom(roomID); r != nil {
+			query = s.startRosterQuery(r, append(slices.Compact(serverNames), s.rooms.ServerName))
 		}
 		return nil
 	})
@@ -69,12 +69,12 @@ func (s *Service) hangUpOwnDevice(ctx context.Context, roomID, userID, deviceID 
 		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateDeviceID(deviceID)), r.CheckIdle(), r.checkRemovalTarget(userID, userID, deviceID)); err != nil {
 			return nil, err
 		}
-		leave := s.options.Calls.HangUpDevice(r.Call, userID, deviceID, writeepoch.GetEpoch(ctx))
+		leave := s.rooms.Calls.HangUpDevice(r.Call, userID, deviceID, writeepoch.GetEpoch(ctx))
 		if leave == nil {
 			return nil, nil
 		}
 		result.EndedMembershipCount = 1
-		return r.CommitEvent(leave)
+		return r.CommitRequest(leave)
 	})
 	return attachResult(receipt, result), err
 }

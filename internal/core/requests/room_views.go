@@ -61,10 +61,10 @@ func hasEnteredRoom(member *pb.RoomMember) bool {
 // describeSettings returns the settings of r, without its member list and call entries.
 func describeSettings(r *Room) *pb.GetRoomResponse {
 	return &pb.GetRoomResponse{
-		Name:        r.getState().GetName(),
-		Creator:     r.getState().GetCreator(),
-		JoinRule:    r.getState().GetEnforcedJoinRule(),
-		PowerLevels: r.getState().GetPowerLevels(),
-		Servers:     r.getState().ListServers(),
+		Name:        r.GetState().GetName(),
+		Creator:     r.GetState().GetCreator(),
+		JoinRule:    r.GetState().GetEnforcedJoinRule(),
+		PowerLevels: r.GetState().GetPowerLevels(),
+		Servers:     r.GetState().ListServers(),
 	}
 }

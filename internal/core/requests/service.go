@@ -8,25 +8,14 @@ package requests
 
 import (
 	"context"
-	"crypto/ed25519"
-	"iter"
 
-	"github.com/rollcall/rollcall/internal/commit"
-	"github.com/rollcall/rollcall/internal/core/account"
-	"github.com/rollcall/rollcall/internal/core/call"
-	"github.com/rollcall/rollcall/internal/core/replication"
-	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/graph"
-	"github.com/rollcall/rollcall/internal/platform/clock"
-	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
-	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Host is the core, as requests see it. The first five methods may be called from any goroutine. The others may be
-// called only during a turn, that is, from a function passed to one of the first four.
+// Host runs requests on the event loop. Its methods may be called from any goroutine, except the last two, which need an iteration.
 type Host interface {
 	// Write calls start in a turn once the server is ready, and again if it fails with a busy error. start must
 	// call finish, in that turn or a later one. Write returns the receipt for the event passed to finish, which
@@ -42,74 +31,18 @@ type Host interface {
 	// Wait reads from signal, unless ctx ends or the core stops first.
 	Wait(ctx context.Context, signal <-chan struct{}) error
 
-	GetTime() clock.Time
-	CheckReady() error
-	CheckLoad() error
+	// CheckHistory returns a retryable error while the store is known to lack events of the room.
+	CheckHistory(*rooms.Room) error
 	// CheckUnknownRooms returns a retryable error while a peer may be about to return a room that was lost with the disk.
 	CheckUnknownRooms() error
-	// GetStore returns the store with every write so far visible. CheckStore stops the core unless err is nil.
-	GetStore() *store.Store
-	CheckStore(err error)
-	// FindRoom loads a room if needed. It returns nil for an unknown room, or with a busy error.
-	FindRoom(roomID string) (*Room, error)
-	ListRooms(isSelected func(roomID string) bool) iter.Seq[*Room]
-	// ListLoadingRooms returns the IDs of the rooms that are being loaded in the background. ListRooms omits
-	// those.
-	ListLoadingRooms() iter.Seq[string]
-	// CreateRoom commits the create event of a new room.
-	CreateRoom(userID string) (*Room, *event.Event, error)
-	// JoinRoom joins userID to the room, and calls finish in this turn or a later one. The event is nil if userID
-	// is a member already.
-	JoinRoom(ctx context.Context, roomID, userID string, finish func(*event.Event, error))
-	// DeclineInvite is like JoinRoom, but commits the leave of an invited user.
-	DeclineInvite(ctx context.Context, roomID, userID string, finish func(*event.Event, error))
-	// SendToPeer sends message to serverName if a link to it is up, and reports whether one is.
-	SendToPeer(serverName string, message *pb.ReplicationMessage) bool
 }
 
-// Room is a loaded room. It is valid until the end of the turn.
-type Room struct {
-	*replication.Room
-	RoomHost
-	Call    *call.Room
-	Control *graph.Graph
-}
-
-// RoomHost is the core's part of a Room.
-type RoomHost interface {
-	GetExclusion(entry *roster.Entry) pb.LeaveReason
-	// IsRevoked reports whether the directory excludes serverName.
-	IsRevoked(serverName string) bool
-	// CheckIdle returns a busy error while the resolved state may lack an acknowledged event.
-	CheckIdle() error
-	// CheckOperation returns a busy or a retryable error unless the room is complete enough for operation.
-	CheckOperation(operation roomsync.Operation) error
-	// CheckHistory returns a retryable error while the store is known to lack events of the room.
-	CheckHistory() error
-	// CheckRoster fails while the roster omits members that are expected back within seconds.
-	CheckRoster() error
-	// CommitEvent authorises, signs and applies body.
-	CommitEvent(body *pb.Event) (*event.Event, error)
-}
-
-func (r *Room) getState() *roomgraph.Graph { return r.Control.GetState() }
-
-// Options are the dependencies of a Service.
-type Options struct {
-	ServerName string
-	Host       Host
-	Calls      *call.Machine
-	Accounts   *account.Table
-	Erasures   *account.Erasures
-	Pipeline   *commit.Pipeline
-	Clock      clock.Clock
-	// GetSigningKey returns the key from which that of the page tokens is derived.
-	GetSigningKey func() ed25519.PrivateKey
-}
+// Room adds the checks of requests to a loaded room. It is valid until the end of the iteration.
+type Room struct{ *rooms.Room }
 
 // Service executes requests. Its exported methods are safe for concurrent use.
 type Service struct {
-	options    Options
+	rooms      *rooms.Table
 	host       Host
 	watchers   map[*watcher]struct{}
 	queries    map[uint64]*rosterQuery
@@ -125,9 +58,18 @@ type Hooks struct {
 }
 
 // New returns a Service and its Hooks.
-func New(options Options) (*Service, Hooks) {
+func New(table *rooms.Table, host Host) (*Service, Hooks) {
 	s := &Service{
-		options: options, host: options.Host, watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
+		rooms: table, host: host, watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
 	}
 	return s, Hooks{s.notifyWatchers, s.handleRosterReport}
+}
+
+// findRoom is rooms.Table.FindRoom.
+func (s *Service) findRoom(roomID string) (*Room, error) {
+	r, err := s.rooms.FindRoom(roomID)
+	if r == nil {
+		return nil, err
+	}
+	return &Room{r}, nil
 }

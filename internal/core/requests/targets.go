@@ -86,10 +86,10 @@ func (r *Room) resolveMember(userID, typedID string, relations []pb.RoomMembersh
 
 // getRelation returns the membership of userID on which a moderator acts.
 func (r *Room) getRelation(userID string) pb.RoomMembership {
-	if r.getState().HasRetainedBan(userID) {
+	if r.GetState().HasRetainedBan(userID) {
 		return pb.RoomMembership_ROOM_MEMBERSHIP_BAN
 	}
-	return r.getState().GetMembership(userID)
+	return r.GetState().GetMembership(userID)
 }
 
 // authorizeTargets returns those of targetIDs for which build returns an event, in the order in which to commit them. It fails
@@ -107,7 +107,7 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 		}
 		// The commit of a single event validates and authorises it.
 		if body.Sender = userID; len(targetIDs) > 1 {
-			if err := r.getState().Authorize(body); err != nil {
+			if err := r.GetState().Authorize(body); err != nil {
 				return nil, err
 			}
 		}

@@ -71,15 +71,17 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	var released <-chan struct{}
 	var readAt clock.Time
 	err := s.host.RunWithRosters(ctx, w.isWatching, func() {
-		for r := range s.host.ListRooms(w.isWatching) {
-			s.appendRoster(w, response, r)
+		for roomID, r := range s.rooms.Loaded {
+			if w.isWatching(roomID) {
+				s.appendRoster(w, response, &Room{r})
+			}
 		}
-		for roomID := range s.host.ListLoadingRooms() {
+		for roomID := range s.rooms.Loads {
 			if w.isWatching(roomID) {
 				s.appendStoredMembers(w, response, roomID)
 			}
 		}
-		s.watchers[w], released, readAt = struct{}{}, s.options.Pipeline.GetReleased(), s.host.GetTime()
+		s.watchers[w], released, readAt = struct{}{}, s.rooms.Pipeline.GetReleased(), s.rooms.Now
 	})
 	if err != nil {
 		return err
@@ -90,7 +92,7 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 	if err := s.host.Wait(ctx, released); err != nil {
 		return err
 	}
-	if isOutdatedAt(readAt, s.options.Clock.Now()) {
+	if isOutdatedAt(readAt, s.rooms.Clock.Now()) {
 		return errLateCommit
 	}
 	for {
@@ -118,7 +120,7 @@ func (s *Service) waitForChanges(ctx context.Context, w *watcher) error {
 	if err := s.host.Wait(waitContext, w.available); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	if s.options.Pipeline.GetSyncDuration(s.options.Clock.Now()) >= limits.LinkTimeout {
+	if s.rooms.Pipeline.GetSyncDuration(s.rooms.Clock.Now()) >= limits.LinkTimeout {
 		return errStalledCommit
 	}
 	return ctx.Err()
@@ -130,18 +132,18 @@ func (s *Service) waitForChanges(ctx context.Context, w *watcher) error {
 func isOutdatedAt(readAt, now clock.Time) bool { return now.Sub(readAt) >= limits.LinkTimeout }
 
 func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.LeaveReason) *pb.RosterChange {
-	return &pb.RosterChange{RoomId: roomID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(s.host.GetTime())}
+	return &pb.RosterChange{RoomId: roomID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(s.rooms.Now)}
 }
 
 func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r *Room) {
 	// While the room catches up, its roster hides members that may still have a running lease. They are reported
 	// as absent, so that an SFU keeps forwarding for them.
-	isCatchingUp := r.CheckOperation(roomsync.UseState) != nil
+	isCatchingUp := r.CheckRequest(roomsync.UseState) != nil
 	for entry := range r.Roster.ListEntries() {
 		isOwn := entry.Origin == r.Own.Entries
 		switch {
 		case entry.WasListed():
-		case isOwn && (isCatchingUp || r.Own.Entries.IsAbsent(entry)), isCatchingUp && r.getState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN:
+		case isOwn && (isCatchingUp || r.Own.Entries.IsAbsent(entry)), isCatchingUp && r.GetState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN:
 			s.appendAbsentMember(w, response, r.ID, entry)
 		}
 	}
@@ -155,8 +157,8 @@ func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r 
 // appendStoredMembers reports the members of a room that is still loading as absent. If they were
 // omitted, the watcher would conclude that they had left.
 func (s *Service) appendStoredMembers(w *watcher, response *pb.WatchRostersResponse, roomID string) {
-	stored, err := s.host.GetStore().ReadRoomWithoutGraph(store.HashRoomID(roomID))
-	s.host.CheckStore(err)
+	stored, err := s.rooms.GetStore().ReadRoomWithoutGraph(store.HashRoomID(roomID))
+	s.rooms.CheckStore(err)
 	for _, live := range stored.LiveEntries {
 		s.appendAbsentMember(w, response, roomID, &roster.Entry{ID: live.MembershipID, UserID: live.Body.Sender, Content: live.Body.GetCallEntry()})
 	}
@@ -181,14 +183,14 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 	for _, change := range changes {
 		delete(awaited, string(change.MembershipId))
 	}
-	r, _ := s.host.FindRoom(roomID)
-	if r == nil || r.CheckOperation(roomsync.ReadEvents) != nil {
+	r, _ := s.findRoom(roomID)
+	if r == nil || r.CheckRequest(roomsync.ReadEvents) != nil {
 		return
 	}
 	var expired []*pb.RosterChange
 	for key, entry := range awaited {
 		reason := pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
-		if event.GetServerName(entry.UserID) == s.options.ServerName {
+		if event.GetServerName(entry.UserID) == s.rooms.ServerName {
 			if r.Own.Entries.Find(entry.ID) != nil {
 				continue
 			}
@@ -201,7 +203,7 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 		delete(w.awaited, roomID)
 	}
 	if len(expired) > 0 {
-		s.options.Pipeline.AddEffect(func() { w.enqueue(expired, false) })
+		s.rooms.Pipeline.AddEffect(func() { w.enqueue(expired, false) })
 	}
 }
 
@@ -225,9 +227,9 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	if len(encoded) == 0 {
 		return
 	}
-	sealedAt, isOutdated := s.host.GetTime(), false
-	s.options.Pipeline.AddEffect(func() {
-		now := s.options.Clock.Now()
+	sealedAt, isOutdated := s.rooms.Now, false
+	s.rooms.Pipeline.AddEffect(func() {
+		now := s.rooms.Clock.Now()
 		isLate := isOutdatedAt(sealedAt, now)
 		for _, change := range encoded {
 			change.ChangedAtUs = int64(now)
@@ -236,7 +238,7 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	})
 	for w := range s.watchers {
 		if w.isWatching(roomID) {
-			s.options.Pipeline.AddEffect(func() { w.enqueue(encoded, isOutdated) })
+			s.rooms.Pipeline.AddEffect(func() { w.enqueue(encoded, isOutdated) })
 		}
 	}
 }

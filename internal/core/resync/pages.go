@@ -27,8 +27,8 @@ func (t *Table) readPage(serverName string, first []byte) *pb.RoomListPage {
 		if !slices.Contains(stored.Origins, serverName) {
 			continue
 		}
-		roomID, err := t.options.Host.GetStore().FindRoomID(stored.Room)
-		t.options.Host.CheckStore(err)
+		roomID, err := t.options.GetStore().FindRoomID(stored.Room)
+		t.options.CheckStore(err)
 		if roomID != "" {
 			page.Rooms = append(page.Rooms, &pb.RoomDigest{RoomId: roomID, Digest: stored.Digest[:]})
 		}
@@ -37,8 +37,8 @@ func (t *Table) readPage(serverName string, first []byte) *pb.RoomListPage {
 }
 
 func (t *Table) readDigests(first []byte, rowLimit int) (rooms []store.RoomDigest, next []byte) {
-	rooms, next, err := t.options.Host.GetStore().ListRoomDigests(first, rowLimit)
-	t.options.Host.CheckStore(err)
+	rooms, next, err := t.options.GetStore().ListRoomDigests(first, rowLimit)
+	t.options.CheckStore(err)
 	return rooms, next
 }
 

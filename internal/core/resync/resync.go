@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rollcall/rollcall/internal/core/loopstate"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -41,21 +42,14 @@ const (
 	summaryTimeout = 15 * time.Second
 )
 
-// Host is the core. If the store fails, it stops, and the methods of Table go on with zero values.
-type Host interface {
-	GetStore() *store.Store
-	CheckStore(error)
-	GetWrites() *store.Batch
-	// FindRoom loads a room if needed. It returns nil for an unknown room, and an error while the room is loading.
-	FindRoom(roomID string) (*replication.Room, error)
-}
-
 // Options are the dependencies of a Table.
 type Options struct {
 	ServerName  string
 	Directory   replication.Directory
 	Replication *replication.Machine
-	Host        Host
+	// FindRoom loads a room if needed. It returns nil for an unknown room, and an error while the room is loading.
+	FindRoom func(roomID string) (*replication.Room, error)
+	*loopstate.State
 }
 
 // Table has the comparisons that are not finished.
@@ -96,8 +90,8 @@ func (j *job) isBlocked() bool { return j.hasEnded() && len(j.withheldRoomIDs) >
 // New returns a Table that continues the comparisons after an earlier loss. With needsRestore it begins them again.
 func New(options Options, needsRestore bool) *Table {
 	t := &Table{options: options, jobs: make(map[string]*job), lists: rate.NewLimiter(listRate, MaxPageRoomCount), loads: rate.NewLimiter(loadRate, loadBurst)}
-	names, err := options.Host.GetStore().ListResyncPeers()
-	options.Host.CheckStore(err)
+	names, err := options.GetStore().ListResyncPeers()
+	options.CheckStore(err)
 	for _, name := range names {
 		t.startJob(name).isAfterLoss = true
 	}
@@ -128,7 +122,7 @@ func (t *Table) RecordLoss() {
 	t.hasRecordedLoss = true
 	for _, name := range t.listPeers() {
 		t.startJob(name).isAfterLoss = true
-		t.options.Host.GetWrites().SetNeedsResync(name, true)
+		t.options.GetWrites().SetNeedsResync(name, true)
 	}
 }
 
@@ -200,7 +194,7 @@ func (t *Table) Tick(now clock.Time) {
 			t.setRetained(j, false)
 			delete(t.jobs, name)
 			if j.isAfterLoss {
-				t.options.Host.GetWrites().SetNeedsResync(name, false)
+				t.options.GetWrites().SetNeedsResync(name, false)
 			}
 		}
 	}
@@ -208,7 +202,7 @@ func (t *Table) Tick(now clock.Time) {
 
 func (t *Table) advanceJob(j *job, now clock.Time) {
 	j.withheldRoomIDs = slices.DeleteFunc(j.withheldRoomIDs, func(roomID string) bool {
-		r, err := t.options.Host.FindRoom(roomID)
+		r, err := t.options.FindRoom(roomID)
 		return err == nil && (r == nil || !r.LacksEventsWithheldBy(j.peer.Name))
 	})
 	if j.peer.IsLinked() || j.dialledAt == 0 || j.isAfterLoss && now.Sub(j.dialledAt) >= redialInterval {
@@ -228,7 +222,7 @@ func (t *Table) advanceJob(j *job, now clock.Time) {
 		}
 	}
 	maps.DeleteFunc(j.running, func(roomID string, startedAt clock.Time) bool {
-		r, err := t.options.Host.FindRoom(roomID)
+		r, err := t.options.FindRoom(roomID)
 		isFinished := err == nil && t.options.Replication.FinishResync(r, j.peer, now.Sub(startedAt) >= summaryTimeout)
 		if isFinished && j.isAfterLoss && r != nil && r.LacksEventsWithheldBy(j.peer.Name) {
 			j.withheldRoomIDs = append(j.withheldRoomIDs, roomID)
@@ -236,7 +230,7 @@ func (t *Table) advanceJob(j *job, now clock.Time) {
 		return isFinished
 	})
 	for len(j.queue) > 0 && len(j.running) < maxRunningCount && t.loads.Tokens() >= 1 {
-		r, err := t.options.Host.FindRoom(j.queue[0])
+		r, err := t.options.FindRoom(j.queue[0])
 		if err != nil {
 			break
 		}

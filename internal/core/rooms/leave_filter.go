@@ -1,6 +1,8 @@
-package core
+package rooms
 
-import "github.com/rollcall/rollcall/internal/event"
+import (
+	"github.com/rollcall/rollcall/internal/event"
+)
 
 // leaveFilterHashCount is how many bytes of a membership ID, which is a hash, each select a bit.
 const leaveFilterHashCount = 2

@@ -1,4 +1,4 @@
-package core
+package rooms
 
 import (
 	"slices"
@@ -18,13 +18,13 @@ import (
 // maxReadableMarkCount bounds the size of one pb.ReadableRange.
 const maxReadableMarkCount = 256
 
-// logReadableRange logs only the streams that have advanced, so that repeated exits add nothing to the log.
-func (e *Engine) logReadableRange(changed replication.OriginReadLimit) {
+// LogReadableRange logs only the streams that have advanced, so that repeated exits add nothing to the log.
+func (t *Table) LogReadableRange(changed replication.OriginReadLimit) {
 	reader := changed.Reader
-	if changed.Limit.State != stream.ReadLimitClosed || reader.IsParticipant || !e.recovery.HasReplayed() {
+	if changed.Limit.State != stream.ReadLimitClosed || reader.IsParticipant || !t.Recovery.HasReplayed() {
 		return
 	}
-	logged := e.readReadableRange(store.HashRoomID(reader.Room.ID), reader.Peer.Name)
+	logged := t.readReadableRange(store.HashRoomID(reader.Room.ID), reader.Peer.Name)
 	var marks []*pb.StreamMark
 	for limited, sequence := range changed.Limit.Sequences {
 		if sequence > logged[limited] {
@@ -33,19 +33,19 @@ func (e *Engine) logReadableRange(changed replication.OriginReadLimit) {
 	}
 	for chunk := range slices.Chunk(marks, maxReadableMarkCount) {
 		readable := &pb.ReadableRange{RoomId: reader.Room.ID, ServerName: reader.Peer.Name, Marks: chunk}
-		e.getWrites().PutReadableRange(readable)
-		record := e.getLogRecord(proto.Size(readable))
+		t.GetWrites().PutReadableRange(readable)
+		record := t.GetLogRecord(proto.Size(readable))
 		record.ReadableRanges = append(record.ReadableRanges, readable)
 	}
 }
 
 // readReadableRange does not split the open batch, and so lacks its writes.
-func (e *Engine) readReadableRange(room store.RoomHash, serverName string) map[event.Stream]uint64 {
-	sequences, err := e.options.Store.ReadReadableRange(room, serverName)
-	e.checkStore(err)
+func (t *Table) readReadableRange(room store.RoomHash, serverName string) map[event.Stream]uint64 {
+	sequences, err := t.Store.ReadReadableRange(room, serverName)
+	t.CheckStore(err)
 	return sequences
 }
 
 func (h roomHistory) ReadReadableRange(serverName string) map[event.Stream]uint64 {
-	return h.room.engine.readReadableRange(h.room.hash, serverName)
+	return h.room.table.readReadableRange(h.room.Hash, serverName)
 }

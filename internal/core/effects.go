@@ -1,0 +1,114 @@
+package core
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/rooms"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/writeepoch"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file executes the effects of packages call and replication.
+
+func (e *Engine) executeCallEffect(effect call.Effect) {
+	switch effect := effect.(type) {
+	case call.RecordProbe:
+		e.rooms.StepRecovery(recovery.Probed(effect))
+	case call.MarkDirty:
+		e.rooms.Loaded[effect.Room.ID].MarkDirty()
+	case call.BootstrapRoom:
+		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.accounts.RaiseWriteValue)
+		e.rooms.WithCurrentRoom(effect.RoomID, effect.UserID, func(r *rooms.Room, err error) { e.calls.HandleBootstrap(effect.Join, r.GetCall(), err) })
+	case call.JoinRoom:
+		_, err := e.rooms.Loaded[effect.Room.ID].Join(effect.UserID, effect.Request)
+		e.calls.HandleRoomJoin(effect.Join, err)
+	case *call.Commit:
+		committed, err := e.rooms.Loaded[effect.Room.ID].CommitEvent(effect.Body)
+		var eventID event.ID
+		if err == nil {
+			eventID = committed.ID
+		}
+		if err := e.calls.HandleCommit(effect, eventID, err); err != nil {
+			e.loop.Stop(err)
+		}
+	case call.Record:
+		e.loop.GetWrites() // A record is appended with the batch's writes, even if it adds none.
+		e.rooms.ApplyDecisions(effect.Decisions)
+		proto.Merge(e.loop.GetLogRecord(proto.Size(effect.Decisions)), effect.Decisions)
+	case call.StoreJoinRecord:
+		e.loop.GetWrites().PutJoinRecord(effect.Record)
+	case call.DeleteJoinRecord:
+		e.loop.GetWrites().DeleteJoinRecord(effect.ID)
+	case call.StoreRemoval:
+		e.loop.GetWrites().PutLastRemoval(effect.Key, admission.MergeRemovals(rooms.CallHost{Table: e.rooms}.FindLastRemoval(effect.Key), effect.Removal))
+	case call.SetRemovalPending:
+		e.loop.GetWrites().SetRemovalPending(effect.Removal, effect.IsPending)
+	case call.Acknowledge:
+		if link := e.edges[effect.Edge]; link != nil {
+			e.loop.Pipeline.AddReceipt(effect.EventID, effect.IsLeave, func(receipt *pb.Receipt) { link.sendReceipt(effect, receipt) })
+		}
+	case call.PushAbsences:
+		e.replication.PushAbsences(e.rooms.Loaded[effect.Room.ID].Room, effect.Absences)
+	case call.Notice:
+		e.executeCallNotice(effect)
+	}
+}
+
+func (e *Engine) executeCallNotice(notice call.Notice) {
+	switch notice {
+	case call.Resumed:
+		e.rooms.StepRecovery(recovery.Resumed{})
+	case call.ResumesDelayed:
+		e.rooms.StepRecovery(recovery.ResumesDelayed{})
+	case call.AbsencesChanged:
+		e.rooms.SignalReadiness()
+	case call.LeaseFired:
+		e.options.Metrics.firedLeases.Inc()
+	case call.JoinShed:
+		e.options.Metrics.shedJoins.Inc()
+	}
+}
+
+func (e *Engine) executeReplication(ready *replication.Ready) {
+	for _, stored := range ready.Positions {
+		e.loop.GetWrites().PutPosition(e.rooms.Loaded[stored.Room.ID].Hash, stored.Position)
+		if stored.Position.Deletion != nil {
+			e.loop.GetWrites().PutDeletion(stored.Room.ID, stored.Position)
+		}
+	}
+	for _, changed := range ready.ReadLimits {
+		e.loop.GetWrites().PutReadLimit(store.HashRoomID(changed.Reader.Room.ID), changed.Reader.Peer.Name, changed.Limit)
+		e.rooms.LogReadableRange(changed)
+	}
+	for _, page := range ready.HistoryPages {
+		e.ensurePeer(page.Peer.Name).sendFrames(federation.LaneHistory, page.Frames)
+	}
+	for _, changed := range ready.LinkChanges {
+		e.ensurePeer(changed.Name).updateLinkDemand()
+	}
+	for _, charge := range ready.Charges {
+		e.ensurePeer(charge.Peer.Name).quota.ChargeWork(charge.EventCount)
+	}
+	for _, result := range ready.Bootstraps {
+		e.rooms.Loaded[result.Room.ID].FinishBootstrap(result)
+	}
+	if ready.HasLostRoom {
+		e.rooms.StepRecovery(recovery.LostRoom{})
+	}
+	e.options.Metrics.rosterDisagreements.Add(float64(ready.DisagreementCount))
+}
+
+func (e *Engine) requestDeferredRoom(p *replication.Peer, roomID string) {
+	r, err := e.rooms.FindRoom(roomID)
+	isEnqueued := e.rooms.EnqueueIfBusy(err, func() { e.requestDeferredRoom(p, roomID) })
+	if !isEnqueued {
+		e.replication.RequestDeferredRoom(p, r.GetReplication(), roomID)
+	}
+}

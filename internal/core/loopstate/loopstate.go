@@ -1,0 +1,92 @@
+// Package loopstate has what all parts of the core share in an iteration of its event loop: the time, the open batch
+// of writes, and the error that stops the loop. It is not safe for concurrent use.
+package loopstate
+
+import (
+	"errors"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/commit"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// State belongs to the event loop. Other goroutines may use Store, Clock and ElapsedClock.
+type State struct {
+	Store        *store.Store
+	Clock        clock.Clock
+	ElapsedClock *elapsed.Clock
+	Pipeline     *commit.Pipeline
+	// Now is read once for each iteration.
+	Now clock.Time
+	// Err is the cause of the first Stop.
+	Err error
+	// checkpointsRequestedAt is the time of RequestCheckpoints, or zero.
+	checkpointsRequestedAt, nextCheckpointAt clock.Time
+}
+
+// New returns a State whose owner must set Pipeline.
+func New(database *store.Store, source clock.Clock, elapsedClock *elapsed.Clock) *State {
+	now := source.Now()
+	return &State{Store: database, Clock: source, ElapsedClock: elapsedClock, Now: now, nextCheckpointAt: now.Add(maxCheckpointInterval)}
+}
+
+func (s *State) GetWrites() *store.Batch { return s.Pipeline.GetWrites() }
+
+func (s *State) GetLogRecord(size int) *pb.LogRecord { return s.Pipeline.GetLogRecord(size) }
+
+// GetStore returns the store for a read, with every write so far visible.
+func (s *State) GetStore() *store.Store {
+	s.ApplyWrites()
+	return s.Store
+}
+
+func (s *State) ApplyWrites() {
+	if s.Err == nil {
+		s.CheckStore(s.Pipeline.ApplyWrites())
+	}
+}
+
+// CheckStore stops the engine if err, from the store, is not nil. The caller may carry on with a
+// zero result, since nothing that it does afterwards is written or released.
+func (s *State) CheckStore(err error) {
+	if err != nil {
+		s.Stop(NewStorageError(err))
+	}
+}
+
+func (s *State) Stop(cause error) {
+	if s.Err == nil {
+		s.Err = cause
+	}
+}
+
+// NewStorageError returns what callers are told while the store is failing.
+func NewStorageError(cause error) error {
+	if _, isReportable := errors.AsType[*apierror.Error](cause); isReportable {
+		return cause
+	}
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_STORAGE_FAILED, time.Second, "the server's storage has failed: %v", cause)
+}
+
+// A reboot loses the time since the last checkpoint. Each batch of writes has one, and these bound the interval on an idle server.
+const minCheckpointInterval, maxCheckpointInterval = 10 * time.Second, time.Hour
+
+// GetElapsedTime returns the reading of the elapsed clock in this turn.
+func (s *State) GetElapsedTime() elapsed.Time { return s.ElapsedClock.GetTimeAt(s.Now) }
+
+// RequestCheckpoints stores checkpoints at doubling intervals, so that a reboot loses at most half of the age of a reading of
+// this turn, or minCheckpointInterval.
+func (s *State) RequestCheckpoints() {
+	s.checkpointsRequestedAt, s.nextCheckpointAt = s.Now, min(s.nextCheckpointAt, s.Now.Add(minCheckpointInterval))
+}
+
+func (s *State) StoreDueCheckpoint() {
+	if s.Now >= s.nextCheckpointAt {
+		s.GetWrites() // The pipeline adds the checkpoint.
+		s.nextCheckpointAt = s.Now.Add(min(max(s.Now.Sub(s.checkpointsRequestedAt), minCheckpointInterval), maxCheckpointInterval))
+	}
+}

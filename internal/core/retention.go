@@ -1,0 +1,83 @@
+package core
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/core/rooms"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/retention"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file implements retention.Engine.
+
+// DeleteStays implements retention.Engine. It loads no room.
+func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept []*retention.Stay, err error) {
+	err = e.await(ctx, func() error {
+		kept = batch.Stays
+		if e.rooms.Loads[batch.RoomID] != nil || e.rooms.CheckReady() != nil {
+			return e.rooms.CheckReady()
+		}
+		kept = e.rooms.DeleteStays(batch)
+		return nil
+	})
+	return kept, err
+}
+
+// CopyEvents implements retention.Engine.
+func (e *Engine) CopyEvents(ctx context.Context, roomID string, originals []*event.Event) error {
+	if originals[0].Stream.Origin != e.options.ServerName {
+		return nil
+	}
+	return e.await(ctx, func() error {
+		if err := e.rooms.CheckReady(); err != nil {
+			return err
+		}
+		r, err := e.rooms.FindRoom(roomID)
+		if r == nil || r.LacksOwnEvents() {
+			return err
+		}
+		for _, original := range originals {
+			signed, err := e.rooms.SignAsNextEvent(r, proto.CloneOf(original.Body))
+			if err != nil {
+				return err
+			}
+			r.ApplyEvent(signed, rooms.FromLocal)
+			e.replication.PushEvent(r.Room, signed)
+		}
+		return nil
+	})
+}
+
+// ListPendingErasures implements retention.Engine.
+func (e *Engine) ListPendingErasures() (pending []*pb.Erasure, err error) {
+	err = e.stage(func() error {
+		e.erasures.AskNewServers()
+		pending = e.erasures.ListPending()
+		return e.rooms.CheckReady()
+	})
+	return pending, err
+}
+
+// TakeOldestArrivalMs implements retention.Engine.
+func (e *Engine) TakeOldestArrivalMs() (oldestMs *int64, err error) {
+	err = e.stage(func() error { oldestMs = e.erasures.TakeOldestArrivalMs(); return nil })
+	return oldestMs, err
+}
+
+// FinishErasures implements retention.Engine.
+func (e *Engine) FinishErasures(finished []*pb.Erasure) error {
+	return e.update(func() error {
+		for _, done := range finished {
+			e.erasures.FinishErasure(done)
+		}
+		return nil
+	})
+}
+
+// SetTimeReference implements retention.Engine.
+func (e *Engine) SetTimeReference(reference retention.TimeReference) {
+	_ = e.stage(func() error { e.rooms.TimeReference = reference; return nil }) // A stopped engine signs nothing.
+}

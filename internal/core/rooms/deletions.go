@@ -1,0 +1,250 @@
+package rooms
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/retention"
+	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// originView is one origin's part in a room, which need not be loaded.
+type originView struct {
+	roomID  string
+	streams stream.Set
+	isLive  func(event.MembershipID) bool
+	// loaded is nil for a room that is only in the store.
+	loaded *replication.Origin
+	isOwn  bool
+}
+
+func (t *Table) viewOrigin(roomID, name string) originView {
+	view := originView{roomID: roomID, isOwn: name == t.ServerName}
+	if r := t.Loaded[roomID]; r != nil {
+		view.loaded = r.EnsureOrigin(name)
+		view.streams, view.isLive = view.loaded.Streams, func(id event.MembershipID) bool { return view.loaded.Entries.Find(id) != nil }
+		return view
+	}
+	stored, err := t.GetStore().ReadRoomWithoutGraph(store.HashRoomID(roomID))
+	t.CheckStore(err)
+	liveIDs := make(map[event.MembershipID]bool)
+	for _, entry := range stored.LiveEntries {
+		liveIDs[entry.MembershipID] = true
+	}
+	view.streams = slices.DeleteFunc(stored.Positions, func(position *stream.Position) bool { return position.Stream.Origin != name })
+	view.isLive = func(id event.MembershipID) bool { return liveIDs[id] }
+	return view
+}
+
+func (v originView) mayDelete(stay *retention.Stay) bool {
+	if v.isLive(stay.ID) && (v.isOwn || v.loaded != nil && !v.loaded.IsAbsent()) {
+		return false
+	}
+	return !slices.ContainsFunc(stay.Events, func(key store.EventKey) bool {
+		position := v.streams.Find(key.Stream)
+		return position == nil || position.IsDigestStale() || v.isOwn && key.Sequence > position.Complete
+	})
+}
+
+// hasEndedSinceScan reports whether stay.Events may lack a leave that is too recent to expire.
+func (t *Table) hasEndedSinceScan(roomID string, stay *retention.Stay) bool {
+	if !stay.WasLive {
+		return false
+	}
+	leave, err := t.Store.FindLeave(store.HashRoomID(roomID), stay.ID)
+	t.CheckStore(err)
+	return leave != nil
+}
+
+// deleteStay adds the stay's sequence numbers to ranges. An event beyond a gap gets none, and can be fetched again.
+func (t *Table) deleteStay(view originView, stay *retention.Stay, ranges map[*stream.Position][]stream.Range) {
+	room, isLive := store.HashRoomID(view.roomID), view.isLive(stay.ID)
+	isInOneStream, isInRanges := true, true
+	for _, key := range stay.Events {
+		t.GetWrites().DeleteEvent(room, key)
+		position := view.streams.Find(key.Stream)
+		isInOneStream, isInRanges = isInOneStream && key.Stream == stay.Events[0].Stream, isInRanges && key.Sequence <= position.Complete
+		if key.Sequence <= position.Complete {
+			ranges[position] = append(ranges[position], stream.Range{First: key.Sequence, Last: key.Sequence, IsProvisional: isLive})
+		}
+	}
+	if isLive {
+		t.GetWrites().DeleteLiveEntry(room, stay.ID)
+		if view.loaded != nil {
+			t.dropEntry(view.loaded, stay.ID)
+		}
+	}
+	if view.isOwn {
+		t.deleteJoinTimes(view.roomID, stay.UserID, stay.DeviceID, stay.ID)
+	}
+	// The tombstone stays while an entry of the membership could still arrive, or a delayed request of a recent stay.
+	hasEveryStream := view.streams.IsComplete() && (view.isOwn || view.loaded != nil && view.loaded.Entries.IsCovered())
+	if stay.IsErased || !stay.HasJoin || !stay.HasLeave || !isInRanges || !isInOneStream && !hasEveryStream {
+		return
+	}
+	t.GetWrites().DeleteTombstones(room, stay.ID)
+	if view.isOwn {
+		deviceKey := admission.ComputeDeviceKey(view.roomID, stay.UserID, stay.DeviceID)
+		expiry, err := t.Store.FindExpiry(deviceKey[:])
+		t.CheckStore(err)
+		if expiry != nil && (len(expiry.MembershipId) == 0 || bytes.Equal(expiry.MembershipId, stay.ID[:])) {
+			t.GetWrites().DeleteExpiry(deviceKey[:])
+		}
+	}
+}
+
+// storeDeletion stores the Deletion of position, and logs the added ranges if the stream is this server's.
+func (t *Table) storeDeletion(roomID string, position *stream.Position, added []stream.Range) {
+	t.GetWrites().PutDeletion(roomID, position)
+	if position.Stream.Origin == t.ServerName {
+		logged := &stream.Deletion{Stream: position.Stream, Ranges: added, Anchor: position.Deletion.Anchor}
+		record := t.GetLogRecord(8 * len(added))
+		record.Deletions = append(record.Deletions, logged.Encode(roomID))
+	}
+}
+
+// dropEntry removes a live entry whose leave this server will never get.
+func (t *Table) dropEntry(o *replication.Origin, id event.MembershipID) {
+	o.Entries.ApplyLeave(id, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)
+	t.GetWrites().DeleteLiveEntry(store.HashRoomID(o.Room.ID), id)
+	t.Calls.RemoveMembership(id, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
+	t.Replication.MarkDirty(o.Room)
+}
+
+// replayDeletion applies a deletion from this server's own log. An old disk may still have its events.
+func (t *Table) replayDeletion(encoded *pb.StreamDeletion) error {
+	deletion, err := stream.DecodeDeletion(encoded)
+	if err != nil {
+		return err
+	}
+	r, err := t.EnsureRoom(encoded.RoomId)
+	if err != nil {
+		return err
+	}
+	position := r.Own.Streams.Ensure(deletion.Stream)
+	stored := slices.DeleteFunc(slices.Clone(deletion.Ranges), func(deleted stream.Range) bool {
+		return deleted.First > position.Highest || position.Deletion.Skip(deleted.First-1) >= deleted.Last
+	})
+	if len(stored) > 0 {
+		t.ApplyWrites()
+		for _, ended := range r.Own.ListDeletedEntries(deletion) {
+			t.deleteJoinTimesOfEvent(ended)
+			t.dropEntry(r.Own, ended.MembershipID)
+		}
+		t.GetWrites().SetLogNeedsCompaction(true)
+		t.GetWrites().RequestPurge()
+	}
+	for _, deleted := range stored {
+		if err := r.deleteJoinTimesInRange(deletion.Stream, deleted); err != nil {
+			return err
+		}
+		t.GetWrites().DeleteEventRange(r.Hash, deletion.Stream, deleted)
+	}
+	t.Replication.AddDeletion(r.Own, position, deletion.Ranges, deletion.Anchor)
+	t.GetWrites().PutDeletion(r.ID, position)
+	return nil
+}
+
+// ignoreDeletedEvent handles an event that arrives in a deleted range.
+func (r *Room) ignoreDeletedEvent(writer *replication.Origin, ignored *event.Event, source EventSource) {
+	if source == FromMirror {
+		r.table.GetWrites().SetLogNeedsCompaction(true)
+	}
+	if ignored.Body.GetCallLeave() != nil && writer.Entries.Find(ignored.MembershipID) != nil {
+		r.applyContent(writer, ignored, source, false)
+		r.MarkDirty()
+	}
+}
+
+// DropProvisionalRanges precedes the summary in which the origin o states marks.
+func (r *Room) DropProvisionalRanges(o *replication.Origin, marks []stream.Watermark) {
+	changed, dropped := r.table.Replication.DropProvisionalRanges(o, marks)
+	for _, position := range changed {
+		r.table.GetWrites().PutDeletion(r.ID, position)
+	}
+	for _, live := range dropped {
+		r.table.dropEntry(o, live.MembershipID)
+		r.table.GetWrites().DeleteEvent(r.Hash, store.GetEventKey(live))
+	}
+}
+
+func (r *Room) HandleDeletions(o *replication.Origin, deletions []*stream.Deletion) {
+	adopted, ended := r.table.Replication.HandleDeletions(o, deletions)
+	for _, change := range adopted {
+		r.table.storeDeletion(r.ID, change.Position, change.Added)
+	}
+	for _, live := range ended {
+		r.table.dropEntry(o, live.MembershipID)
+	}
+}
+
+// deleteJoinTimes deletes the device's pb.Expiry.LastJoin, if that is of the local membership id.
+func (t *Table) deleteJoinTimes(roomID, userID, deviceID string, id event.MembershipID) {
+	key := admission.ComputeLastJoinKey(roomID, userID, deviceID)
+	if stored := (CallHost{t}).FindExpiry(key[:]); bytes.Equal(stored.GetLastJoin().GetMembershipId(), id[:]) {
+		t.GetWrites().DeleteExpiry(key[:])
+	}
+}
+
+// deleteJoinTimesOfEvent is deleteJoinTimes for the membership of a call entry or leave.
+func (t *Table) deleteJoinTimesOfEvent(deleted *event.Event) {
+	deviceID := cmp.Or(deleted.Body.GetCallLeave().GetDeviceId(), deleted.Body.GetCallEntry().GetDeviceId())
+	t.deleteJoinTimes(deleted.RoomID, deleted.Body.Sender, deviceID, deleted.MembershipID)
+}
+
+// deleteJoinTimesInRange is deleteJoinTimes for each stored leave in the range deleted of the local stream named. It also
+// deletes the events' arrival times.
+func (r *Room) deleteJoinTimesInRange(named event.Stream, deleted stream.Range) error {
+	return r.table.Store.ScanEventRange(r.Hash, named, deleted, func(stored *event.Event) {
+		if !stored.Body.IsDateConfirmed {
+			r.table.GetWrites().DeleteArrival(stored.ID)
+		}
+		if stored.Body.GetCallLeave() != nil {
+			r.table.deleteJoinTimesOfEvent(stored)
+		}
+	})
+}
+
+// deleteReplayedJoinTimes is deleteJoinTimes for those of a replayed record's events that were already deleted.
+func (t *Table) deleteReplayedJoinTimes(events []*event.Event) {
+	for _, replayed := range events {
+		if r := t.Loaded[replayed.RoomID]; r != nil && r.Own.Streams.FindDeletion(replayed.Stream).Contains(replayed.Body.Sequence) {
+			t.deleteJoinTimesOfEvent(replayed)
+		}
+	}
+}
+
+// DeleteStays returns the stays of batch that cannot be deleted yet. Its room must not be loading.
+func (t *Table) DeleteStays(batch retention.Batch) (kept []*retention.Stay) {
+	t.ApplyWrites() // No later read may split the batch.
+	view := t.viewOrigin(batch.RoomID, batch.Origin)
+	blocked := slices.DeleteFunc(slices.Clone(batch.Stays), func(stay *retention.Stay) bool {
+		return view.mayDelete(stay) && !t.hasEndedSinceScan(batch.RoomID, stay)
+	})
+	if len(blocked) == len(batch.Stays) || batch.IsAtomic && len(blocked) > 0 {
+		return batch.Stays
+	}
+	ranges := make(map[*stream.Position][]stream.Range)
+	for _, stay := range batch.Stays {
+		if !slices.Contains(blocked, stay) {
+			t.deleteStay(view, stay, ranges)
+		}
+	}
+	for _, key := range batch.DisplacedEvents {
+		t.GetWrites().DeleteEvent(store.HashRoomID(batch.RoomID), key)
+	}
+	for position, added := range ranges {
+		position.AddDeletion(added, position.CreateAnchor())
+		t.storeDeletion(batch.RoomID, position, added)
+	}
+	if view.isOwn {
+		t.GetWrites().SetLogNeedsCompaction(true)
+	}
+	return blocked
+}

@@ -1,0 +1,208 @@
+package rooms
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Join makes a local user a member of the room. It returns nil if the user already is one.
+func (r *Room) Join(userID string, request roomsync.Request) (*event.Event, error) {
+	if err := r.table.checkQuarantine(r.ID, userID); err != nil {
+		return nil, err
+	}
+	if err := r.checkJoin(userID, request); err != nil {
+		return nil, err
+	}
+	if r.Control.HasWaitingExclusion(userID) {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
+	}
+	if r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return nil, nil
+	}
+	if err := cmp.Or(r.checkSplit(), r.table.Accounts.CheckRoomCount(userID)); err != nil {
+		return nil, err
+	}
+	r.table.Calls.EndExcludedMembershipsOf(userID)
+	committed, err := r.CommitEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
+	return committed, r.explainRefusedJoin(userID, err)
+}
+
+func (t *Table) checkQuarantine(roomID, userID string) error {
+	if t.CheckQuarantine == nil {
+		return nil
+	}
+	return t.CheckQuarantine(roomID, userID)
+}
+
+// checkJoin fails, with a *BusyError or a retryable error, unless the room is complete enough to admit or refuse userID.
+func (r *Room) checkJoin(userID string, request roomsync.Request) error {
+	if err := cmp.Or(r.CheckIdle(), r.RequireOperation(roomsync.AdmitJoin, request)); err != nil {
+		return err
+	}
+	isJoined := r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	if r.IsBlocked(roomsync.RefuseJoin) && (r.Control.HasWaitingExclusion(userID) || !isJoined && r.AuthorizeJoin(userID) != nil) {
+		return r.RequireOperation(roomsync.RefuseJoin, request)
+	}
+	if isJoined {
+		return nil
+	}
+	err := r.Backlog.checkFetchedAdmission(userID)
+	if err != nil && r.Backlog.deferRefusal() {
+		return NewBusyError(r.ID)
+	}
+	return err
+}
+
+// FindDenial returns why the resolved state has userID outside the room, or nil if it does not. That can be a lifted ban.
+func (r *Room) FindDenial(userID string) *pb.Denial {
+	switch member := r.GetState().GetRemovalEvent(userID); {
+	case member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN:
+		return &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_BANNED, ModeratorId: member.Sender, Reason: member.Reason}
+	case member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE:
+		return nil
+	case member.Sender == userID:
+		return &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_LEFT_ROOM}
+	default:
+		return &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_KICKED, ModeratorId: member.Sender, Reason: member.Reason}
+	}
+}
+
+// explainRefusedJoin adds the Denial to a refusal of userID's join of the room. It returns any other err as it is.
+func (r *Room) explainRefusedJoin(userID string, err error) error {
+	refusal, isRefusal := errors.AsType[*apierror.Error](err)
+	if !isRefusal || refusal.Code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+		return err
+	}
+	if r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+		return refusal.WithDenial(r.FindDenial(userID))
+	}
+	if r.GetState().GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC {
+		return refusal.WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_NOT_INVITED})
+	}
+	return err
+}
+
+func (r *Room) AuthorizeJoin(userID string) error {
+	return r.explainRefusedJoin(userID, r.GetState().Authorize(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
+}
+
+// CurrentRoomRequest waits for this server to have a current copy of a room. The room is unusable with an error.
+type CurrentRoomRequest func(*Room, error)
+
+// WithCurrentRoom calls resume in this turn or a later one.
+func (t *Table) WithCurrentRoom(roomID, userID string, resume CurrentRoomRequest) {
+	r, err := t.EnsureRoom(roomID)
+	if err == nil {
+		err = r.GetState().CheckVersion()
+	}
+	switch {
+	case err == nil && r.sync.IsPending(roomsync.ControlEvents):
+		resume(r, NewBusyError(roomID))
+	case err != nil || r.HasCurrentGraph():
+		resume(r, err)
+	case r.hasPendingReplay():
+		resume(r, NewBusyError(roomID))
+	case r.IsJoining() && r.Control.IsBusy():
+		resume(r, r.CheckIdle())
+	default:
+		t.Replication.BootstrapRoom(r.Room, userID, resume)
+	}
+}
+
+// ConfirmBootstraps follows the joins that bootstraps have admitted. It reports whether it confirmed any.
+func (t *Table) ConfirmBootstraps() (hasConfirmed bool) {
+	for r := range t.joiningRooms {
+		if !r.Control.IsBusy() {
+			delete(t.joiningRooms, r)
+			t.Replication.ConfirmBootstrap(r.Room)
+			hasConfirmed = true
+		}
+	}
+	return hasConfirmed
+}
+
+// FinishBootstrap resumes the requests of WithCurrentRoom that result answers.
+func (r *Room) FinishBootstrap(result replication.BootstrapResult) {
+	if result.Err == nil {
+		r.table.joiningRooms[r] = struct{}{}
+		r.Backlog.setEntryMarker(result.UserID)
+		r.StartSync(roomsync.Entries)
+	}
+	for _, request := range result.Requests {
+		request.(CurrentRoomRequest)(r, result.Err)
+	}
+}
+
+// CreateRoom commits the create event of a new room.
+func (t *Table) CreateRoom(userID string) (*Room, *event.Event, error) {
+	if err := t.Accounts.CheckRoomCount(userID); err != nil {
+		return nil, nil, err
+	}
+	content := &pb.RoomCreate{RoomVersion: t.selectRoomVersion(), Nonce: make([]byte, 16)}
+	rand.Read(content.Nonce)
+	create, err := t.SignEvent(nil, &pb.Event{Sender: userID, Content: &pb.Event_Create{Create: content}})
+	if err != nil {
+		return nil, nil, err
+	}
+	r, err := t.EnsureRoom(create.RoomID)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.ApplyEvent(create, FromLocal)
+	return r, create, nil
+}
+
+// AdmitWrite is account.Table.AdmitWrite, whose result is void if the store has failed.
+func (t *Table) AdmitWrite(ctx context.Context) error {
+	err := t.Accounts.AdmitWrite(ctx)
+	return cmp.Or(t.Err, err)
+}
+
+// writeInCurrentRoom is WithCurrentRoom for the API write of ctx, which a later one may supersede during a bootstrap.
+func (t *Table) writeInCurrentRoom(ctx context.Context, roomID, userID string, resume CurrentRoomRequest) {
+	t.WithCurrentRoom(roomID, userID, func(r *Room, err error) {
+		if err == nil {
+			err = t.AdmitWrite(ctx)
+		}
+		resume(r, err)
+	})
+}
+
+// JoinRoom joins userID to the room for the API write of ctx, and calls finish in this iteration or a later one. The event
+// is nil if userID is a member already.
+func (t *Table) JoinRoom(ctx context.Context, roomID, userID string, finish func(*event.Event, error)) {
+	request := t.Request
+	t.writeInCurrentRoom(ctx, roomID, userID, func(r *Room, err error) {
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		finish(r.Join(userID, request))
+	})
+}
+
+// DeclineInvite bootstraps the room if this server is not in it, because only the room's servers know of the invite.
+func (t *Table) DeclineInvite(ctx context.Context, roomID, userID string, finish func(*event.Event, error)) {
+	request := t.Request
+	t.writeInCurrentRoom(ctx, roomID, userID, func(r *Room, err error) {
+		if err == nil && r.GetState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
+			err = cmp.Or[error](r.CheckIdle(), r.RequireOperation(roomsync.RefuseRequest, request), apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not invited to room %s", userID, roomID))
+		}
+		if err == nil && r.hasPendingReplay() {
+			err = NewBusyError(roomID)
+		}
+		if err != nil {
+			finish(nil, err)
+			return
+		}
+		finish(r.CommitEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")))
+	})
+}

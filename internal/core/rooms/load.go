@@ -1,0 +1,88 @@
+package rooms
+
+import (
+	"errors"
+
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/store"
+)
+
+// Load is the background load of a room.
+type Load struct {
+	// IsPartOfStart is set if the room was active when the previous run ended.
+	IsPartOfStart bool
+}
+
+// FindRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
+// error is a *BusyError.
+func (t *Table) FindRoom(roomID string) (*Room, error) {
+	if found := t.Loaded[roomID]; found != nil {
+		found.usedAt = t.Now
+		return found, nil
+	}
+	if t.Loads[roomID] != nil {
+		return nil, NewBusyError(roomID)
+	}
+	t.ApplyWrites()
+	reader := t.Store.NewRoomReader()
+	defer reader.Close()
+	control, stored, err := t.Graphs.LoadInline(reader, roomID)
+	if errors.Is(err, graph.ErrNeedsJob) {
+		t.StartLoad(roomID)
+		return nil, NewBusyError(roomID)
+	}
+	t.CheckStore(err)
+	if control == nil {
+		return nil, nil
+	}
+	t.GetWrites().SetRoomActive(roomID, true)
+	loaded := t.AddRoom(roomID, stored, control)
+	if t.Recovery.HasReplayed() {
+		loaded.startIdleRoomSync()
+	}
+	return loaded, nil
+}
+
+// EnsureRoom is FindRoom, but adds an empty room for an unknown ID.
+func (t *Table) EnsureRoom(roomID string) (*Room, error) {
+	found, err := t.FindRoom(roomID)
+	if found == nil && err == nil {
+		found = t.AddRoom(roomID, store.Room{}, t.Graphs.NewGraph(roomID))
+	}
+	return found, err
+}
+
+func (t *Table) StartLoad(roomID string) *Load {
+	load := &Load{}
+	t.Loads[roomID] = load
+	t.Calls.BeginLoad(roomID)
+	t.Graphs.StartLoad(roomID, func(control *graph.Graph, stored store.Room) { t.finishLoad(load, t.AddRoom(roomID, stored, control)) })
+	return load
+}
+
+// finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
+func (t *Table) finishLoad(load *Load, r *Room) {
+	delete(t.Loads, r.ID)
+	if load.IsPartOfStart {
+		r.sync.MarkPartOfStart()
+	}
+	// This also keeps a replay from unloading a room that is slow to load.
+	if load.IsPartOfStart || !t.Recovery.HasReplayed() {
+		r.MarkNeedsPush()
+	}
+	t.GetWrites().SetRoomActive(r.ID, true)
+	if t.Recovery.HasReplayed() {
+		if load.IsPartOfStart {
+			t.Replication.AskFormerServers(r.Room)
+			r.InheritRoom()
+			r.StartSync(roomsync.PeerEvents)
+		}
+		r.StartSync(roomsync.Replay, roomsync.Proofs)
+		r.startIdleRoomSync()
+	}
+	t.Calls.FinishLoad(r.Call)
+	t.ResumeWaiting(r.ID)
+	t.Calls.DecideResumes()
+	t.clearLoss()
+}

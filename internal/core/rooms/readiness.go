@@ -1,0 +1,133 @@
+package rooms
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/recovery"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file connects the rooms to the state machine of package recovery.
+
+// StepRecovery passes input to the state machine, and executes its effects.
+func (t *Table) StepRecovery(input recovery.Input) {
+	t.Recovery.Step(t.Now, input)
+	ready := t.Recovery.Ready()
+	if ready.MustRecordLoss {
+		t.Mirror.RecordLoss(t.GetWrites())
+	}
+	if ready.HasDecidedMemberships {
+		t.clearLoss()
+	}
+	if ready.HasCaughtUp || ready.IsServing {
+		t.MarkAllDirty()
+	}
+	if ready.IsServing {
+		t.Logger.Info("ready", "devices", t.Calls.CountMemberships(), "absent_devices", t.Calls.CountAbsentMemberships(), "rooms", len(t.Loaded))
+		t.SignalReadiness()
+		t.Calls.ResumeJoins("")
+	}
+}
+
+func (t *Table) SignalReadiness() {
+	close(t.ReadinessChanged)
+	t.ReadinessChanged = make(chan struct{})
+}
+
+var mirroredLogStatuses = map[mirror.LogStatus]recovery.LogStatus{
+	mirror.LogUnverified: recovery.LogUnverified, mirror.LogIntact: recovery.LogIntact, mirror.LogTruncated: recovery.LogTruncated,
+}
+
+func (t *Table) GetLogStatus() recovery.LogStatus {
+	return t.Recovery.GetLogStatus(t.Now, mirroredLogStatuses[t.Mirror.GetLogStatus()])
+}
+
+// recordLostEvent precedes the storing of an own event that the disk lacked. The mirror package judges the records that it replays.
+func (t *Table) recordLostEvent(createdAt time.Time, source EventSource) {
+	t.StepRecovery(recovery.LostEvent{})
+	if source != FromMirror {
+		t.Mirror.RecordLostEvent(createdAt)
+	}
+}
+
+// clearLoss forgets a disk loss once every membership of an earlier run is decided.
+func (t *Table) clearLoss() {
+	if t.Recovery.HasDecidedMemberships() && len(t.Loads) == 0 && t.GetLogStatus() == recovery.LogTruncated {
+		t.Mirror.ClearLoss(t.GetWrites())
+	}
+}
+
+func (t *Table) CheckReady() error {
+	switch t.Recovery.GetPhase() {
+	case recovery.Serving:
+		return nil
+	case recovery.CatchingUp:
+		return t.newUnreadyError("its peers")
+	default:
+		return t.newUnreadyError("its mirrors")
+	}
+}
+
+func (t *Table) newUnreadyError(awaited string) error {
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "server %s is not ready: it is waiting for %s", t.ServerName, awaited)
+}
+
+// canListUnresumed reports whether the API may list the members of r whose leaves the disk could have lost. After a known loss
+// it waits for their resumes. Otherwise it does so only without another server to compare with, and not beyond P3's 10 s.
+func (t *Table) canListUnresumed(r *replication.Room) bool {
+	return !r.LacksOwnEvents() && t.GetLogStatus() != recovery.LogTruncated && (t.Replication.HasPeerReplica(r) || t.Recovery.IsGraceProlonged())
+}
+
+// RequireRoster fails while the API would omit members of r that are expected back within seconds. After a disk loss,
+// no prolonged grace period makes it list them, so it fails for as long as requireWholeRoster.
+func (r *Room) RequireRoster() error {
+	if r.table.GetLogStatus() == recovery.LogTruncated {
+		if err := r.requireWholeRoster(); err != nil {
+			return err
+		}
+	}
+	if r.table.Calls.HasUnresumedMember(r.Call) && r.table.Recovery.IsListingIncomplete(r.table.Now, r.table.canListUnresumed(r.Room) && !r.table.Calls.HasUnlistedMember(r.Call)) {
+		return r.table.newUnreadyError("the room's devices to resume")
+	}
+	return nil
+}
+
+// requireWholeRoster fails until each member of r that the API cannot list has resumed or expired.
+func (r *Room) requireWholeRoster() error {
+	if r.table.Calls.HasUnresumedMember(r.Call) && r.table.Recovery.OmitsUnresumed(r.table.Now, r.table.canListUnresumed(r.Room)) {
+		return r.table.newUnreadyError("the room's devices to resume")
+	}
+	return nil
+}
+
+// InheritRoom continues a room's roster from the previous leader's. The server does not wait for its peers after a
+// failover, so a room that has nothing to inherit does.
+func (r *Room) InheritRoom() {
+	if r.table.GetPublishedRoom == nil {
+		return
+	}
+	if published := r.table.GetPublishedRoom(r.ID); published != nil {
+		r.table.Replication.InheritRoom(r.Room, published)
+	} else {
+		r.StartSync(roomsync.PeerEvents)
+	}
+}
+
+// CheckLoad refuses new work while the disk is behind. Leaves and keep-alives do not call it.
+func (t *Table) CheckLoad() error {
+	if !t.Pipeline.IsBehind(t.Now) {
+		return nil
+	}
+	t.Metrics.ShedJoins.Inc()
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "server %s is overloaded: its disk is behind", t.ServerName)
+}
+
+// CheckRoster fails while the roster omits members that are expected back within seconds.
+func (r *Room) CheckRoster() error {
+	return cmp.Or(r.RequireRoster(), r.requireWholeRoster())
+}

@@ -1,0 +1,83 @@
+package rooms
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/replication"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// IdleTimeout is how long a room with an empty call stays in memory after its last use.
+const IdleTimeout = time.Minute
+
+// Room is a loaded room. It holds live state only; history stays in the store.
+type Room struct {
+	*replication.Room
+	Call    *call.Room
+	table   *Table
+	Hash    store.RoomHash
+	Control *graph.Graph
+	leaves  leaveFilter
+
+	sync    roomsync.State
+	Backlog Backlog
+	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
+	awaitingRevocation []string
+	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
+	suspectingServers []string
+	// IsPublished is set once a seal has told the edges of the roster.
+	IsPublished bool
+	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
+	hasFailedMigration bool
+	usedAt             clock.Time
+}
+
+func (r *Room) EnsureOrigin(serverName string) *replication.Origin {
+	return r.table.Replication.EnsureOrigin(r.Room, serverName)
+}
+
+func (r *Room) MarkDirty() { r.table.Replication.MarkDirty(r.Room) }
+
+// GetExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
+// its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
+func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
+	if r.GetState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		if r.Backlog.deferDroppedJoin(entry) {
+			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+		}
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	}
+	reason := r.Control.GetExclusion(entry.UserID, entry.ID)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !r.Own.IsParticipant {
+		return pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+	}
+	return reason
+}
+
+// IsCreated reports whether the server has the room's create event.
+func (r *Room) IsCreated() bool { return r.GetState().GetCreator() != "" }
+
+func (r *Room) markTimed() { r.table.timedRooms[r] = struct{}{} }
+
+// PublishRoster passes the roster's changes to notifyWatchers and to the edges.
+func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster.Change)) {
+	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
+	// removal from a room that was never published.
+	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay()) {
+		r.IsPublished = true
+		changes := r.Roster.TakeChanges()
+		notifyWatchers(r.ID, changes)
+		r.table.Calls.PublishRoom(r.Call, changes, r.TakeOriginChanges())
+	}
+}
+
+// IsRevoked reports whether the directory excludes serverName.
+func (r *Room) IsRevoked(serverName string) bool {
+	return !r.table.Directory.IsActive(serverName)
+}

@@ -1,0 +1,39 @@
+package rooms
+
+import (
+	"slices"
+
+	"github.com/rollcall/rollcall/internal/roster"
+)
+
+// isSuspect is Roster.IsSuspect. The revocation of a server ends the suspicions that it has caused.
+func (r *Room) isSuspect(entry *roster.Entry) (isSuspect bool) {
+	// A server of release 0.3 lists the target of a retained ban, and rosters must agree.
+	if isSuspect = r.GetState().HasRetainedBan(entry.UserID); isSuspect && !entry.IsUnconfirmed() {
+		r.table.Logger.Warn("a banned user is in the call, and gets no keys from this server; repeat the ban, or upgrade that user's server", "room", r.ID, "user", entry.UserID)
+	}
+	for _, serverName := range r.Control.ListSuspectingServers(entry.UserID, entry.ID) {
+		if !r.table.Directory.IsActive(serverName) {
+			continue
+		}
+		if isSuspect = true; !slices.Contains(r.suspectingServers, serverName) {
+			r.table.Logger.Warn("a ban, kick or removal cannot be proved, so its targets get no keys until it is attached or its server is revoked", "peer", serverName, "room", r.ID)
+			r.suspectingServers = append(r.suspectingServers, serverName)
+			r.markTimed()
+		}
+	}
+	return isSuspect
+}
+
+// advanceSuspects reports whether the room still has suspects.
+func (r *Room) advanceSuspects() bool {
+	previousCount := len(r.suspectingServers)
+	r.suspectingServers = slices.DeleteFunc(r.suspectingServers, func(serverName string) bool {
+		return !r.table.Directory.IsActive(serverName) || !r.Control.HasSuspects(serverName)
+	})
+	if len(r.suspectingServers) < previousCount {
+		r.Roster.HideExcluded()
+		r.MarkDirty()
+	}
+	return len(r.suspectingServers) > 0
+}
