@@ -9,6 +9,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -87,9 +88,7 @@ func New(options Options) (*Client, error) {
 		return nil, err
 	}
 	options.IdentityKey, options.TLSConfig = slices.Clone(options.IdentityKey), options.TLSConfig.Clone()
-	if options.Clock == nil {
-		options.Clock = clock.System{}
-	}
+	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
 	if options.IdentityKey == nil {
 		_, options.IdentityKey, err = ed25519.GenerateKey(nil)
 		if err != nil {

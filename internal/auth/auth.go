@@ -82,12 +82,8 @@ type Authenticator struct {
 // New returns an Authenticator. It starts no goroutine, and does not contact the OIDC provider
 // before the first token that needs it, or MonitorProvider. It accepts no such token before CheckAccountOwners.
 func New(options Options) *Authenticator {
-	if options.Clock == nil {
-		options.Clock = clock.System{}
-	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	a := &Authenticator{serverName: options.ServerName, clock: options.Clock}
 	if options.OIDC.Issuer != "" {
 		a.provider = newProvider(options.OIDC, options.Clock, options.Logger)

@@ -89,18 +89,14 @@ type Network struct {
 
 // New returns a Network that does nothing until Run.
 func New(options Options) *Network {
-	if options.Clock == nil {
-		options.Clock = clock.System{}
-	}
+	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
 	if options.Dial == nil {
 		options.Dial = (&net.Dialer{}).DialContext
 	}
 	if options.GetLogEpoch == nil {
 		options.GetLogEpoch = func() uint64 { return 0 }
 	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	incarnation := rand.Uint64()
 	options.InstanceID = cmp.Or(options.InstanceID, incarnation)
 	return &Network{

@@ -135,12 +135,8 @@ type Node struct {
 // New loads the node's state. It returns ErrMisconfigured for the store of another server.
 func New(options Options) (*Node, error) {
 	n := &Node{options: options, inputs: make(chan func() error, maxInputCount), peers: map[string]*peer{}, now: options.Clock.Now()}
-	if n.options.RetainedEntryCount == 0 {
-		n.options.RetainedEntryCount = defaultRetainedEntryCount
-	}
-	if n.options.Marker == nil {
-		n.options.Marker = &marker.Marker{}
-	}
+	n.options.RetainedEntryCount = cmp.Or(n.options.RetainedEntryCount, defaultRetainedEntryCount)
+	n.options.Marker = cmp.Or(n.options.Marker, &marker.Marker{})
 	err := n.loadState()
 	if err == nil {
 		err = n.loadFormat()

@@ -226,9 +226,7 @@ func Run(ctx context.Context, options Options) error {
 }
 
 func (s *server) applyDefaults() error {
-	if s.Logger == nil {
-		s.Logger = slog.New(slog.DiscardHandler)
-	}
+	s.Logger = cmp.Or(s.Logger, slog.New(slog.DiscardHandler))
 	if s.GetLogDropCount == nil {
 		s.GetLogDropCount = func() uint64 { return 0 }
 	}

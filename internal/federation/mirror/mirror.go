@@ -195,18 +195,12 @@ func New(options Options) (*Mirror, error) {
 	if len(options.Secret) < minSecretSize {
 		return nil, fmt.Errorf("the storage secret has %d bytes, expected at least %d", len(options.Secret), minSecretSize)
 	}
-	if options.Quota == 0 {
-		options.Quota = DefaultQuota
-	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
-	}
+	options.Quota = cmp.Or(options.Quota, DefaultQuota)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.GetAccountOwners == nil {
 		options.GetAccountOwners = func() []*pb.AccountOwner { return nil }
 	}
-	if options.Marker == nil {
-		options.Marker = &marker.Marker{}
-	}
+	options.Marker = cmp.Or(options.Marker, &marker.Marker{})
 	if options.AddDepth == nil {
 		options.AddDepth = func(payload []byte, _ uint64) []byte { return payload }
 	}
