@@ -35,15 +35,10 @@ func (n *Network) propagateDirectory(current *directory.Directory, now clock.Tim
 	p, ctx := candidates[rand.IntN(len(candidates))], n.ctx
 	p.isOwedDirectory = false
 	n.goroutines.Go(func() {
-		if _, err := n.probeServer(ctx, &pb.LinkHello{PeerName: p.name}); err != nil {
+		if _, err := n.probeAddresses(ctx, &pb.LinkHello{PeerName: p.name}, dialInterval); err != nil {
 			n.options.Logger.Debug("directory probe failed", "peer", p.name, "error", err)
 		}
 	})
-}
-
-// probeServer is probeAddresses at the pace of a link's dials.
-func (n *Network) probeServer(ctx context.Context, hello *pb.LinkHello) (*pb.LinkHello, error) {
-	return n.probeAddresses(ctx, hello, dialInterval)
 }
 
 // probeAddresses returns the first success of one probeNode for each address. Each begins after a failure, or after interval.
@@ -100,4 +95,10 @@ func (n *Network) recordProbe(c *connection) {
 	defer n.mutex.Unlock()
 	p := n.ensurePeer(c.peerHello.ServerName)
 	p.directoryVersion, p.version = c.peerDirectoryVersion, c.peerHello.Version
+}
+
+// ReadWallTime probes the server name for its wall clock. It returns false if that server does not answer.
+func (n *Network) ReadWallTime(ctx context.Context, name string) (time.Time, bool) {
+	hello, err := n.probeAddresses(ctx, &pb.LinkHello{PeerName: name}, dialInterval)
+	return time.UnixMilli(hello.GetWallTimeMs()), err == nil && hello.GetWallTimeMs() != 0
 }

@@ -80,14 +80,7 @@ func (s gatewayNodes) Listen() net.Listener { return s.nodes.links.Listen(link.P
 
 func (s gatewayNodes) ListURLs() []string { return s.getNodeStatus().DeviceURLs }
 
-func (s gatewayNodes) ListOtherAddresses() (addresses []string) {
-	for _, listed := range s.getNodeStatus().Nodes {
-		if listed.Address != s.Config.Nodes.Address {
-			addresses = append(addresses, listed.Address)
-		}
-	}
-	return addresses
-}
+func (s gatewayNodes) ListOtherAddresses() []string { return s.listOtherNodes() }
 
 func (s gatewayNodes) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return s.nodes.links.Dial(ctx, address, link.PurposeAPI)

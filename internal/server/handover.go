@@ -66,21 +66,12 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 	if isRecent(own) {
 		return own, true
 	}
-	ctx, cancel := context.WithTimeout(ctx, leaseFetchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	nodes := s.nodes.current.Load().GetStatus().Nodes
-	replicas, fetchCount := make(chan *pb.LeaseUpdate, len(nodes)), 0
-	for _, other := range nodes {
-		if other.Address != s.Config.Nodes.Address {
-			fetchCount++
-			go func() {
-				fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), link.PurposeLeases, other.Address)
-				if err != nil {
-					s.Logger.Debug("cannot fetch the leases of another node", "node", other.Address, "error", err)
-				}
-				replicas <- fetched
-			}()
-		}
+	addresses := s.listOtherNodes()
+	replicas, fetchCount := make(chan *pb.LeaseUpdate, len(addresses)), len(addresses)
+	for _, address := range addresses {
+		go func() { replicas <- s.fetchLeases(ctx, link.PurposeLeases, address, leaseFetchTimeout) }()
 	}
 	for newest = own; fetchCount > 0 && !isRecent(newest); fetchCount-- {
 		if fetched := <-replicas; fetched.GetAsOfUs() > newest.GetAsOfUs() {
@@ -88,4 +79,15 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 		}
 	}
 	return newest, own != nil
+}
+
+// fetchLeases returns the replica that the node at address offers for purpose, or nil.
+func (s *server) fetchLeases(ctx context.Context, purpose link.Purpose, address string, timeout time.Duration) *pb.LeaseUpdate {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), purpose, address)
+	if err != nil {
+		s.Logger.Debug("cannot fetch the leases of another node", "node", address, "purpose", purpose, "error", err)
+	}
+	return fetched
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/edgelink"
 	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -33,7 +32,7 @@ func (s *server) needsKeepAlives() bool {
 
 // exchangeKeepAlives copies the other nodes' keep-alives while no leader replicates them, until ctx ends. The leader that ends
 // a series of failovers can then tell a silent device (P2) from a live one whose node has just been lost (P6).
-func (s *server) exchangeKeepAlives(ctx context.Context, local *node.Node) {
+func (s *server) exchangeKeepAlives(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
@@ -43,20 +42,10 @@ func (s *server) exchangeKeepAlives(ctx context.Context, local *node.Node) {
 		if !s.needsKeepAlives() {
 			continue
 		}
-		for _, other := range local.GetStatus().Nodes {
-			if other.Address != s.Config.Nodes.Address {
-				tasks.Go(func() { s.fetchKeepAlives(ctx, other.Address) })
-			}
+		for _, address := range s.listOtherNodes() {
+			tasks.Go(func() {
+				s.edge.MergeKeepAlives(s.fetchLeases(ctx, link.PurposeKeepAlives, address, keepAliveFetchTimeout))
+			})
 		}
 	}
-}
-
-func (s *server) fetchKeepAlives(ctx context.Context, address string) {
-	ctx, cancel := context.WithTimeout(ctx, keepAliveFetchTimeout)
-	defer cancel()
-	fetched, err := edgelink.FetchLeases(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives, address)
-	if err != nil {
-		s.Logger.Debug("cannot fetch the keep-alives of another node", "node", address, "error", err)
-	}
-	s.edge.MergeKeepAlives(fetched)
 }

@@ -136,7 +136,7 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeLeases, s.describeLeases)
 		return nil
 	})
-	group.Go(func() error { s.exchangeKeepAlives(ctx, local); return nil })
+	group.Go(func() error { s.exchangeKeepAlives(ctx); return nil })
 	group.Go(func() error { s.predialPeers(ctx, func() bool { return local.GetStatus().IsLeaderSilent }); return nil })
 	group.Go(func() error { s.observeCheckpoints(ctx, opened); return nil })
 	group.Go(func() error { return s.watchAccountOwners(ctx, opened) })

@@ -26,6 +26,16 @@ func (s *server) getNodeStatus() node.Status {
 	return node.Status{UnreadyReason: describeError(failure)}
 }
 
+// listOtherNodes returns the addresses of the server's other nodes.
+func (s *server) listOtherNodes() (addresses []string) {
+	for _, listed := range s.getNodeStatus().Nodes {
+		if listed.Address != s.Config.Nodes.Address {
+			addresses = append(addresses, listed.Address)
+		}
+	}
+	return addresses
+}
+
 // checkNodeReady is checkReady for a server of several nodes.
 func (s *server) checkNodeReady() error {
 	status := s.getNodeStatus()

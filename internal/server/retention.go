@@ -96,10 +96,7 @@ func (s *server) waitForResync(ctx context.Context, pageToken []byte) error {
 
 func listLoginIDs(typedID string) ([]string, error) {
 	userIDs, err := event.ListLoginIDs(typedID)
-	if err != nil {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", err)
-	}
-	return userIDs, nil
+	return userIDs, apierror.WrapInvalidArgument(err)
 }
 
 func (s adminService) ListRooms(ctx context.Context, request *pb.ListRoomsRequest) (response *pb.ListRoomsResponse, err error) {
