@@ -28,6 +28,7 @@ Rejoins keep [their baseline](rejoin-invariant.md), and use no clock at all.
 | Let the device's clock decide whenever the bounds overlap | Built. A step of 5 minutes reversed two joins that were 100 ms apart. |
 | Let it decide only if a server clock confirms its difference | Chosen. The first version also accepted a backward step of the server's wall clock, which a device on the same machine shares. Only a growth of the offset can be downtime. |
 | After a reboot, refuse whenever the two wall clocks disagree | Built. A simulated application that restarted with another clock offset lost its join to its dead predecessor (`TestCoincidentSchedules`, seed 2). The downtime is not negative, which often shows which clock has stepped; otherwise the earlier estimate counts. |
+| Suspect a downtime only if the checkpoint has no known age | Built. A rebooted node observes the old checkpoint before it leads, which gives that an age (`TestNodeSchedules`, seed 139). Every change of the boot now counts, and the checkpoint keeps it. |
 | Give old `Expiry` rows their baseline in the migration | It needs a scan of all events without a leader. The rejoin finds its leave instead, off the event loop. |
 | Spare a rejoin if the removal's age predates its series | Not built. A reboot of the home server would date a later removal before the series, and admit a removed device. |
 
@@ -46,7 +47,7 @@ One edge gains less than the loop, since it reads and then waits. The loop still
 - [A join that waits through a reboot](../test/known-issues/reboot-refuses-a-waiting-join) can be refused once. Release 0.3 admitted it under right clocks.
 - A rejoin that has neither a record nor a context is refused by any removal of its device. The SDKs always return the context.
 - A server that enters a room through a peer of release 0.3 learns no ages, and admits a join that an earlier removal has overtaken.
-- After a reboot, two joins of one device are ordered by the two wall clocks. No error of one admits the earlier join, but a forward step of the server's together with a step of the device's can.
+- After a reboot or a failover, two joins of one device are ordered by the two wall clocks. No error of one admits the earlier join, but a forward step of the server's together with a step of the device's can.
 
 ## Hanging up one's own device
 

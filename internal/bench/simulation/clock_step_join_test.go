@@ -54,3 +54,25 @@ func TestJoinRightAfterAHangUpIsAdmittedAfterAClockStep(t *testing.T) {
 func TestDelayedJoinUndoesNoHangUpAfterAClockStepAndARestart(t *testing.T) {
 	runClockStepCases(t, func(f *fixture) { f.restartServer(serverB, nil) })
 }
+
+// The application restarts during the outage with another wall clock, and its join arrives only after a further crash.
+func TestJoinDuringARebootReplacesAnEarlierOne(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		home := f.Servers[serverB]
+		f.join(serverB, "restarted").host.PowerOff()
+		f.Network.Cut("second-instance", home.Name)
+		var second *device
+		f.restartServer(serverB, func(*Server) error {
+			time.Sleep(time.Second)
+			second = f.startDevice(deviceOptions{server: serverB, id: "restarted", hostName: "second-instance", wallOffset: -5 * time.Minute})
+			time.Sleep(10 * time.Second)
+			return nil
+		})
+		time.Sleep(2 * time.Second)
+		home.Crash()
+		time.Sleep(time.Second)
+		f.requireNoError(home.Start())
+		f.Network.HealAll()
+		f.waitUntil(20*time.Second, second.verifyResumed)
+	})
+}

@@ -16,9 +16,9 @@ type joinOrderRun struct {
 	random *rand.Rand
 	// hasRebooted is set once a machine has missed time, which may refuse a join that followed the decision.
 	hasRebooted bool
-	// decision selects a case of decide. Between two tabs, a reboot leaves only the wall clocks, of which one must be right.
-	decision                                              int
-	mayReboot, areDeviceClocksRight, areServerClocksRight bool
+	// decision selects a case of decide. Between two tabs, a change of the machine or boot can leave only the wall clocks, of which one must be right.
+	decision                                                  int
+	mayChangeBoot, areDeviceClocksRight, areServerClocksRight bool
 }
 
 const secondTabDecision = 2
@@ -65,10 +65,13 @@ func (r *joinOrderRun) startDelayedDevice(home int, user, id, hostName string) *
 // interruptServer restarts the process or the machine of a server. That of serverA is a failover.
 func (r *joinOrderRun) interruptServer(server int) {
 	target := r.Servers[server]
+	if server == serverA && !r.mayChangeBoot {
+		return
+	}
 	if server == serverA {
 		target = r.findLeaderNode()
 	}
-	isReboot := r.mayReboot && r.random.IntN(3) == 0
+	isReboot := r.mayChangeBoot && r.random.IntN(3) == 0
 	r.Logf("stop %s, isReboot=%t", target.Name, isReboot)
 	if r.hasRebooted = r.hasRebooted || isReboot; isReboot {
 		target.CutPower()
@@ -109,9 +112,9 @@ func (r *joinOrderRun) decide(home int) (reason pb.LeaveReason) {
 
 func (r *joinOrderRun) run() {
 	home := r.random.IntN(len(r.Servers))
-	if r.decision, r.mayReboot = r.random.IntN(6), true; r.decision == secondTabDecision {
+	if r.decision, r.mayChangeBoot = r.random.IntN(6), true; r.decision == secondTabDecision {
 		mode := r.random.IntN(3)
-		r.mayReboot, r.areDeviceClocksRight, r.areServerClocksRight = mode > 0, mode == 1, mode == 2
+		r.mayChangeBoot, r.areDeviceClocksRight, r.areServerClocksRight = mode > 0, mode == 1, mode == 2
 	}
 	_, err := r.newRoomClient(home, "delayed").JoinRoom(r.Context(), &pb.JoinRoomRequest{RoomId: r.roomID})
 	r.requireNoError(err)

@@ -7,7 +7,7 @@ import (
 )
 
 // checkpointSize is the length of an encoded Checkpoint.
-const checkpointSize = 24
+const checkpointSize = 32
 
 // Checkpoint is a reading with the boot and the uptime at which it was taken. The zero Checkpoint is that of a store
 // without readings.
@@ -15,12 +15,15 @@ type Checkpoint struct {
 	reading Time
 	bootID  uint64
 	uptime  time.Duration
+	// gapEnd is Clock.GetGapEnd.
+	gapEnd Time
 }
 
 // Encode returns the stored form of c.
 func (c Checkpoint) Encode() []byte {
 	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, checkpointSize), uint64(c.reading))
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, c.bootID), uint64(c.uptime))
+	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, c.bootID), uint64(c.uptime))
+	return binary.BigEndian.AppendUint64(encoded, uint64(c.gapEnd))
 }
 
 // DecodeCheckpoint is the inverse of Encode. An empty input is the zero Checkpoint.
@@ -35,5 +38,6 @@ func DecodeCheckpoint(encoded []byte) (Checkpoint, error) {
 		reading: Time(binary.BigEndian.Uint64(encoded)),
 		bootID:  binary.BigEndian.Uint64(encoded[8:]),
 		uptime:  time.Duration(binary.BigEndian.Uint64(encoded[16:])),
+		gapEnd:  Time(binary.BigEndian.Uint64(encoded[24:])),
 	}, nil
 }

@@ -31,8 +31,7 @@ type Clock struct {
 	offset int64
 	// firstReading is that of the start of the run.
 	firstReading Time
-	// hasGap is set if the run began without knowing the age of its checkpoint, as after a reboot.
-	hasGap bool
+	gapEnd       Time
 }
 
 // GetTimeAt returns the reading at a time of the process's monotonic clock. at must not precede the start of the run
@@ -42,17 +41,12 @@ func (c *Clock) GetTimeAt(at clock.Time) Time { return Time(int64(at) + c.offset
 // ToClockTime is the inverse of GetTimeAt. The result may precede clock.Epoch, and may be zero or negative.
 func (c *Clock) ToClockTime(reading Time) clock.Time { return clock.Time(int64(reading) - c.offset) }
 
-// GetGapEnd returns the first reading of the run if an unknown time has preceded it, and otherwise zero.
-func (c *Clock) GetGapEnd() Time {
-	if !c.hasGap {
-		return 0
-	}
-	return c.firstReading
-}
+// GetGapEnd returns the first reading of the last run that continued from another boot, and so may have missed time.
+func (c *Clock) GetGapEnd() Time { return c.gapEnd }
 
 // NewCheckpoint returns the checkpoint to store with the readings up to now.
 func (c *Clock) NewCheckpoint(now clock.Time) Checkpoint {
-	return Checkpoint{reading: c.GetTimeAt(now), bootID: c.source.boot.ID, uptime: c.source.boot.UptimeAtEpoch + now.Sub(clock.Epoch)}
+	return Checkpoint{reading: c.GetTimeAt(now), gapEnd: c.gapEnd, bootID: c.source.boot.ID, uptime: c.source.boot.UptimeAtEpoch + now.Sub(clock.Epoch)}
 }
 
 // Observe is Source.Observe.

@@ -49,7 +49,9 @@ func (s *Source) getAge(checkpoint Checkpoint, now clock.Time) time.Duration {
 
 // StartClock returns the Clock of a run that continues from stored, the latest checkpoint of its store.
 func (s *Source) StartClock(stored Checkpoint, now clock.Time) *Clock {
-	age := s.getAge(stored, now)
-	firstReading := max(stored.reading, Epoch).Add(age)
-	return &Clock{source: s, offset: int64(firstReading) - int64(now), firstReading: firstReading, hasGap: age == 0}
+	firstReading := max(stored.reading, Epoch).Add(s.getAge(stored, now))
+	if stored.bootID != s.boot.ID || stored.reading == 0 {
+		stored.gapEnd = firstReading
+	}
+	return &Clock{source: s, offset: int64(firstReading) - int64(now), firstReading: firstReading, gapEnd: stored.gapEnd}
 }
