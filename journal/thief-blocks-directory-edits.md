@@ -33,7 +33,10 @@ An event now verifies under any key of its origin with its key ID, since a thief
 
 **Failed attempt.** A build without that limit replaced the authority with 4.6 million archived keys, in a file of 1.1 GB. A real server then needed 61 s for its first start and 52 s for a restart, on four loaded cores, and over 10 GB of memory each time.
 Every restart would outlast the leases, for as long as that authority exists, so the limit stays. An archive just below it costs about as much. A higher limit only moves the problem, because the thief chooses the number of keys.
-A fix would have to archive only the keys that signed a stored event, which needs a report from every server's store.
+Archiving only the keys that signed a stored event needs a report from every server's store, and the thief can sign with each.
+
+**Later narrowing.** One server retained the keys of any number of conflicting versions. It now refuses a version beyond 8 MiB of them, so the archive holds the keys of any 127 servers.
+See `TestThiefCannotMakeAServerRetainKeysWithoutBound`.
 
 **Tests.** `archive_test.go` in `internal/directory`, and `TestRoomSurvivesANewAuthorityAfterAThiefHasFilledTheDirectory` in `test/`. The latter failed at first, because
 `user export` verified events with a directory that `GetDirectory` had returned without the archive.

@@ -175,3 +175,31 @@ func TestEventVerifiesUnderAnyKeyWithItsID(t *testing.T) {
 	}
 	expectError(t, signed.VerifySignature(second.LookupKeys), event.ErrBadSignature, "")
 }
+
+func TestThiefCannotMakeAServerRetainKeysWithoutBound(t *testing.T) {
+	stolen := deriveKey("authority")
+	trusted := mustEdit(Create(stolen, newServer("a.test")))
+	for name, install := range map[string]func(*Holder, []byte) error{"newer versions": (*Holder).Install, "older versions": (*Holder).Merge} {
+		holder, versionStep := NewHolder(mustEdit(sign(stolen, 100, trusted.ListServers(), nil)), nil), map[string]int{"newer versions": 1, "older versions": -1}[name]
+		var err error
+		for round := 1; round <= 8 && err == nil; round++ {
+			servers := generateServers(fmt.Sprint(strings.Repeat("label.", 30), round, "t"), 10, MaxRetiredKeyCount)
+			for index := range 140 { // Copies spare the derivation of keys.
+				servers = append(servers, Server{Name: fmt.Sprint("c", index, servers[0].Name), Address: "t.test:1", CurrentKey: derivePublicKey(fmt.Sprint(round, index)), RetiredKeys: flipKeys(servers[0].RetiredKeys, index+1)})
+			}
+			err = install(holder, mustEdit(sign(stolen, uint64(100+round*versionStep), servers, nil)).Encode())
+		}
+		expectError(t, err, ErrMalformed, "authority's key is probably stolen")
+		if size := indexServerKeys(holder.Get().servers).computeEncodedSize(); size > maxKeysInForceSize {
+			t.Errorf("%s: the keys in force would archive to %d bytes, limit is %d", name, size, maxKeysInForceSize)
+		}
+	}
+}
+
+// flipKeys returns copies of keys whose first byte is XORed with mask.
+func flipKeys(keys []ed25519.PublicKey, mask int) (flipped []ed25519.PublicKey) {
+	for _, key := range keys {
+		flipped = append(flipped, slices.Concat([]byte{key[0] ^ byte(mask)}, key[1:]))
+	}
+	return flipped
+}

@@ -24,10 +24,12 @@ const (
 	MaxFileSize = 1 << 20
 	// maxArchivedFileSize replaces MaxFileSize for a local file, which may have an archive.
 	maxArchivedFileSize = 1 << 30
-	MaxServerCount      = limits.MaxServerCount
-	MaxRetiredKeyCount  = 100
-	MaxAddressSize      = 260
-	MaxAddressCount     = 8
+	// maxKeysInForceSize bounds what one server's directories add to an archive. One file adds less, whatever it lists.
+	maxKeysInForceSize = 8 << 20
+	MaxServerCount     = limits.MaxServerCount
+	MaxRetiredKeyCount = 100
+	MaxAddressSize     = 260
+	MaxAddressCount    = 8
 )
 
 var (

@@ -51,6 +51,9 @@ func (h *Holder) Merge(content []byte) error {
 	}
 	other.archive = current.archive
 	if merged := current.retainOmitted(other); merged != current {
+		if err := merged.checkRetainedSize(); err != nil {
+			return err
+		}
 		h.current.Store(merged)
 		h.saveCurrent()
 	}
@@ -86,6 +89,9 @@ func (h *Holder) install(content []byte, allowsOmission bool) error {
 	next = next.retainOmitted(h.Get())
 	if next.omission != nil && !allowsOmission {
 		return next.omission
+	}
+	if err := next.checkRetainedSize(); err != nil {
+		return err
 	}
 	h.current.Store(next)
 	h.saveCurrent()

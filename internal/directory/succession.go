@@ -88,6 +88,14 @@ func (d *Directory) retainOmitted(earlier *Directory) *Directory {
 	return &merged
 }
 
+// checkRetainedSize keeps a thief's series of directories from filling the memory, or the archive of the next authority.
+func (d *Directory) checkRetainedSize() error {
+	if size := indexServerKeys(d.servers).computeEncodedSize(); size > maxKeysInForceSize {
+		return fmt.Errorf("%w: the keys of conflicting versions would take %d bytes, limit is %d; the authority's key is probably stolen", ErrMalformed, size, maxKeysInForceSize)
+	}
+	return nil
+}
+
 // addForVerification returns servers with the keys of untrusted, in a form that verifies events and authenticates no link:
 // a further server is revoked, and a further key is retired.
 func addForVerification(servers []Server, untrusted *Directory) []Server {
