@@ -4,17 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
+	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxConcurrentDiagnoses keeps doctor quick when many peers time out.
-const maxConcurrentDiagnoses = 16
+const (
+	// maxConcurrentDiagnoses keeps doctor quick when many peers time out.
+	maxConcurrentDiagnoses = 16
+	lookupTimeout          = 2 * time.Second
+)
 
 type doctorCommand struct {
 	adminFlags
@@ -34,7 +41,7 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	table := terminal.NewTable(console.Stdout)
-	addCheckRows(table, status.Checks)
+	addCheckRows(table, append(status.Checks, checkDeviceName(ctx, status, c.Server, tcp.LookupHost)...))
 	table.AddRow()
 	if err := table.Flush(); err != nil {
 		return err
@@ -44,6 +51,26 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 		err = diagnosePeers(ctx, console, admin, peers)
 	}
 	return errors.Join(checkHealth(status), err)
+}
+
+// checkDeviceName warns if browsers seem to reach the nodes through one DNS name: the host of serverURL, or else the server's name.
+func checkDeviceName(ctx context.Context, status *pb.GetStatusResponse, serverURL string, lookupHost func(context.Context, string) ([]string, error)) []*pb.HealthCheck {
+	if len(status.Nodes) < 2 || len(status.NodeUrls) > 0 {
+		return nil
+	}
+	host := status.ServerName
+	if parsed, err := url.Parse(serverURL); err == nil && parsed.Host != "" {
+		host = parsed.Hostname()
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	addresses, _ := lookupHost(ctx, host) // A name that does not resolve shows nothing.
+	ipv6Count := len(slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !strings.Contains(address, ":") }))
+	if max(ipv6Count, len(addresses)-ipv6Count) < 2 {
+		return nil
+	}
+	return []*pb.HealthCheck{{Name: "device_name", Level: pb.HealthLevel_HEALTH_LEVEL_WARNING, Detail: fmt.Sprintf(
+		"%s has the addresses %s, and a browser stays with one that hangs; unless they are load balancers, set nodes.device_url on each node", host, strings.Join(addresses, ", "))}}
 }
 
 func diagnosePeers(ctx context.Context, console *Console, admin adminClient, peers []string) error {
