@@ -19,4 +19,7 @@ Firefox cannot dial more often, because each refused WebSocket raises its delay,
 In the real runs the probes' sockets stayed in TCP's backoff for about 55 s after the refusals began. A dropped WebSocket covers at most 11 s, so a long power loss reaches Chromium's 16 failures in four minutes too.
 The bound holds where probes work: at most 10 WebSockets in 200 s.
 
+**Partly fixed on the server.** A leave waits for 17.5 s after a start or a pause if the entry's TTL has ended, since no roster shows it then. That covers a gap of 8.5 s at a round trip of 1 s
+(`TestThrottledBrowserKeepsItsMembershipThroughALongOutage`). A longer period after every start would keep a silent device for over 30 s through a short restart. A server without peers cannot tell the two apart after a reboot.
+
 **Test.** [An expected failure](../test/known-issues/throttled-browser-dials-late).

@@ -77,6 +77,9 @@ const (
 	// only at the end of ResumeGrace dials within 0.5 s, and its Join arrives 3.5 round trips of under 1 s later.
 	GracePeriod = ResumeGrace + 4*time.Second
 
+	// MaxThrottledDialGap is the longest time between two dials of Chromium, which delays WebSockets after many failures.
+	MaxThrottledDialGap = 8500 * time.Millisecond
+
 	// GracePerResume extends the grace period for each membership's first resume, to at most MaxResumeGap after
 	// that resume. P6: a server that takes 100 resumes a second or more evicts nobody, however long it needs.
 	GracePerResume = 10 * time.Millisecond

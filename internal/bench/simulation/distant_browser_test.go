@@ -112,3 +112,25 @@ func TestProbesKeepNoSilentDevice(t *testing.T) {
 		})
 	}
 }
+
+// P6: after a long outage Chromium delays its dials, and its probes hang.
+func TestThrottledBrowserKeepsItsMembershipThroughALongOutage(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		throttled, b := f.startDevice(deviceOptions{id: "throttled", latency: 400 * time.Millisecond}).waitJoined(), f.join(serverB, "b")
+		silent := f.join(serverA, "silent")
+		throttled.disconnect()
+		f.Servers[serverA].CutPower()
+		silent.Close()
+		time.Sleep(95 * time.Second)
+		f.requireNoError(f.Servers[serverA].Start())
+		time.Sleep(limits.ResumeGrace + limits.MaxThrottledDialGap - limits.RedialInterval/2) // The Go SDK dials within that half.
+		f.requireNoError(f.verifyRosters(b))
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		f.requireNoError(f.verifyCall(throttled, b)())
+		f.requireSameMembership(throttled)
+		if _, leaveCounts := f.countCallEvents(); leaveCounts["silent"] != 1 {
+			f.Errorf("the silent device has %d leaves, expected 1", leaveCounts["silent"])
+		}
+	})
+}

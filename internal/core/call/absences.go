@@ -48,7 +48,7 @@ func (m *Machine) FireLeases() {
 	for r, absences := range m.absences {
 		m.restoreLeases(r)
 		for member := range absences.members {
-			if !member.isAwaitingLogStatus && !m.hasInterruptedLease(member) && !m.isProbed(member) {
+			if !member.isAwaitingLogStatus && !m.hasInterruptedLease(member) && !m.isProbed(member) && !m.awaitsThrottledDial(member) {
 				m.expireMembership(member)
 			}
 		}
@@ -58,6 +58,13 @@ func (m *Machine) FireLeases() {
 // isProbed reports whether a probe has announced the resume of member's device.
 func (m *Machine) isProbed(member *membership) bool {
 	return m.options.IsProbed != nil && m.options.IsProbed(member.entry.UserID, member.entry.Content.DeviceId)
+}
+
+// awaitsThrottledDial reports whether member's leave waits for a browser that a long outage has throttled (P6). Its entry has
+// expired on every roster, so that extends no stay (P2).
+func (m *Machine) awaitsThrottledDial(member *membership) bool {
+	return m.recovery.HasEntryExpired(m.now, member.getAbsence()) && !m.recovery.IsGraceAfterFailovers() &&
+		m.now.Sub(m.recovery.GetGraceStartTime()) < limits.GracePeriod+limits.MaxThrottledDialGap
 }
 
 // fireDueLeases ends the absent memberships whose leaves cannot wait for the end of a grace period that follows a
