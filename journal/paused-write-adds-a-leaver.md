@@ -22,7 +22,7 @@ The first is the likely cause of the report, which had suspected the third. No v
 **Cost.** If a peer with a round trip of over 250 ms is lost during a pause, the server is unready for up to 6 s instead of 2 s.
 
 **Not covered.** No server can recall bytes that a pause holds inside a write. A stream's reader must time out after 3 s, as both SDKs do, and an SDK of release 0.2 applies a late frame.
-That is a known issue.
+That is a [limit](../test/known-issues/paused-write-adds-a-leaver).
 
 **Tests.** `internal/edge/stale_test.go`, `TestFrameIsStampedWithItsCreationTime` and `TestPausedServerAwaitsTheLeavesOfADistantPeer`.
 `TestUnconfirmedFrameReleasesNoLateAddition` stays as a known issue, since a server of release 0.2 still sends its sequence of frames.

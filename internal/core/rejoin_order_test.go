@@ -184,3 +184,19 @@ func TestRestartsKeepTheBaselineOfAnUnresumedMembership(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalOfAnUnseenExpiredDeviceForbidsItsRejoin(t *testing.T) {
+	runFederation(t, abc[:2], func(f *testFederation) {
+		a, roomID := f.servers["a"], f.shareRoom("a", "b")
+		a.isolate()
+		device := f.servers["b"].join("u", roomID)
+		time.Sleep(5 * time.Second)
+		device.expireLease()
+		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
+		f.connect("a", "b")
+		time.Sleep(15 * time.Second)
+		if actual := device.rejoinAfterEnd().getView().endReason; actual != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
+			f.t.Errorf("the rejoin has the end reason %v, expected REMOVED_FROM_CALL", actual)
+		}
+	})
+}
