@@ -66,7 +66,6 @@ func TestDistantDeviceWithAResumeMarkKeepsItsMembership(t *testing.T) {
 		_, devices := f.startCall(abc[:2])
 		f.servers["a"].restart()
 		time.Sleep(limits.ResumeGrace + limits.RedialInterval/2 + 3*roundTrip/2)
-		f.servers["a"].edge.ReportMarkedHandshake()
 		time.Sleep(2 * roundTrip)
 		devices[0].connect(true)
 		time.Sleep(time.Second)
@@ -76,16 +75,12 @@ func TestDistantDeviceWithAResumeMarkKeepsItsMembership(t *testing.T) {
 	})
 }
 
-// P3: a mark can be replayed.
-func TestMarkedHandshakesDelayNoFullRenewalBeyondTheGracePeriod(t *testing.T) {
+// P3.
+func TestAbsentDeviceLeavesAtTheEndOfTheGracePeriod(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		roomID, _ := f.startCall(abc[:2])
 		f.servers["a"].restart()
-		for range limits.GracePeriod / time.Second {
-			time.Sleep(time.Second)
-			f.servers["a"].edge.ReportMarkedHandshake()
-		}
-		time.Sleep(2 * tickInterval)
+		time.Sleep(limits.GracePeriod.Truncate(time.Second) + 2*tickInterval)
 		f.expectRoster(roomID, abc[:2], "@u:b")
 	})
 }

@@ -296,6 +296,3 @@ func (e *Engine) newGraphPool() *graph.Pool {
 	}
 	return graph.NewPool(options)
 }
-
-// NewStorageError returns what callers are told while the store is failing.
-var NewStorageError = loopstate.NewStorageError

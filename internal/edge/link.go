@@ -117,16 +117,6 @@ func (e *Edge) ReportResumeProbe(markDigest uint32) {
 	}
 }
 
-// ReportMarkedHandshake tells the core that a device's resume will follow within two round trips.
-func (e *Edge) ReportMarkedHandshake() {
-	if l := e.link.Load(); l != nil {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.ensureBatch().HasMarkedHandshake = true
-		l.startSender()
-	}
-}
-
 // waitForCapacity makes the reader of a connection wait while the core is far behind.
 func (l *Link) waitForCapacity() {
 	l.mutex.Lock()

@@ -52,7 +52,6 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 	} else {
 		merged.Inputs, merged.IsOverloaded = append(merged.Inputs, batch.Inputs...), batch.IsOverloaded
 		merged.HasWaitingHandshakes = merged.HasWaitingHandshakes || batch.HasWaitingHandshakes
-		merged.HasMarkedHandshake = merged.HasMarkedHandshake || batch.HasMarkedHandshake
 		if merged.ResumeProbes == nil {
 			merged.ResumeProbes = batch.ResumeProbes
 		} else {

@@ -53,8 +53,6 @@ type Options struct {
 	IsDeviceListed func(userID, deviceID string) bool
 	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume.
 	ReportResumeProbe func(markDigest uint32)
-	// ReportMarkedHandshake is called when the first bytes of a connection show a valid resume mark.
-	ReportMarkedHandshake func()
 	// Gatherer answers /metrics.
 	Gatherer prometheus.Gatherer
 	// Pages answers every path that the gateway does not know.

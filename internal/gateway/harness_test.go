@@ -198,7 +198,6 @@ func newTestOptions(secrets *config.Secrets, clock clock.Clock) Options {
 		RefuseSupersededWrite: func(context.Context) error { return writeepoch.ErrSuperseded },
 		IsDeviceListed:        func(string, string) bool { return false },
 		ReportResumeProbe:     func(uint32) {},
-		ReportMarkedHandshake: func() {},
 	}
 }
 

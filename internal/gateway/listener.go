@@ -101,8 +101,6 @@ func (l *admissionListener) waitForAdmission(socket net.Conn) error {
 	hasPriority := first.hasMark
 	if !first.hasMark {
 		first.account, hasPriority = l.memberAddresses.admitConnection(getSourceAddress(socket), l.options.Clock.Now())
-	} else {
-		l.options.ReportMarkedHandshake()
 	}
 	if hasPriority && l.marks.admitConnection(first.account, first.hasMark, l.options.Clock.Now()) {
 		// Operators read this counter to see that marks reach the server, so priority by address is excluded.

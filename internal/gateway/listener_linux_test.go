@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -255,23 +254,11 @@ func TestShutdownClosesSilentAndWaitingConnections(t *testing.T) {
 	}
 }
 
-func TestOnlyAConnectionWithAValidMarkIsReportedAsAMarkedHandshake(t *testing.T) {
-	t.Parallel()
-	var reportCount atomic.Int32
-	h := startTCPHarness(t, 10, nil, func(options *Options) { options.ReportMarkedHandshake = func() { reportCount.Add(1) } })
-	for _, mark := range []string{"", markPrefix + strings.Repeat("0", 32), h.issueMark()} {
-		checkResponse(t, h.sendInput(formatHealthRequest(mark)))
-	}
-	if count := reportCount.Load(); count != 1 {
-		t.Errorf("reportCount is %d, expected 1", count)
-	}
-}
-
 func TestPriorityByAddressIsNotCountedAsAMarkedConnection(t *testing.T) {
 	t.Parallel()
 	h := startTCPHarness(t, 10, nil)
 	h.gateway.memberAddresses.addConnection("127.0.0.1", accountDigest{1})
-	for _, mark := range []string{"", h.issueMark()} {
+	for _, mark := range []string{"", markPrefix + strings.Repeat("0", 32), h.issueMark()} {
 		checkResponse(t, h.sendInput(formatHealthRequest(mark)))
 	}
 	if count := testutil.ToFloat64(h.gateway.metrics.markedConnections); count != 1 {

@@ -29,7 +29,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/config"
-	"github.com/rollcall/rollcall/internal/core"
+	"github.com/rollcall/rollcall/internal/core/loopstate"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
@@ -164,9 +164,8 @@ func Run(ctx context.Context, options Options) error {
 		Logger:         s.Logger,
 		Registerer:     registry,
 
-		ReportResumeProbe:     s.edge.ReportResumeProbe,
-		ReportMarkedHandshake: s.edge.ReportMarkedHandshake,
-		IsDeviceListed:        s.edge.IsDeviceListed,
+		ReportResumeProbe: s.edge.ReportResumeProbe,
+		IsDeviceListed:    s.edge.IsDeviceListed,
 		LacksMembership: func(ctx context.Context, userID, deviceID string) (bool, error) {
 			current, err := s.peekRun()
 			if err != nil {
@@ -274,7 +273,7 @@ func (s *server) supervise(ctx context.Context) error {
 			continue
 		}
 		s.Logger.Error("the storage failed; nothing is acknowledged until it works again", "error", err)
-		s.setRun(nil, core.NewStorageError(err))
+		s.setRun(nil, loopstate.NewStorageError(err))
 		if s.Clock.Sleep(ctx, reopenInterval) != nil {
 			return nil //nolint:nilerr // The end of ctx is a normal shutdown.
 		}

@@ -103,8 +103,6 @@ type Machine struct {
 	leaseReplication
 	// absences has the rooms with a membership that holds no running lease.
 	absences map[*Room]*roomAbsences
-	// markedHandshakeAt is the last batch with has_marked_handshake.
-	markedHandshakeAt clock.Time
 	// resumesDelayedAt is the last ResumesDelayed.
 	resumesDelayedAt clock.Time
 	graceCounter     graceCounter

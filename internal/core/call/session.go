@@ -104,9 +104,6 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 		// P2: the used grace goes on counting, because probes can continue without a resume.
 		m.addEffect(RecordProbe{markDigest})
 	}
-	if batch.HasMarkedHandshake {
-		m.markedHandshakeAt = m.now
-	}
 	for index, number := range batch.KeepAliveSessions {
 		if s := edge.sessions[number]; s != nil {
 			m.recordKeepAlive(s, convertTime(clock.Time(batch.KeepAliveTimesUs[index])))

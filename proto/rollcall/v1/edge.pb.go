@@ -34,8 +34,6 @@ type EdgeBatch struct {
 	CreatedAtUs int64 `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
 	// Connections wait for their handshakes, and may be devices that want to resume.
 	HasWaitingHandshakes bool `protobuf:"varint,6,opt,name=has_waiting_handshakes,json=hasWaitingHandshakes,proto3" json:"has_waiting_handshakes,omitempty"`
-	// A new connection had a valid resume mark, so a resume follows within two round trips.
-	HasMarkedHandshake bool `protobuf:"varint,8,opt,name=has_marked_handshake,json=hasMarkedHandshake,proto3" json:"has_marked_handshake,omitempty"`
 	// The set of the digests in the resume marks of devices that are about to resume, as a browser is after its health check.
 	ResumeProbes  map[uint32]bool `protobuf:"bytes,9,rep,name=resume_probes,json=resumeProbes,proto3" json:"resume_probes,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -110,13 +108,6 @@ func (x *EdgeBatch) GetCreatedAtUs() int64 {
 func (x *EdgeBatch) GetHasWaitingHandshakes() bool {
 	if x != nil {
 		return x.HasWaitingHandshakes
-	}
-	return false
-}
-
-func (x *EdgeBatch) GetHasMarkedHandshake() bool {
-	if x != nil {
-		return x.HasMarkedHandshake
 	}
 	return false
 }
@@ -1376,19 +1367,18 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xe4\x03\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xce\x03\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
 	"\x13keep_alive_times_us\x18\x03 \x03(\x03R\x10keepAliveTimesUs\x12#\n" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x124\n" +
-	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x120\n" +
-	"\x14has_marked_handshake\x18\b \x01(\bR\x12hasMarkedHandshake\x12M\n" +
+	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x12M\n" +
 	"\rresume_probes\x18\t \x03(\v2(.rollcall.v1.EdgeBatch.ResumeProbesEntryR\fresumeProbes\x1a?\n" +
 	"\x11ResumeProbesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\b\"\xc1\x02\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\tR\x14has_marked_handshake\"\xc1\x02\n" +
 	"\fSessionInput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x12.\n" +
 	"\x04open\x18\x02 \x01(\v2\x18.rollcall.v1.SessionOpenH\x00R\x04open\x126\n" +
