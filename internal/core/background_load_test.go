@@ -65,15 +65,14 @@ func TestLoadOfAnIdleRoomDelaysNoOtherRoomAndLosesNoMessage(t *testing.T) {
 
 // unloadAfterStart makes it as if the start had not waited for the room.
 func (s *testServer) unloadAfterStart(roomID string) {
-	inspectRoom(s, roomID, func(r *rooms.Room) *rooms.Load {
+	inspectRoom(s, roomID, func(r *rooms.Room) bool {
 		for entry := range r.Own.Entries.ListEntries() {
 			s.engine.calls.RemoveMembership(entry.ID, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED)
 		}
 		s.engine.executeEffects()
 		s.engine.rooms.UnloadRoom(r)
-		load := s.engine.rooms.StartLoad(roomID)
-		load.IsPartOfStart = true
-		return load
+		s.engine.rooms.StartLoad(roomID, true)
+		return true
 	})
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
-	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
@@ -20,7 +19,7 @@ import (
 func (e *Engine) executeCallEffect(effect call.Effect) {
 	switch effect := effect.(type) {
 	case call.RecordProbe:
-		e.rooms.StepRecovery(recovery.Probed(effect))
+		e.recovery.RecordProbe(e.loop.Now, effect.MarkDigest)
 	case call.MarkDirty:
 		e.rooms.Loaded[effect.Room.ID].MarkDirty()
 	case call.BootstrapRoom:
@@ -64,9 +63,9 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 func (e *Engine) executeCallNotice(notice call.Notice) {
 	switch notice {
 	case call.Resumed:
-		e.rooms.StepRecovery(recovery.Resumed{})
+		e.recovery.ExtendGrace(e.loop.Now)
 	case call.ResumesDelayed:
-		e.rooms.StepRecovery(recovery.ResumesDelayed{})
+		e.recovery.HoldGrace(e.loop.Now)
 	case call.AbsencesChanged:
 		e.rooms.SignalReadiness()
 	case call.LeaseFired:
@@ -100,7 +99,7 @@ func (e *Engine) executeReplication(ready *replication.Ready) {
 		e.rooms.Loaded[result.Room.ID].FinishBootstrap(result)
 	}
 	if ready.HasLostRoom {
-		e.rooms.StepRecovery(recovery.LostRoom{})
+		e.recovery.RecordLostRoom()
 	}
 	e.options.Metrics.rosterDisagreements.Add(float64(ready.DisagreementCount))
 }

@@ -189,7 +189,7 @@ func New(options Options) (*Engine, error) {
 		e.Close()
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
-	_ = e.stage(func() error { e.startResync(); e.rooms.StepRecovery(recovery.Loaded{}); return nil }) // Run reports a failure.
+	_ = e.stage(func() error { e.startResync(); e.recovery.MarkLoaded(e.loop.Now); return nil }) // Run reports a failure.
 	return e, nil
 }
 

@@ -186,8 +186,8 @@ func TestRecoveredEntryWaitsForItsJoinToBeAttached(t *testing.T) {
 		entry := a.newForger(roomID).signEvent(body, join.ID)
 		release := a.suspendGraph(roomID)
 		inspectRoom(a, roomID, func(r *rooms.Room) bool {
-			r.ApplyEvent(join, rooms.FromPeer)
-			r.ApplyEvent(entry, rooms.FromPeer)
+			r.ApplyEvent(join, graph.FromPeer)
+			r.ApplyEvent(entry, graph.FromPeer)
 			return true
 		})
 		device := &testDevice{server: a, userID: join.Body.Sender, roomID: roomID, publicKey: body.GetCallEntry().PublicKey, additions: make(map[string]int)}

@@ -384,3 +384,7 @@ func TestMalformedProofMessagesAreRefusedAndOutsidersGetNoProof(t *testing.T) {
 		}
 	})
 }
+
+func newProofMessage(roomID string, page *pb.ProofPage) *pb.ReplicationMessage {
+	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: page}}
+}

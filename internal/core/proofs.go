@@ -20,15 +20,12 @@ func (e *Engine) serveProofs(r *rooms.Room, reader *replication.Origin, asked *p
 
 // sendProofPage keeps relayed events, whose amount other servers decide, off the events lane.
 func (p *peer) sendProofPage(roomID string, page *pb.ProofPage) {
-	if message := newProofMessage(roomID, page); page.IsRelayed {
+	message := &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: page}}
+	if page.IsRelayed {
 		p.sendFrames(federation.LaneHistory, [][]byte{replication.EncodeFrame(message)})
 	} else {
 		p.engine.replication.SendToPeer(p.Peer, message)
 	}
-}
-
-func newProofMessage(roomID string, page *pb.ProofPage) *pb.ReplicationMessage {
-	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: page}}
 }
 
 func (e *Engine) finishProofPage(r *rooms.Room, o *replication.Origin, page *pb.ProofPage) {

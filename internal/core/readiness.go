@@ -24,7 +24,7 @@ const (
 // MarkRecovered reports that the mirrors have been replayed, and starts the catch-up from peers.
 func (e *Engine) MarkRecovered() {
 	_ = e.update(func() error { // A stopped engine has nothing to recover.
-		e.rooms.StepRecovery(recovery.Replayed{})
+		e.recovery.StartCatchUp(e.loop.Now)
 		e.replication.MarkReplayed()
 		e.outages.RecordStall(0, e.loop.Now) // The server has fetched nothing so far.
 		// An empty record places this run in the log, and gives every receipt an index to wait for.
@@ -61,7 +61,7 @@ func (e *Engine) detectStall(gap time.Duration) {
 		if e.options.HasOtherNodes && gap < limits.MaxLeaderStall {
 			e.calls.RecordNodeLoss()
 		} else {
-			e.rooms.StepRecovery(recovery.Stalled{Duration: gap})
+			e.recovery.RecordStall(e.loop.Now, gap)
 			e.setCatchUpDeadlines(gap)
 		}
 		e.outages.RecordStall(gap, e.loop.Now)
@@ -121,7 +121,9 @@ func decodeTimeline(update *pb.LeaseUpdate) *recovery.Timeline {
 func (e *Engine) advanceRecovery() {
 	// The first catch-up of a run also delays its leases and renewals, so it is never prolonged.
 	if e.recovery.GetPhase() == recovery.CatchingUp && (!e.recovery.HasCaughtUp() || !e.isAwaitingLeaves()) {
-		e.rooms.StepRecovery(recovery.PeerStatus{IsAnyAwaited: e.isAwaitingPeer()})
+		if e.recovery.CheckCatchUp(e.loop.Now, e.isAwaitingPeer()) {
+			e.rooms.MarkAllDirty()
+		}
 	}
 	e.calls.DecideResumes()
 	e.executeEffects()
@@ -159,6 +161,6 @@ func (e *Engine) CheckReady() error { return e.stage(e.rooms.CheckReady) }
 func (p *peer) handleReturnedRenewal(renewal *pb.Renewal, dating clock.Dating) {
 	if !bytes.Equal(renewal.Incarnation, p.engine.options.Incarnation[:]) {
 		p.ReturnedAt = dating.ConvertTime(clock.Time(renewal.AsOfUs))
-		p.engine.rooms.StepRecovery(recovery.ReturnedRenewal{RenewedAt: p.ReturnedAt})
+		p.engine.recovery.RecordReturnedRenewal(p.ReturnedAt)
 	}
 }

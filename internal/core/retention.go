@@ -5,8 +5,8 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/retention"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -17,7 +17,7 @@ import (
 func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept []*retention.Stay, err error) {
 	err = e.await(ctx, func() error {
 		kept = batch.Stays
-		if e.rooms.Loads[batch.RoomID] != nil || e.rooms.CheckReady() != nil {
+		if e.rooms.Loads[batch.RoomID] || e.rooms.CheckReady() != nil {
 			return e.rooms.CheckReady()
 		}
 		kept = e.rooms.DeleteStays(batch)
@@ -44,7 +44,7 @@ func (e *Engine) CopyEvents(ctx context.Context, roomID string, originals []*eve
 			if err != nil {
 				return err
 			}
-			r.ApplyEvent(signed, rooms.FromLocal)
+			r.ApplyEvent(signed, graph.FromLocal)
 			e.replication.PushEvent(r.Room, signed)
 		}
 		return nil

@@ -2,7 +2,6 @@ package core
 
 import (
 	"github.com/rollcall/rollcall/internal/commit"
-	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/federation"
@@ -52,7 +51,7 @@ func (e *Engine) renewOwnEntries() {
 	}
 	kind := e.getRenewalKind()
 	e.replication.RenewOwnEntries(kind)
-	e.rooms.StepRecovery(recovery.Renewed{IsFull: kind == replication.FullRenewal})
+	e.rooms.RecordRenewal(kind == replication.FullRenewal)
 	e.executeEffects()
 }
 

@@ -61,7 +61,7 @@ func (e *Engine) loadRoomGroup(roomIDs []string) error {
 			case controls[index] != nil:
 				e.rooms.AddRoom(roomID, rooms[index], controls[index]).MarkNeedsPush()
 			case errors.Is(errs[index], graph.ErrNeedsJob):
-				e.rooms.StartLoad(roomID).IsPartOfStart = true
+				e.rooms.StartLoad(roomID, true)
 			default:
 				e.loop.CheckStore(errs[index])
 			}

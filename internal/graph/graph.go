@@ -86,6 +86,8 @@ const (
 	FromLocal
 	// FromMirror is an event that a lost disk had. It arrives before anything is served.
 	FromMirror
+	// FromCheckpoint is a live call entry that a peer sent ahead of its history.
+	FromCheckpoint
 )
 
 func (p *Pool) newGraph(roomID string) *Graph {

@@ -64,16 +64,16 @@ func (j *Join) newEntry() *pb.CallEntry {
 func (m *Machine) handleJoin(j *Join, writtenAt, arrivedAt clock.Time) error {
 	s, message := j.session, j.Message
 	if err := cmp.Or(event.ValidateRoomID(message.RoomId), event.ValidateCallEntry(j.newEntry())); err != nil {
-		return newInvalidArgumentError(err)
+		return apierror.WrapInvalidArgument(err)
 	}
 	if err := validateDepartures(message); err != nil {
 		return err
 	}
 	if size := len(message.WriteEpoch.GetClientId()); size > writeepoch.MaxJoinClientIDLength {
-		return newInvalidArgumentError(fmt.Errorf("write_epoch.client_id has %d bytes, expected at most %d", size, writeepoch.MaxJoinClientIDLength))
+		return apierror.WrapInvalidArgument(fmt.Errorf("write_epoch.client_id has %d bytes, expected at most %d", size, writeepoch.MaxJoinClientIDLength))
 	}
 	if size := len(message.PreviousPublicKey); size != event.PublicKeySize && (size > 0 || message.IsRejoin) {
-		return newInvalidArgumentError(fmt.Errorf("previous_public_key has %d bytes, expected %d", size, event.PublicKeySize))
+		return apierror.WrapInvalidArgument(fmt.Errorf("previous_public_key has %d bytes, expected %d", size, event.PublicKeySize))
 	}
 	now := m.getElapsedTime()
 	j.Request, j.arrival.ArrivedAt = admission.NewRequest(message, s.userID, s.deviceID), m.now

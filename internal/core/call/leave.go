@@ -17,10 +17,10 @@ const (
 
 func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) error {
 	if err := event.ValidateRoomID(leave.RoomId); err != nil {
-		return newInvalidArgumentError(err)
+		return apierror.WrapInvalidArgument(err)
 	}
 	if len(leave.PublicKey) != event.PublicKeySize {
-		return newInvalidArgumentError(fmt.Errorf("public_key has %d bytes, expected %d", len(leave.PublicKey), event.PublicKeySize))
+		return apierror.WrapInvalidArgument(fmt.Errorf("public_key has %d bytes, expected %d", len(leave.PublicKey), event.PublicKeySize))
 	}
 	id := event.ComputeMembershipID(leave.RoomId, s.userID, s.deviceID, leave.PublicKey)
 	if s.join != nil && s.join.ID == id && s.membership == nil {

@@ -229,7 +229,3 @@ func (m *Machine) reportMembershipEnded(s *session, r *Room, publicKey []byte, r
 	}
 	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: ended}})
 }
-
-func newInvalidArgumentError(cause error) error {
-	return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%v", cause)
-}

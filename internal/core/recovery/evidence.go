@@ -48,3 +48,13 @@ func (m *Machine) MayRecoverLostEvents(now clock.Time) bool {
 func (m *Machine) IsLeaseProven(keepAliveAt clock.Time) bool {
 	return m.startedAt.Sub(keepAliveAt) < limits.LeaseDelay
 }
+
+// RecordLostEvent precedes the storing of an own event that the disk lacked. That destroys the evidence of the loss, so
+// with mustRecordLoss the caller marks the disk, until HasDecidedMemberships.
+func (m *Machine) RecordLostEvent() (mustRecordLoss bool) {
+	mustRecordLoss, m.hasLostEvents = !m.hasLostEvents && !m.HasDecidedMemberships(), true
+	return mustRecordLoss
+}
+
+// RecordLostRoom reports that a peer has own events in a room that neither the disk nor a mirror has.
+func (m *Machine) RecordLostRoom() { m.hasLostRooms = true }

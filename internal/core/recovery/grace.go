@@ -23,25 +23,25 @@ func (m *Machine) startGrace(now clock.Time) {
 	m.isGraceAfterFailovers = false
 }
 
-// extendGrace lets a storm of resumes finish. Each is authenticated and counts once, so no flood extends the period.
-func (m *Machine) extendGrace(now clock.Time) {
+// ExtendGrace lets a storm of resumes finish. Each is authenticated and counts once, so no flood extends the period.
+func (m *Machine) ExtendGrace(now clock.Time) {
 	m.resumedAt = now
 	if now < m.graceEndsAt {
 		m.graceEndsAt = max(m.graceEndsAt, min(m.graceEndsAt.Add(limits.GracePerResume), now.Add(limits.MaxResumeGap)))
 	}
 }
 
-// holdGrace keeps the period from ending while the server itself delays the resumes, at whatever rate it takes them (P6). The
+// HoldGrace keeps the period from ending while the server itself delays the resumes, at whatever rate it takes them (P6). The
 // waiting connections may all be joiners, so the hold ends one lease after the last resume.
-func (m *Machine) holdGrace(now clock.Time) {
+func (m *Machine) HoldGrace(now clock.Time) {
 	if now < m.GetGraceEndTime() {
 		m.graceEndsAt = max(m.graceEndsAt, min(now.Add(limits.MaxResumeGap), max(m.graceStartedAt, m.resumedAt).Add(limits.LeaseDelay)))
 	}
 }
 
-// recordProbe prolongs the period for one device, which has reached the server in time (P6). Once the server serves and
+// RecordProbe prolongs the period for one device, which has reached the server in time (P6). Once the server serves and
 // the period has ended for the others, a probe has no effect, so a series of them keeps no silent device (P2).
-func (m *Machine) recordProbe(now clock.Time, markDigest uint32) {
+func (m *Machine) RecordProbe(now clock.Time, markDigest uint32) {
 	if now >= m.GetGraceEndTime() && m.IsServing() {
 		return
 	}

@@ -1,5 +1,5 @@
 // Package recovery is the state machine that takes a server from a start or a stall to serving. It is
-// pure and not safe for concurrent use: the caller passes each input to Step, and executes what Ready returns.
+// pure and not safe for concurrent use. Each input is a method, whose results are its effects.
 //
 // No phase waits for a device. A membership that holds no running lease is absent: renewals except it,
 // and its leave waits for the end of the grace period (grace.go). evidence.go judges whether the disk has lost events.
@@ -28,56 +28,6 @@ const (
 	// Serving is normal operation.
 	Serving
 )
-
-// Input is one of the types below.
-type Input interface{ isInput() }
-
-type (
-	// Loaded reports that the active rooms are in memory.
-	Loaded struct{}
-	// Replayed reports that the mirrors have been replayed, or have timed out.
-	Replayed struct{}
-	// PeerStatus is passed regularly in the phase CatchingUp.
-	PeerStatus struct{ IsAnyAwaited bool }
-	// Renewed reports that the server has renewed its own entries.
-	Renewed struct{ IsFull bool }
-	// Stalled reports a gap of at least limits.StallThreshold in which the process did not run.
-	Stalled struct{ Duration time.Duration }
-	// Resumed reports a membership's first resume in a grace period.
-	Resumed struct{}
-	// ResumesDelayed reports that connections wait for the server, which cannot tell yet whose they are.
-	ResumesDelayed struct{}
-	// Probed reports that the device whose resume mark has MarkDigest is about to resume.
-	Probed struct{ MarkDigest uint32 }
-	// ReturnedRenewal is a peer's date of the last full renewal of an earlier run.
-	ReturnedRenewal struct{ RenewedAt clock.Time }
-	// LostEvent precedes the storing of an own event that the disk lacked.
-	LostEvent struct{}
-	// LostRoom reports that a peer has own events in a room that neither the disk nor a mirror has.
-	LostRoom struct{}
-)
-
-func (Loaded) isInput()          {}
-func (Replayed) isInput()        {}
-func (PeerStatus) isInput()      {}
-func (Renewed) isInput()         {}
-func (Stalled) isInput()         {}
-func (Resumed) isInput()         {}
-func (ResumesDelayed) isInput()  {}
-func (Probed) isInput()          {}
-func (ReturnedRenewal) isInput() {}
-func (LostEvent) isInput()       {}
-func (LostRoom) isInput()        {}
-
-// Ready has the effects of the inputs since the last call of Machine.Ready. Each is set once for each transition.
-type Ready struct {
-	// HasCaughtUp and IsServing report that the methods of those names have become true.
-	HasCaughtUp, IsServing bool
-	// MustRecordLoss asks for a mark on the disk, because storing a lost event destroys the evidence of the loss.
-	MustRecordLoss bool
-	// HasDecidedMemberships allows the removal of that mark.
-	HasDecidedMemberships bool
-}
 
 // Options describe one run of a server.
 type Options struct {
@@ -117,7 +67,7 @@ type Machine struct {
 	graceStartedAt, graceEndsAt clock.Time
 	// majorityStartedAt is Options.MajorityStartedAt until the first stall, and then zero.
 	majorityStartedAt clock.Time
-	// resumedAt is the last Resumed.
+	// resumedAt is the last ExtendGrace.
 	resumedAt clock.Time
 	// graceCredit delays the end of an inherited grace period. It is not passed on, so failovers do not add up.
 	graceCredit time.Duration
@@ -126,7 +76,6 @@ type Machine struct {
 	// probeDeadlines has, by mark digest, until when a device that has probed may resume. lastProbeDeadline is their maximum.
 	probeDeadlines    map[uint32]clock.Time
 	lastProbeDeadline clock.Time
-	ready             Ready
 }
 
 // New returns a Machine in the phase Loading.
@@ -156,61 +105,44 @@ func (m *Machine) GetTimeline() Timeline {
 	}
 }
 
-// Step applies input at the time now.
-func (m *Machine) Step(now clock.Time, input Input) {
-	switch input := input.(type) {
-	case Loaded:
-		m.phase, m.loadedAt = Replaying, now
-		// Devices get no answer during a slow load.
-		if !m.isInherited {
-			m.graceEndsAt = max(m.graceEndsAt, now.Add(limits.ResumeGrace))
-		}
-	case Replayed:
-		m.startCatchUp(now)
-	case PeerStatus:
-		m.checkCatchUp(now, input.IsAnyAwaited)
-	case Renewed:
-		m.recordRenewal(now, input.IsFull)
-	case Stalled:
-		m.majorityStartedAt = 0
-		m.startGrace(now)
-		if input.Duration >= limits.LinkTimeout && m.HasReplayed() {
-			m.startCatchUp(now)
-		}
-	case Resumed:
-		m.extendGrace(now)
-	case ResumesDelayed:
-		m.holdGrace(now)
-	case Probed:
-		m.recordProbe(now, input.MarkDigest)
-	case ReturnedRenewal:
-		m.returnedAt = max(m.returnedAt, min(input.RenewedAt, m.startedAt), 1)
-	case LostEvent:
-		m.ready.MustRecordLoss = m.ready.MustRecordLoss || (!m.hasLostEvents && !m.HasDecidedMemberships())
-		m.hasLostEvents = true
-	case LostRoom:
-		m.hasLostRooms = true
+// MarkLoaded reports that the active rooms are in memory.
+func (m *Machine) MarkLoaded(now clock.Time) {
+	m.phase, m.loadedAt = Replaying, now
+	// Devices get no answer during a slow load.
+	if !m.isInherited {
+		m.graceEndsAt = max(m.graceEndsAt, now.Add(limits.ResumeGrace))
 	}
 }
 
-// Ready returns the pending effects, and forgets them.
-func (m *Machine) Ready() (ready Ready) {
-	ready, m.ready = m.ready, Ready{}
-	return ready
+// RecordStall reports a duration of at least limits.StallThreshold in which the process did not run.
+func (m *Machine) RecordStall(now clock.Time, duration time.Duration) {
+	m.majorityStartedAt = 0
+	m.startGrace(now)
+	if duration >= limits.LinkTimeout && m.HasReplayed() {
+		m.StartCatchUp(now)
+	}
 }
 
-func (m *Machine) startCatchUp(now clock.Time) {
+// RecordReturnedRenewal takes a peer's date of the last full renewal of an earlier run.
+func (m *Machine) RecordReturnedRenewal(renewedAt clock.Time) {
+	m.returnedAt = max(m.returnedAt, min(renewedAt, m.startedAt), 1)
+}
+
+// StartCatchUp reports that the mirrors have been replayed.
+func (m *Machine) StartCatchUp(now clock.Time) {
 	m.phase, m.catchUpDeadline = CatchingUp, now.Add(limits.RecoveryTimeout)
 }
 
-func (m *Machine) checkCatchUp(now clock.Time, isAnyAwaited bool) {
+// CheckCatchUp is called regularly in the phase CatchingUp. It reports whether HasCaughtUp has become true.
+func (m *Machine) CheckCatchUp(now clock.Time, isAnyAwaited bool) bool {
 	// After a lost room nothing tells how much is still to come, so the first catch-up takes its full time.
 	isAwaited := isAnyAwaited || (m.hasLostRooms && !m.hasCaughtUp)
 	if m.catchUpDeadline == 0 || (isAwaited && now < m.catchUpDeadline) {
-		return
+		return false
 	}
-	m.ready.HasCaughtUp = m.ready.HasCaughtUp || !m.hasCaughtUp
+	isFirst := !m.hasCaughtUp
 	m.catchUpDeadline, m.hasCaughtUp = 0, true
+	return isFirst
 }
 
 // AwaitsUnlinkedPeers reports whether the catch-up waits for a peer without a link. It does not after a long wait for
@@ -219,15 +151,17 @@ func (m *Machine) AwaitsUnlinkedPeers(now clock.Time, log LogStatus) bool {
 	return m.hasCaughtUp || log == LogTruncated || now.Sub(m.loadedAt) < maxLinkSetupDuration
 }
 
-// recordRenewal begins Serving, because only a renewal puts the server's own entries on its rosters.
-func (m *Machine) recordRenewal(now clock.Time, isFull bool) {
+// RecordRenewal reports that the server has renewed its own entries, which puts them on its rosters. The results say
+// whether HasDecidedMemberships and IsServing have become true.
+func (m *Machine) RecordRenewal(now clock.Time, isFull bool) (hasDecided, isServing bool) {
+	hasDecided, isServing = isFull && !m.HasDecidedMemberships(), m.phase == CatchingUp && m.catchUpDeadline == 0
 	if isFull {
-		m.ready.HasDecidedMemberships = m.ready.HasDecidedMemberships || !m.HasDecidedMemberships()
 		m.renewedAt = now
 	}
-	if m.phase == CatchingUp && m.catchUpDeadline == 0 {
-		m.phase, m.ready.IsServing = Serving, true
+	if isServing {
+		m.phase = Serving
 	}
+	return hasDecided, isServing
 }
 
 // GetPhase returns the present phase.

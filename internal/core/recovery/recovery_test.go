@@ -15,10 +15,43 @@ func getTime(seconds float64) clock.Time {
 	return clock.Epoch.Add(time.Duration(seconds * float64(time.Second)))
 }
 
-func startMachine(inputs ...Input) *Machine {
+// effects has the results of the methods of a Machine.
+type effects struct{ mustRecordLoss, hasCaughtUp, hasDecided, isServing bool }
+
+// input calls one method of m, and records its results.
+type input func(m *Machine, now clock.Time, results *effects)
+
+func markLoaded(m *Machine, now clock.Time, _ *effects)   { m.MarkLoaded(now) }
+func startCatchUp(m *Machine, now clock.Time, _ *effects) { m.StartCatchUp(now) }
+func recordLostRoom(m *Machine, _ clock.Time, _ *effects) { m.RecordLostRoom() }
+func recordLostEvent(m *Machine, _ clock.Time, results *effects) {
+	results.mustRecordLoss = m.RecordLostEvent()
+}
+
+func checkCatchUp(isAnyAwaited bool) input {
+	return func(m *Machine, now clock.Time, results *effects) {
+		results.hasCaughtUp = m.CheckCatchUp(now, isAnyAwaited)
+	}
+}
+
+func recordRenewal(isFull bool) input {
+	return func(m *Machine, now clock.Time, results *effects) {
+		results.hasDecided, results.isServing = m.RecordRenewal(now, isFull)
+	}
+}
+
+func recordStall(duration time.Duration) input {
+	return func(m *Machine, now clock.Time, _ *effects) { m.RecordStall(now, duration) }
+}
+
+func recordReturnedRenewal(renewedAt clock.Time) input {
+	return func(m *Machine, _ clock.Time, _ *effects) { m.RecordReturnedRenewal(renewedAt) }
+}
+
+func startMachine(inputs ...input) *Machine {
 	m := New(Options{StartedAt: clock.Epoch})
-	for _, input := range append([]Input{Loaded{}, Replayed{}}, inputs...) {
-		m.Step(clock.Epoch, input)
+	for _, apply := range append([]input{markLoaded, startCatchUp}, inputs...) {
+		apply(m, clock.Epoch, &effects{})
 	}
 	return m
 }
@@ -27,37 +60,38 @@ func TestPhasesAndEffects(t *testing.T) {
 	m := New(Options{StartedAt: clock.Epoch})
 	for index, step := range []struct {
 		seconds       float64
-		input         Input
+		input         input
 		expectedPhase Phase
-		expected      Ready
+		expected      effects
 	}{
-		{0.5, Loaded{}, Replaying, Ready{}},
-		{0.6, LostEvent{}, Replaying, Ready{MustRecordLoss: true}},
-		{0.7, LostEvent{}, Replaying, Ready{}},
-		{1, Replayed{}, CatchingUp, Ready{}},
-		{2.9, PeerStatus{IsAnyAwaited: true}, CatchingUp, Ready{}},
-		{3, PeerStatus{IsAnyAwaited: true}, CatchingUp, Ready{HasCaughtUp: true}},
-		{3, Renewed{}, Serving, Ready{IsServing: true}},
-		{9, Renewed{IsFull: true}, Serving, Ready{HasDecidedMemberships: true}},
-		{20, Stalled{Duration: 2 * time.Second}, Serving, Ready{}},
-		{30, Stalled{Duration: 3 * time.Second}, CatchingUp, Ready{}},
-		{30, Renewed{IsFull: true}, CatchingUp, Ready{}},
-		{30.1, PeerStatus{}, CatchingUp, Ready{}},
-		{30.1, Renewed{}, Serving, Ready{IsServing: true}},
+		{0.5, markLoaded, Replaying, effects{}},
+		{0.6, recordLostEvent, Replaying, effects{mustRecordLoss: true}},
+		{0.7, recordLostEvent, Replaying, effects{}},
+		{1, startCatchUp, CatchingUp, effects{}},
+		{2.9, checkCatchUp(true), CatchingUp, effects{}},
+		{3, checkCatchUp(true), CatchingUp, effects{hasCaughtUp: true}},
+		{3, recordRenewal(false), Serving, effects{isServing: true}},
+		{9, recordRenewal(true), Serving, effects{hasDecided: true}},
+		{20, recordStall(2 * time.Second), Serving, effects{}},
+		{30, recordStall(3 * time.Second), CatchingUp, effects{}},
+		{30, recordRenewal(true), CatchingUp, effects{}},
+		{30.1, checkCatchUp(false), CatchingUp, effects{}},
+		{30.1, recordRenewal(false), Serving, effects{isServing: true}},
 	} {
-		m.Step(getTime(step.seconds), step.input)
-		if ready := m.Ready(); m.GetPhase() != step.expectedPhase || ready != step.expected {
+		var ready effects
+		step.input(m, getTime(step.seconds), &ready)
+		if m.GetPhase() != step.expectedPhase || ready != step.expected {
 			t.Fatalf("step %d gave phase %d and %+v, expected %d and %+v", index, m.GetPhase(), ready, step.expectedPhase, step.expected)
 		}
 	}
 }
 
 func TestLostRoomMakesTheFirstCatchUpTakeItsFullTime(t *testing.T) {
-	m := startMachine(LostRoom{}, PeerStatus{})
+	m := startMachine(recordLostRoom, checkCatchUp(false))
 	if m.HasCaughtUp() {
 		t.Fatal("the catch-up ended at once")
 	}
-	m.Step(clock.Epoch.Add(limits.RecoveryTimeout), PeerStatus{})
+	m.CheckCatchUp(clock.Epoch.Add(limits.RecoveryTimeout), false)
 	if !m.HasCaughtUp() {
 		t.Error("the catch-up did not end at its deadline")
 	}
@@ -65,9 +99,9 @@ func TestLostRoomMakesTheFirstCatchUpTakeItsFullTime(t *testing.T) {
 
 func TestCompleteLogRenewsBeforeTheCatchUp(t *testing.T) {
 	m := New(Options{StartedAt: clock.Epoch, Inherited: &Timeline{}})
-	m.Step(clock.Epoch, Loaded{})
-	m.Step(clock.Epoch, Replayed{})
-	m.Step(clock.Epoch, Renewed{IsFull: true})
+	m.MarkLoaded(clock.Epoch)
+	m.StartCatchUp(clock.Epoch)
+	m.RecordRenewal(clock.Epoch, true)
 	if !m.IsRenewing() || m.IsServing() || m.GetLogStatus(clock.Epoch, LogUnverified) != LogIntact || startMachine().IsRenewing() {
 		t.Errorf("IsRenewing is %t and IsServing %t, expected only renewals, and only with a complete log", m.IsRenewing(), m.IsServing())
 	}
@@ -83,10 +117,10 @@ func TestGracePeriodOutlastsAStormByABoundedTime(t *testing.T) {
 			if now >= m.GetGraceEndTime() {
 				t.Fatalf("the grace period ended during the storm, after %v", m.GetGraceEndTime().Sub(clock.Epoch))
 			}
-			m.Step(now, Resumed{})
+			m.ExtendGrace(now)
 		}
 		endsAt := m.GetGraceEndTime()
-		m.Step(endsAt, Resumed{})
+		m.ExtendGrace(endsAt)
 		if bound := max(clock.Epoch.Add(limits.GracePeriod), now.Add(limits.MaxResumeGap)); m.GetGraceEndTime() != endsAt || endsAt > bound {
 			t.Fatalf("the grace period ends %v after the last resume", m.GetGraceEndTime().Sub(now))
 		}
@@ -95,16 +129,16 @@ func TestGracePeriodOutlastsAStormByABoundedTime(t *testing.T) {
 
 func TestLogStatus(t *testing.T) {
 	for name, test := range map[string]struct {
-		inputs             []Input
+		inputs             []input
 		seconds            float64
 		mirrored, expected LogStatus
 	}{
 		"peers are awaited":       {nil, 1, LogIntact, LogUnverified},
-		"peers have nothing more": {[]Input{PeerStatus{}}, 1, LogIntact, LogIntact},
-		"a peer has more":         {[]Input{LostEvent{}, PeerStatus{}}, 60, LogIntact, LogTruncated},
-		"a mirror has more":       {[]Input{PeerStatus{}}, 60, LogTruncated, LogTruncated},
-		"a mirror is awaited":     {[]Input{PeerStatus{}}, 7.9, LogUnverified, LogUnverified},
-		"no mirror has answered":  {[]Input{PeerStatus{}}, 8, LogUnverified, LogIntact},
+		"peers have nothing more": {[]input{checkCatchUp(false)}, 1, LogIntact, LogIntact},
+		"a peer has more":         {[]input{recordLostEvent, checkCatchUp(false)}, 60, LogIntact, LogTruncated},
+		"a mirror has more":       {[]input{checkCatchUp(false)}, 60, LogTruncated, LogTruncated},
+		"a mirror is awaited":     {[]input{checkCatchUp(false)}, 7.9, LogUnverified, LogUnverified},
+		"no mirror has answered":  {[]input{checkCatchUp(false)}, 8, LogUnverified, LogIntact},
 	} {
 		if actual := startMachine(test.inputs...).GetLogStatus(getTime(test.seconds), test.mirrored); actual != test.expected {
 			t.Errorf("%s: the status is %d, expected %d", name, actual, test.expected)
@@ -113,24 +147,24 @@ func TestLogStatus(t *testing.T) {
 }
 
 func TestAudienceOfAbsentEntries(t *testing.T) {
-	short, long := ReturnedRenewal{RenewedAt: getTime(-3)}, ReturnedRenewal{RenewedAt: getTime(-45)}
+	short, long := recordReturnedRenewal(getTime(-3)), recordReturnedRenewal(getTime(-45))
 	for name, test := range map[string]struct {
-		inputs           []Input
+		inputs           []input
 		seconds          float64
 		absence          roster.Absence
 		canListUnresumed bool
 		expected         roster.Audience
 		isIncomplete     bool
 	}{
-		"short outage":                  {[]Input{long, short}, 1, roster.Unresumed, true, roster.AudienceAll, false},
-		"short outage, end of TTL":      {[]Input{short}, 32, roster.Unresumed, true, roster.AudienceNone, false},
-		"short outage, no other server": {[]Input{short}, 1, roster.Unresumed, false, roster.AudienceDevices, true},
-		"long outage":                   {[]Input{long}, 1, roster.Unresumed, true, roster.AudienceDevices, false},
-		"long outage, long storm":       {[]Input{long}, 9, roster.Unresumed, true, roster.AudienceNone, false},
+		"short outage":                  {[]input{long, short}, 1, roster.Unresumed, true, roster.AudienceAll, false},
+		"short outage, end of TTL":      {[]input{short}, 32, roster.Unresumed, true, roster.AudienceNone, false},
+		"short outage, no other server": {[]input{short}, 1, roster.Unresumed, false, roster.AudienceDevices, true},
+		"long outage":                   {[]input{long}, 1, roster.Unresumed, true, roster.AudienceDevices, false},
+		"long outage, long storm":       {[]input{long}, 9, roster.Unresumed, true, roster.AudienceNone, false},
 		"unknown outage":                {nil, 1, roster.Unresumed, true, roster.AudienceDevices, true},
 		"unknown outage, end of wait":   {nil, 3, roster.Unresumed, true, roster.AudienceDevices, false},
-		"entry from a late mirror":      {[]Input{long, Renewed{IsFull: true}}, 1, roster.Unresumed, true, roster.AudienceDevices, false},
-		"stall, no other server":        {[]Input{Renewed{IsFull: true}}, 30, roster.Overdue, false, roster.AudienceAll, false},
+		"entry from a late mirror":      {[]input{long, recordRenewal(true)}, 1, roster.Unresumed, true, roster.AudienceDevices, false},
+		"stall, no other server":        {[]input{recordRenewal(true)}, 30, roster.Overdue, false, roster.AudienceAll, false},
 	} {
 		m, now := startMachine(test.inputs...), getTime(test.seconds)
 		if actual := m.GetAudience(now, test.absence, test.canListUnresumed); actual != test.expected || m.IsListingIncomplete(now, test.canListUnresumed) != test.isIncomplete {
@@ -142,9 +176,9 @@ func TestAudienceOfAbsentEntries(t *testing.T) {
 func TestGraceLastsWhileResumesAreDelayedAndEndsOneLeaseAfterTheLast(t *testing.T) {
 	m := startMachine()
 	for second := 1.0; second < 200; second++ {
-		m.Step(getTime(second), ResumesDelayed{})
+		m.HoldGrace(getTime(second))
 		if second <= 60 && int(second)%10 == 0 {
-			m.Step(getTime(second), Resumed{})
+			m.ExtendGrace(getTime(second))
 		}
 	}
 	if actual, expected := m.GetGraceEndTime(), getTime(80); actual != expected {
@@ -154,7 +188,7 @@ func TestGraceLastsWhileResumesAreDelayedAndEndsOneLeaseAfterTheLast(t *testing.
 
 func TestUnlinkedPeersAreAwaitedUnlessTheyWereDialledThroughoutALongStart(t *testing.T) {
 	for name, test := range map[string]struct {
-		inputs   []Input
+		inputs   []input
 		seconds  float64
 		log      LogStatus
 		expected bool
@@ -162,7 +196,7 @@ func TestUnlinkedPeersAreAwaitedUnlessTheyWereDialledThroughoutALongStart(t *tes
 		"short start": {nil, 3.9, LogUnverified, true},
 		"long start":  {nil, 4, LogUnverified, false},
 		"disk loss":   {nil, 4, LogTruncated, true},
-		"later stall": {[]Input{PeerStatus{}, Stalled{Duration: limits.LinkTimeout}}, 4, LogIntact, true},
+		"later stall": {[]input{checkCatchUp(false), recordStall(limits.LinkTimeout)}, 4, LogIntact, true},
 	} {
 		if actual := startMachine(test.inputs...).AwaitsUnlinkedPeers(getTime(test.seconds), test.log); actual != test.expected {
 			t.Errorf("%s: AwaitsUnlinkedPeers is %t, expected %t", name, actual, test.expected)

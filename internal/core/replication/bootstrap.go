@@ -182,7 +182,7 @@ func (m *Machine) admitBootstrappingPeer(requester *Origin, userID string) {
 	if !r.Own.IsParticipant && requester.wasAdmitted() && requester.request != nil {
 		// Either copy may be the newer one, so the bootstrapping peer judges the user by both.
 		err = newNotResidentError(m.self.Name)
-		m.sendControlEvents(requester, requester.request.watermarks)
+		m.sendControlEvents(requester, requester.request)
 		m.sendFinalSummary(requester, true, false)
 	}
 	requester.request, requester.isPushing, requester.bootstrapAccessUntil = nil, false, 0

@@ -104,7 +104,7 @@ func TestOutsiderIsSentNoEventAndLeavesNoWatermarks(t *testing.T) {
 	s.receiveSummary("b", &pb.RoomSummary{NeedsAnswer: true, EnteringUserId: "@u:b"})
 	s.receiveSummary("c", &pb.RoomSummary{NeedsAnswer: true}, newEvent("invented", 1))
 	s.expectLines("to b: refusal, renewal")
-	if count := len(s.room.FindOrigin("c").request.watermarks); count != 0 {
+	if count := len(s.room.FindOrigin("c").request); count != 0 {
 		t.Errorf("the watermarks of %d invented origins are kept, expected none", count)
 	}
 }

@@ -72,11 +72,11 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		}
 		isAnswer = isAnswer && !isPostponed
 		if isAnswer {
-			m.sendControlEvents(remote, remote.request.watermarks)
+			m.sendControlEvents(remote, remote.request)
 			remote.needsControlEvents = false
 		}
 		if isAnswer && mayRead {
-			m.sendOwnEntries(remote, remote.request.watermarks[m.self.Name])
+			m.sendOwnEntries(remote, remote.request[m.self.Name])
 			remote.request = nil
 		}
 		switch {

@@ -87,9 +87,9 @@ type exchange struct {
 	summarizedAt clock.Time
 	// reportedMemberCount is the member_count of the peer's last answer.
 	reportedMemberCount int
-	// request is the peer's summary that this server has yet to answer. With needsControlEvents it gets that
+	// request is nil, or the watermarks of the summary that this server has yet to answer. With needsControlEvents it gets that
 	// part of the answer as soon as the peer is a former server.
-	request            *summaryRequest
+	request            map[string][]stream.Watermark
 	needsControlEvents bool
 	// refusedOrigins is the refused_origins of the next summary.
 	refusedOrigins []string

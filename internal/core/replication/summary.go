@@ -23,11 +23,6 @@ const (
 	maxDeferredRoomCount = 100_000
 )
 
-// summaryRequest is a summary that needs an answer.
-type summaryRequest struct {
-	watermarks map[string][]stream.Watermark
-}
-
 func (r *Room) encodeWatermarks() (watermarks []*pb.StreamMark) {
 	for _, writer := range r.Origins {
 		for _, position := range writer.Streams {
@@ -99,7 +94,7 @@ func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.Roo
 // handleRequest queues the answer. The request of a server that is not in the room is kept, since
 // its join may be waiting for a parent.
 func (m *Machine) handleRequest(sender *Origin, enteringUserID string, watermarks map[string][]stream.Watermark) {
-	sender.request = &summaryRequest{watermarks: sender.Room.selectKnownWatermarks(watermarks)}
+	sender.request = sender.Room.selectKnownWatermarks(watermarks)
 	m.MarkDirty(sender.Room)
 	sender.needsControlEvents = enteringUserID == ""
 	if !sender.IsParticipant && enteringUserID != "" {

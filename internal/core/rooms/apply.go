@@ -18,17 +18,6 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// EventSource is how an event reached this server.
-type EventSource uint8
-
-const (
-	FromLocal EventSource = iota
-	FromMirror
-	FromPeer
-	// FromCheckpoint is a live entry that a peer sent ahead of its history.
-	FromCheckpoint
-)
-
 // SignEvent completes body as this server's next event in r, which is nil for a create event.
 func (t *Table) SignEvent(r *Room, body *pb.Event) (*event.Event, error) {
 	body.CreatedAtMs = t.Clock.WallTime().UnixMilli()
@@ -106,7 +95,7 @@ func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.ApplyEvent(signed, FromLocal)
+	r.ApplyEvent(signed, graph.FromLocal)
 	r.table.Replication.PushEvent(r.Room, signed)
 	return signed, nil
 }
@@ -114,7 +103,7 @@ func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
 // ApplyEvent stores a verified event and updates the room. It is the only way in for events, from
 // every source. It ignores an event that would leave a gap in its stream or exceed its origin's
 // quota, unless it is awaited, and reports whether the event was new.
-func (r *Room) ApplyEvent(applied *event.Event, source EventSource) bool {
+func (r *Room) ApplyEvent(applied *event.Event, source graph.Source) bool {
 	writer := r.EnsureOrigin(applied.Stream.Origin)
 	if writer.Streams.FindDeletion(applied.Stream).Contains(applied.Body.Sequence) {
 		r.ignoreDeletedEvent(writer, applied, source)
@@ -131,15 +120,15 @@ func (r *Room) ApplyEvent(applied *event.Event, source EventSource) bool {
 		r.table.Metrics.RefusedEvents.WithLabelValues(writer.Peer.Name).Inc()
 		return false
 	}
-	arrival := r.table.Replication.BeginEvent(writer, applied, source == FromCheckpoint)
+	arrival := r.table.Replication.BeginEvent(writer, applied, source == graph.FromCheckpoint)
 	if arrival.IsNew {
-		if writer == r.Own && source != FromLocal {
+		if writer == r.Own && source != graph.FromLocal {
 			r.table.recordLostEvent(time.UnixMilli(applied.Body.CreatedAtMs), source)
 		}
 		r.applyContent(writer, applied, source, arrival.IsHistory)
 		r.storeEvent(applied, source)
 	}
-	r.storePosition(r.table.Replication.FinishEvent(arrival, source == FromLocal))
+	r.storePosition(r.table.Replication.FinishEvent(arrival, source == graph.FromLocal))
 	return arrival.IsNew
 }
 
@@ -155,9 +144,9 @@ func (r *Room) storePosition(position *stream.Position) {
 
 // ApplyPeerEvents applies verified events that the server of o pushed, answered with or served.
 func (r *Room) ApplyPeerEvents(o *replication.Origin, input inbound.Events, lane federation.Lane) {
-	source := FromPeer
+	source := graph.FromPeer
 	if input.IsCheckpoint {
-		source = FromCheckpoint
+		source = graph.FromCheckpoint
 	}
 	r.table.Replication.HandleEvents(o, input.Events, lane == federation.LaneHistory, func(received *event.Event, mayStore bool) bool {
 		isNew := mayStore && r.ApplyEvent(received, source)
@@ -186,12 +175,12 @@ func (r *Room) isWithinQuota(writer *replication.Origin, candidate *event.Event)
 
 // storeEvent logs an event. Mirrors get what no origin could send again: this server's own events,
 // and the control events that those depend on.
-func (r *Room) storeEvent(stored *event.Event, source EventSource) {
+func (r *Room) storeEvent(stored *event.Event, source graph.Source) {
 	r.table.GetWrites().PutEvent(r.Hash, stored)
 	if stored.Body.GetCreate() != nil {
 		r.table.GetWrites().SetRoomActive(r.ID, true)
 	}
-	if source != FromMirror && (stored.Stream.Origin == r.table.ServerName || stored.Stream.Class == event.ClassControl) {
+	if source != graph.FromMirror && (stored.Stream.Origin == r.table.ServerName || stored.Stream.Class == event.ClassControl) {
 		record := r.table.GetLogRecord(len(stored.Signed.Body))
 		record.Events = append(record.Events, stored.Signed)
 	}
@@ -204,7 +193,7 @@ func (r *Room) storeEvent(stored *event.Event, source EventSource) {
 	r.MarkDirty()
 }
 
-func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, source EventSource, isHistory bool) {
+func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, source graph.Source, isHistory bool) {
 	switch content := applied.Body.Content.(type) {
 	case *pb.Event_CallEntry:
 		// The tombstone makes a leave final in every order of arrival.
@@ -214,7 +203,7 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 			r.table.GetWrites().PutLiveEntry(r.Hash, applied)
 		}
 	case *pb.Event_CallLeave:
-		if writer == r.Own && source == FromPeer {
+		if writer == r.Own && source == graph.FromPeer {
 			r.table.Calls.RestoreExpiry(applied)
 		}
 		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
@@ -227,18 +216,10 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 	}
 }
 
-func (r *Room) addControlEvent(added *event.Event, source EventSource) {
-	graphSource := graph.FromPeer
-	switch source {
-	case FromLocal:
-		graphSource = graph.FromLocal
-	case FromMirror:
-		graphSource = graph.FromMirror
-	case FromPeer, FromCheckpoint:
-	}
-	r.Control.Add(added, graphSource)
+func (r *Room) addControlEvent(added *event.Event, source graph.Source) {
+	r.Control.Add(added, source)
 	r.ApplyGraphUpdate()
-	if source == FromMirror && r.Control.HasWork() {
+	if source == graph.FromMirror && r.Control.HasWork() {
 		r.StartSync(roomsync.Replay, roomsync.Proofs)
 	}
 }
@@ -254,12 +235,12 @@ func (r *Room) applyEntry(writer *replication.Origin, applied *event.Event, isHi
 
 // dateRemoval sets and returns SignedEvent.removal_elapsed_us of a new control event, which the store and the log then keep.
 // It is zero for an event that is no removal, or counts as old.
-func (r *Room) dateRemoval(added *event.Event, source EventSource) elapsed.Time {
+func (r *Room) dateRemoval(added *event.Event, source graph.Source) elapsed.Time {
 	if !admission.IsRemoval(added.Body) {
 		return 0
 	}
 	// Without a stated age, a removal counts from its arrival. In a room's history, that would refuse each join that fetches it.
-	isHistory := source == FromMirror || source == FromPeer && (r.IsJoining() || !r.Own.IsParticipant)
+	isHistory := source == graph.FromMirror || source == graph.FromPeer && (r.IsJoining() || !r.Own.IsParticipant)
 	if added.Signed.RemovalElapsedUs == 0 && !isHistory {
 		added.Signed.RemovalElapsedUs = int64(r.table.GetElapsedTime())
 	}
@@ -278,7 +259,7 @@ func (t *Table) ApplyRecord(record *pb.LogRecord, events []*event.Event) error {
 		if err != nil {
 			return err
 		}
-		r.ApplyEvent(replayed, FromMirror)
+		r.ApplyEvent(replayed, graph.FromMirror)
 	}
 	for _, rule := range record.AccessRules {
 		t.Accounts.ReplayAccessRule(rule)

@@ -16,7 +16,7 @@ import (
 
 // applyAwaited takes a control event out of order, if another origin waits for it, and reports whether it did. The
 // event is new once more when its stream reaches it.
-func (r *Room) applyAwaited(writer *replication.Origin, awaited *event.Event, source EventSource) bool {
+func (r *Room) applyAwaited(writer *replication.Origin, awaited *event.Event, source graph.Source) bool {
 	isAdmitted := r.Control.IsAwaited(awaited) && r.admitAwaited(awaited, source)
 	if !isAdmitted {
 		return false
@@ -32,10 +32,10 @@ const exhaustedUnitCount = math.MaxInt32
 
 // admitAwaited applies the hard limit. A refusal can split the room, so revoking the origin must end it: each
 // run takes up to another hard limit of revoked origins' events. A mirror has only what was admitted once.
-func (r *Room) admitAwaited(awaited *event.Event, source EventSource) bool {
+func (r *Room) admitAwaited(awaited *event.Event, source graph.Source) bool {
 	origin, unitCount := awaited.Stream.Origin, graph.CountUnits(awaited)
 	switch {
-	case source == FromMirror || r.Control.Usage.IsWithinHardLimit(awaited):
+	case source == graph.FromMirror || r.Control.Usage.IsWithinHardLimit(awaited):
 		return true
 	case r.table.Directory.IsActive(origin):
 		if !slices.Contains(r.awaitingRevocation, origin) {

@@ -17,6 +17,7 @@ type BusyError struct {
 	roomID string
 }
 
+// NewBusyError returns the error for roomID.
 func NewBusyError(roomID string) *BusyError {
 	return &BusyError{apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, retryDelay, "the server is computing the state of room %s", roomID), roomID}
 }

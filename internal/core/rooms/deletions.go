@@ -8,6 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -152,8 +153,8 @@ func (t *Table) replayDeletion(encoded *pb.StreamDeletion) error {
 }
 
 // ignoreDeletedEvent handles an event that arrives in a deleted range.
-func (r *Room) ignoreDeletedEvent(writer *replication.Origin, ignored *event.Event, source EventSource) {
-	if source == FromMirror {
+func (r *Room) ignoreDeletedEvent(writer *replication.Origin, ignored *event.Event, source graph.Source) {
+	if source == graph.FromMirror {
 		r.table.GetWrites().SetLogNeedsCompaction(true)
 	}
 	if ignored.Body.GetCallLeave() != nil && writer.Entries.Find(ignored.MembershipID) != nil {
@@ -174,6 +175,7 @@ func (r *Room) DropProvisionalRanges(o *replication.Origin, marks []stream.Water
 	}
 }
 
+// HandleDeletions stores the deletions of o that replication adopts.
 func (r *Room) HandleDeletions(o *replication.Origin, deletions []*stream.Deletion) {
 	adopted, ended := r.table.Replication.HandleDeletions(o, deletions)
 	for _, change := range adopted {

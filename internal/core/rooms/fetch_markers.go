@@ -11,7 +11,7 @@ import (
 )
 
 // The store and the mirrors keep the fetched part of a backlog, so they must also keep that it is only a part. Fetch markers
-// are the durable copy of room.fetchedAdmissions and of the senders in Backlog.unfinished. A server's marker has its unmet
+// are the durable copy of Backlog.fetchedAdmissions and of the senders in Backlog.unfinished. A server's marker has its unmet
 // control offers, or none if it has yet to name the rest.
 
 // maxSharedMarkerCount keeps a summary within the size of a message.
@@ -88,23 +88,15 @@ func (b *Backlog) loadFetchMarkers() {
 	delete(b.table.unloadedFetchMarkers, b.ID)
 }
 
-// replayFetchMarkers is idempotent. After the start it only adds, because the present markers are newer.
+// replayFetchMarkers is idempotent.
 func (t *Table) replayFetchMarkers(markers []*pb.FetchMarker) error {
 	for _, marker := range markers {
 		r, err := t.EnsureRoom(marker.RoomId)
-		switch {
-		case err != nil:
+		if err != nil {
 			return err
-		case !t.Recovery.HasReplayed():
-			r.Backlog.restoreFetchMarker(marker)
-			t.writeFetchMarker(marker)
-		case marker.EnteringUserId != "":
-			r.Backlog.setEntryMarker(marker.EnteringUserId)
-			r.Backlog.entry.isRestored = true
-		default:
-			r.Backlog.addFetchMarker(marker)
-			r.Backlog.writeServerMarkers()
 		}
+		r.Backlog.restoreFetchMarker(marker)
+		t.GetWrites().ApplyFetchMarker(marker)
 	}
 	return nil
 }

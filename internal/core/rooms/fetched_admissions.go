@@ -14,7 +14,7 @@ import (
 
 // An invite, unban or unlock in the fetched part of a backlog admits nobody while the rest, which may reverse it, is missing.
 
-// classifyAdmission returns the key of room.fetchedAdmissions for body, if it has one.
+// classifyAdmission returns the key of Backlog.fetchedAdmissions for body, if it has one.
 func classifyAdmission(body *pb.Event) (userID string, isAdmission bool) {
 	if member := body.GetMember(); member != nil {
 		isAdmission = member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE || body.Intent == pb.Intent_INTENT_UNBAN

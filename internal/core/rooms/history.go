@@ -22,23 +22,23 @@ func (r *Room) GetReplication() *replication.Room {
 }
 
 // roomHistory implements replication.History.
-type roomHistory struct{ room *Room }
+type roomHistory struct{ *Room }
 
 func (h roomHistory) HasEvent(candidate *event.Event) bool {
-	isStored, err := h.room.table.GetStore().HasEvent(h.room.Hash, candidate)
-	h.room.table.CheckStore(err)
+	isStored, err := h.table.GetStore().HasEvent(h.Hash, candidate)
+	h.table.CheckStore(err)
 	return isStored
 }
 
 func (h roomHistory) ReadStream(read event.Stream, after uint64, sizeLimit int) ([]*pb.SignedEvent, int) {
-	events, size, err := h.room.table.GetStore().ReadStream(h.room.Hash, read, after, sizeLimit)
-	h.room.table.CheckStore(err)
+	events, size, err := h.table.GetStore().ReadStream(h.Hash, read, after, sizeLimit)
+	h.table.CheckStore(err)
 	return events, size
 }
 
 func (h roomHistory) ReadLiveEntry(id event.MembershipID) *pb.SignedEvent {
-	live, err := h.room.table.GetStore().ReadLiveEntry(h.room.Hash, id)
-	h.room.table.CheckStore(err)
+	live, err := h.table.GetStore().ReadLiveEntry(h.Hash, id)
+	h.table.CheckStore(err)
 	if err != nil {
 		return &pb.SignedEvent{}
 	}
@@ -47,58 +47,53 @@ func (h roomHistory) ReadLiveEntry(id event.MembershipID) *pb.SignedEvent {
 
 // FindReadLimit does not split the open batch. The room's load has applied the earlier writes, and replication caches the later ones.
 func (h roomHistory) FindReadLimit(serverName string) stream.ReadLimit {
-	limit, err := h.room.table.Store.FindReadLimit(h.room.Hash, serverName)
-	h.room.table.CheckStore(err)
+	limit, err := h.table.Store.FindReadLimit(h.Hash, serverName)
+	h.table.CheckStore(err)
 	return limit
 }
 
-func (h roomHistory) IsCreated() bool { return h.room.IsCreated() }
 func (h roomHistory) WasAdmitted(serverName string) bool {
-	return h.room.GetState().WasAdmitted(serverName)
+	return h.GetState().WasAdmitted(serverName)
 }
 func (h roomHistory) BuildExitFilter(serverName string) (func(*event.Event) bool, int) {
 	const stepsPerEvent = 64
-	state := h.room.GetState()
+	state := h.GetState()
 	previousStepCount := state.GetStepCount()
 	mayPrecedeExit := state.BuildExitFilter(serverName)
 	return mayPrecedeExit, (state.GetStepCount() - previousStepCount) / stepsPerEvent
 }
 func (h roomHistory) IsSuspended(serverName string) bool {
-	return h.room.Control.Usage.IsSuspended(serverName)
-}
-func (h roomHistory) HasModerator(serverName string) bool {
-	return h.room.table.Directory.IsActive(serverName) && h.room.GetState().HasModerator(serverName)
+	return h.Control.Usage.IsSuspended(serverName)
 }
 
 func (h roomHistory) CheckBootstrap(userID string) (isWaiting bool, err error) {
-	if err = h.room.checkJoin(userID, roomsync.Request{}); err == nil {
-		err = cmp.Or(h.room.AuthorizeJoin(userID), h.room.Backlog.checkFetchedAdmission(userID), h.room.checkSplit())
+	if err = h.checkJoin(userID, roomsync.Request{}); err == nil {
+		err = cmp.Or(h.AuthorizeJoin(userID), h.Backlog.checkFetchedAdmission(userID), h.checkSplit())
 	}
 	_, isWaiting = errors.AsType[*BusyError](err)
 	return isWaiting, err
 }
 
 func (h roomHistory) ListFetchMarkers(includesUsers bool) []*pb.FetchMarker {
-	return h.room.Backlog.listFetchMarkers(includesUsers)
+	return h.Backlog.listFetchMarkers(includesUsers)
 }
 
-func (h roomHistory) HasMissingParents() bool { return h.room.Control.HasMissingParents() }
-func (h roomHistory) IsResolving() bool       { return h.room.Control.HasWork() }
+func (h roomHistory) HasMissingParents() bool { return h.Control.HasMissingParents() }
+func (h roomHistory) IsResolving() bool       { return h.Control.HasWork() }
 
 func (h roomHistory) ListMissingParents(serverName string, countLimit int) [][]byte {
-	return h.room.Control.ListMissingParents(serverName, countLimit)
+	return h.Control.ListMissingParents(serverName, countLimit)
 }
 
 // GetBootstrapProgress waits for more than the marks, which do not cover a suspended origin. Its events are fetched by ID when
 // they are parents. One may be withheld, and any origin's events may be slow to attach. So with isOverdue it is enough
 // that the graph has every moderation event and authorises userID.
 func (h roomHistory) GetBootstrapProgress(userID string, isOverdue bool) replication.BootstrapProgress {
-	r := h.room
-	isIncomplete := r.Control.HasWork() || (r.Control.Usage.HasSuspension() && r.Control.HasMissingParents())
+	isIncomplete := h.Control.HasWork() || (h.Control.Usage.HasSuspension() && h.Control.HasMissingParents())
 	switch {
-	case isIncomplete && (!isOverdue || r.Control.IsStale() || r.Control.HasWaitingModeration() || r.AuthorizeJoin(userID) != nil):
+	case isIncomplete && (!isOverdue || h.Control.IsStale() || h.Control.HasWaitingModeration() || h.AuthorizeJoin(userID) != nil):
 		return replication.GraphIncomplete
-	case r.CheckIdle() != nil:
+	case h.CheckIdle() != nil:
 		return replication.GraphBusy
 	}
 	return replication.GraphComplete

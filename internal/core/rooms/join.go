@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -90,6 +91,7 @@ func (r *Room) explainRefusedJoin(userID string, err error) error {
 	return err
 }
 
+// AuthorizeJoin applies the auth rules to a join of userID.
 func (r *Room) AuthorizeJoin(userID string) error {
 	return r.explainRefusedJoin(userID, r.GetState().Authorize(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 }
@@ -156,7 +158,7 @@ func (t *Table) CreateRoom(userID string) (*Room, *event.Event, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	r.ApplyEvent(create, FromLocal)
+	r.ApplyEvent(create, graph.FromLocal)
 	return r, create, nil
 }
 

@@ -8,12 +8,6 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-// Load is the background load of a room.
-type Load struct {
-	// IsPartOfStart is set if the room was active when the previous run ended.
-	IsPartOfStart bool
-}
-
 // FindRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
 // error is a *BusyError.
 func (t *Table) FindRoom(roomID string) (*Room, error) {
@@ -21,7 +15,7 @@ func (t *Table) FindRoom(roomID string) (*Room, error) {
 		found.usedAt = t.Now
 		return found, nil
 	}
-	if t.Loads[roomID] != nil {
+	if t.Loads[roomID] {
 		return nil, NewBusyError(roomID)
 	}
 	t.ApplyWrites()
@@ -29,7 +23,7 @@ func (t *Table) FindRoom(roomID string) (*Room, error) {
 	defer reader.Close()
 	control, stored, err := t.Graphs.LoadInline(reader, roomID)
 	if errors.Is(err, graph.ErrNeedsJob) {
-		t.StartLoad(roomID)
+		t.StartLoad(roomID, false)
 		return nil, NewBusyError(roomID)
 	}
 	t.CheckStore(err)
@@ -53,27 +47,28 @@ func (t *Table) EnsureRoom(roomID string) (*Room, error) {
 	return found, err
 }
 
-func (t *Table) StartLoad(roomID string) *Load {
-	load := &Load{}
-	t.Loads[roomID] = load
+// StartLoad loads a room in the background. isPartOfStart is set if the room was active when the previous run ended.
+func (t *Table) StartLoad(roomID string, isPartOfStart bool) {
+	t.Loads[roomID] = true
 	t.Calls.BeginLoad(roomID)
-	t.Graphs.StartLoad(roomID, func(control *graph.Graph, stored store.Room) { t.finishLoad(load, t.AddRoom(roomID, stored, control)) })
-	return load
+	t.Graphs.StartLoad(roomID, func(control *graph.Graph, stored store.Room) {
+		t.finishLoad(t.AddRoom(roomID, stored, control), isPartOfStart)
+	})
 }
 
 // finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
-func (t *Table) finishLoad(load *Load, r *Room) {
+func (t *Table) finishLoad(r *Room, isPartOfStart bool) {
 	delete(t.Loads, r.ID)
-	if load.IsPartOfStart {
+	if isPartOfStart {
 		r.sync.MarkPartOfStart()
 	}
 	// This also keeps a replay from unloading a room that is slow to load.
-	if load.IsPartOfStart || !t.Recovery.HasReplayed() {
+	if isPartOfStart || !t.Recovery.HasReplayed() {
 		r.MarkNeedsPush()
 	}
 	t.GetWrites().SetRoomActive(r.ID, true)
 	if t.Recovery.HasReplayed() {
-		if load.IsPartOfStart {
+		if isPartOfStart {
 			t.Replication.AskFormerServers(r.Room)
 			r.InheritRoom()
 			r.StartSync(roomsync.PeerEvents)

@@ -47,5 +47,5 @@ func (t *Table) readReadableRange(room store.RoomHash, serverName string) map[ev
 }
 
 func (h roomHistory) ReadReadableRange(serverName string) map[event.Stream]uint64 {
-	return h.room.table.readReadableRange(h.room.Hash, serverName)
+	return h.table.readReadableRange(h.Hash, serverName)
 }

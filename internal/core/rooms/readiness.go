@@ -9,31 +9,27 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/graph"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // This file connects the rooms to the state machine of package recovery.
 
-// StepRecovery passes input to the state machine, and executes its effects.
-func (t *Table) StepRecovery(input recovery.Input) {
-	t.Recovery.Step(t.Now, input)
-	ready := t.Recovery.Ready()
-	if ready.MustRecordLoss {
-		t.Mirror.RecordLoss(t.GetWrites())
-	}
-	if ready.HasDecidedMemberships {
+// RecordRenewal follows the renewal of this server's own entries, which may complete the recovery.
+func (t *Table) RecordRenewal(isFull bool) {
+	hasDecided, isServing := t.Recovery.RecordRenewal(t.Now, isFull)
+	if hasDecided {
 		t.clearLoss()
 	}
-	if ready.HasCaughtUp || ready.IsServing {
+	if isServing {
 		t.MarkAllDirty()
-	}
-	if ready.IsServing {
 		t.Logger.Info("ready", "devices", t.Calls.CountMemberships(), "absent_devices", t.Calls.CountAbsentMemberships(), "rooms", len(t.Loaded))
 		t.SignalReadiness()
 		t.Calls.ResumeJoins("")
 	}
 }
 
+// SignalReadiness wakes the readers of ReadinessChanged.
 func (t *Table) SignalReadiness() {
 	close(t.ReadinessChanged)
 	t.ReadinessChanged = make(chan struct{})
@@ -43,14 +39,17 @@ var mirroredLogStatuses = map[mirror.LogStatus]recovery.LogStatus{
 	mirror.LogUnverified: recovery.LogUnverified, mirror.LogIntact: recovery.LogIntact, mirror.LogTruncated: recovery.LogTruncated,
 }
 
+// GetLogStatus combines the evidence of the mirrors and the peers.
 func (t *Table) GetLogStatus() recovery.LogStatus {
 	return t.Recovery.GetLogStatus(t.Now, mirroredLogStatuses[t.Mirror.GetLogStatus()])
 }
 
 // recordLostEvent precedes the storing of an own event that the disk lacked. The mirror package judges the records that it replays.
-func (t *Table) recordLostEvent(createdAt time.Time, source EventSource) {
-	t.StepRecovery(recovery.LostEvent{})
-	if source != FromMirror {
+func (t *Table) recordLostEvent(createdAt time.Time, source graph.Source) {
+	if t.Recovery.RecordLostEvent() {
+		t.Mirror.RecordLoss(t.GetWrites())
+	}
+	if source != graph.FromMirror {
 		t.Mirror.RecordLostEvent(createdAt)
 	}
 }
@@ -62,6 +61,7 @@ func (t *Table) clearLoss() {
 	}
 }
 
+// CheckReady fails unless the server shows rosters and accepts joins.
 func (t *Table) CheckReady() error {
 	switch t.Recovery.GetPhase() {
 	case recovery.Serving:

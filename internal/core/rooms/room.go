@@ -38,10 +38,12 @@ type Room struct {
 	usedAt             clock.Time
 }
 
+// EnsureOrigin adds the origin if the room lacks it.
 func (r *Room) EnsureOrigin(serverName string) *replication.Origin {
 	return r.table.Replication.EnsureOrigin(r.Room, serverName)
 }
 
+// MarkDirty has the open batch publish and replicate the room.
 func (r *Room) MarkDirty() { r.table.Replication.MarkDirty(r.Room) }
 
 // GetExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
@@ -80,4 +82,9 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 // IsRevoked reports whether the directory excludes serverName.
 func (r *Room) IsRevoked(serverName string) bool {
 	return !r.table.Directory.IsActive(serverName)
+}
+
+// HasModerator reports whether serverName is active and has a moderator of the room.
+func (r *Room) HasModerator(serverName string) bool {
+	return !r.IsRevoked(serverName) && r.GetState().HasModerator(serverName)
 }

@@ -78,7 +78,7 @@ type Table struct {
 	ReadinessChanged chan struct{}
 	Loaded           map[string]*Room
 	// Loads has the rooms that are not in Loaded yet.
-	Loads map[string]*Load
+	Loads map[string]bool
 	// revokedUnitCounts is what this run has taken beyond each room's hard limit.
 	revokedUnitCounts map[store.RoomHash]int
 	// waiting has the queue of each busy room.
@@ -101,7 +101,7 @@ func New(options Options, callOptions call.Options) *Table {
 		Options:           options,
 		ReadinessChanged:  make(chan struct{}),
 		Loaded:            make(map[string]*Room),
-		Loads:             make(map[string]*Load),
+		Loads:             make(map[string]bool),
 		revokedUnitCounts: make(map[store.RoomHash]int),
 		waiting:           make(map[string][]func()),
 		timedRooms:        make(map[*Room]struct{}),
@@ -138,6 +138,7 @@ func (r *Room) runTimers() bool {
 	return r.Backlog.advanceEntryMarker() || isSyncing || isBehind
 }
 
+// AddRoom registers a room that was loaded or is new.
 func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) *Room {
 	r := &Room{table: t, Hash: store.HashRoomID(roomID), Control: control, usedAt: t.Now}
 	r.Backlog.Room = r
@@ -198,6 +199,7 @@ func (t *Table) isIdle(r *Room) bool {
 		t.Replication.IsIdle(r.Room, IdleTimeout) && r.Control.CanClose()
 }
 
+// UnloadRoom drops the pending work of a room that is not idle.
 func (t *Table) UnloadRoom(r *Room) {
 	t.Replication.RemoveRoom(r.Room)
 	t.Calls.RemoveRoom(r.Call)
