@@ -46,9 +46,9 @@ func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	peers, err := listPeerNames(ctx, admin, status.ServerName)
+	installed, err := fetchDirectory(ctx, admin)
 	if err == nil {
-		err = diagnosePeers(ctx, console, admin, peers)
+		err = diagnosePeers(ctx, console, admin, slices.DeleteFunc(installed.ListActive(), func(name string) bool { return name == status.ServerName }))
 	}
 	return errors.Join(checkHealth(status), err)
 }
@@ -111,20 +111,6 @@ func diagnosePeers(ctx context.Context, console *Console, admin adminClient, pee
 		return err
 	}
 	return fmt.Errorf("a step failed for %s", strings.Join(failedPeers, ", "))
-}
-
-func listPeerNames(ctx context.Context, admin adminClient, ownName string) ([]string, error) {
-	installed, err := fetchDirectory(ctx, admin)
-	if err != nil {
-		return nil, err
-	}
-	var names []string
-	for _, server := range installed.ListServers() {
-		if !server.IsRevoked && server.Name != ownName {
-			names = append(names, server.Name)
-		}
-	}
-	return names, nil
 }
 
 func fetchDirectory(ctx context.Context, admin adminClient) (*directory.Directory, error) {

@@ -101,6 +101,22 @@ func (d *Directory) GetServer(name string) (Server, bool) {
 	return d.servers[index], true
 }
 
+// IsActive reports whether d lists serverName and has not revoked it.
+func (d *Directory) IsActive(serverName string) bool {
+	server, isListed := d.GetServer(serverName)
+	return isListed && !server.IsRevoked
+}
+
+// ListActive returns the names for which IsActive holds, sorted.
+func (d *Directory) ListActive() (serverNames []string) {
+	for _, server := range d.servers {
+		if !server.IsRevoked {
+			serverNames = append(serverNames, server.Name)
+		}
+	}
+	return serverNames
+}
+
 // GetActiveServer returns the entry of name, or ErrUnknownServer or ErrRevoked.
 func (d *Directory) GetActiveServer(name string) (Server, error) {
 	server, ok := d.GetServer(name)

@@ -140,18 +140,8 @@ func (h *Holder) saveCurrent() {
 	h.saveError.Store(&err)
 }
 
-// IsActive reports whether the present directory lists serverName and has not revoked it.
-func (h *Holder) IsActive(serverName string) bool {
-	server, isListed := h.Get().GetServer(serverName)
-	return isListed && !server.IsRevoked
-}
+// IsActive is that of the current directory.
+func (h *Holder) IsActive(serverName string) bool { return h.Get().IsActive(serverName) }
 
-// ListActive returns the names for which IsActive holds.
-func (h *Holder) ListActive() (serverNames []string) {
-	for _, server := range h.Get().ListServers() {
-		if !server.IsRevoked {
-			serverNames = append(serverNames, server.Name)
-		}
-	}
-	return serverNames
-}
+// ListActive is that of the current directory.
+func (h *Holder) ListActive() []string { return h.Get().ListActive() }

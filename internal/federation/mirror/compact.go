@@ -423,10 +423,9 @@ func (m *Mirror) selectStaleMirrors(needsCompaction bool) (names []string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, name := range slices.Concat(m.chosen, slices.Collect(maps.Keys(m.acknowledged)), slices.Collect(maps.Keys(m.purges.unpurged))) {
-		_, inactiveError := m.chosenFrom.GetActiveServer(name)
 		counts := m.acknowledged[name]
 		isStale := counts == nil || m.purges.unpurged[name] || len(m.log.listSuperseded(counts)) > 0 || m.hasUnfilteredRecords(name, needsCompaction)
-		if inactiveError == nil && isStale {
+		if m.chosenFrom.IsActive(name) && isStale {
 			names = append(names, name)
 		}
 	}

@@ -344,7 +344,7 @@ func (m *Mirror) listNeededPeers() []string {
 		needed = append(needed, listPeers(m.chosenFrom, m.options.ServerName)...)
 	}
 	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(m.held)), maps.Keys(m.purges.unpurged)) {
-		if server, isListed := m.chosenFrom.GetServer(name); isListed && !server.IsRevoked {
+		if m.chosenFrom.IsActive(name) {
 			needed = append(needed, name)
 		}
 	}
@@ -361,13 +361,7 @@ func ChooseMirrors(current *directory.Directory, serverName string) []string {
 
 // listPeers returns the other unrevoked servers, in the cyclic order of names from serverName.
 func listPeers(current *directory.Directory, serverName string) []string {
-	var others []string
-	for _, server := range current.ListServers() {
-		if !server.IsRevoked && server.Name != serverName {
-			others = append(others, server.Name)
-		}
-	}
-	slices.Sort(others)
+	others := slices.DeleteFunc(current.ListActive(), func(name string) bool { return name == serverName })
 	next, _ := slices.BinarySearch(others, serverName)
 	return slices.Concat(others[next:], others[:next])
 }

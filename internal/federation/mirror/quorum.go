@@ -37,10 +37,7 @@ func (m *Mirror) hasWriteQuorum(set *pb.MirrorSet, isCounted func(name string) b
 }
 
 func (m *Mirror) listActive(names []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		server, isListed := m.chosenFrom.GetServer(name)
-		return !isListed || server.IsRevoked
-	})
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !m.chosenFrom.IsActive(name) })
 }
 
 // getReadQuorum returns the mirrors of the runs that may have followed this disk, and how many of them intersect every
