@@ -28,11 +28,7 @@ type doctorCommand struct {
 	Peers []string `arg:"" optional:"" name:"peer" help:"Server names. Without them, the command checks this server and every other that is not revoked."`
 }
 
-func (c *doctorCommand) Run(ctx context.Context, console *Console) error {
-	admin, err := c.newAdminClient()
-	if err != nil {
-		return err
-	}
+func (c *doctorCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
 	if len(c.Peers) > 0 {
 		return diagnosePeers(ctx, console, admin, c.Peers)
 	}

@@ -74,9 +74,7 @@ type Edge struct {
 // server is one server of the federation, this one included.
 type server struct {
 	name string
-	// index numbers the servers from 0.
-	index int
-	keys  *keyroute.Queue
+	keys *keyroute.Queue
 	// confirmedAt is the clock.Time of its last renewal.
 	confirmedAt atomic.Int64
 	// renewedAt is the clock.Time of its last full renewal.
@@ -181,7 +179,7 @@ func (e *Edge) ensureServer(name string) *server {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.servers[name] == nil {
-		e.servers[name] = &server{name: name, index: len(e.servers), keys: e.keys.NewQueue(name)}
+		e.servers[name] = &server{name: name, keys: e.keys.NewQueue(name)}
 	}
 	return e.servers[name]
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -26,18 +25,10 @@ func encodeMember(encoded *member, userID string) []byte {
 	if encoded.isUnconfirmed {
 		originHandle = unconfirmedOrigin
 	}
-	return marshalMessage(&pb.Member{
+	return wire.Encode(&pb.Member{
 		Handle: encoded.handle, Origin: originHandle, UserId: userID, DeviceId: content.DeviceId,
 		PublicKey: content.PublicKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData,
 	})
-}
-
-func marshalMessage(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		panic("edge: a validated string is not UTF-8: " + err.Error())
-	}
-	return encoded
 }
 
 // appendBody appends a ServerMessage whose field is body.
@@ -65,7 +56,7 @@ func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 		body = wire.AppendBytes(body, snapshotMembersField, listed.member.encoded)
 	}
 	body = r.appendConfirmations(body, snapshotConfirmationsField, 0)
-	body = wire.AppendBytes(body, snapshotVersionField, marshalMessage(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
+	body = wire.AppendBytes(body, snapshotVersionField, wire.Encode(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
 	body = wire.AppendVarint(body, snapshotKeepAliveField, own.takeKeepAliveTime(true))
 	frame.appendBody(snapshotField, body)
 	frame.scratch, frame.kind = body, writeSnapshot

@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -222,7 +223,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 		removal.ArrivedAtUs, summary.isCritical = int64(now), true
 	}
 	removal.Handle = removed.handle
-	removed.isRemoved, removed.content, removed.encoded = true, nil, marshalMessage(removal)
+	removed.isRemoved, removed.content, removed.encoded = true, nil, wire.Encode(removal)
 	r.recordChange(removed, now, summary)
 	if own := r.outboxesByPrefix[removed.prefix]; own != nil && own.id == id {
 		// If the member returned, a delta would tell its device of its own removal, so it must get a snapshot.

@@ -9,6 +9,8 @@ import (
 	"math"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/wire"
 )
 
 // errProtocol marks input that no correct peer sends.
@@ -82,10 +84,7 @@ func readFrame(reader *bufio.Reader) (frame, error) {
 
 // appendControl appends a frameControl. The messages of the handshake use the same framing.
 func appendControl(buffer []byte, message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		panic(fmt.Sprintf("encode %T: %v", message, err)) // Only invalid UTF-8 fails, and formatReason removes it.
-	}
+	encoded := wire.Encode(message) // formatReason removes invalid UTF-8.
 	return append(appendFrame(buffer, frameControl, int64(len(encoded))), encoded...)
 }
 

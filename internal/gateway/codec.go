@@ -69,11 +69,7 @@ func checkFrameSize(size int) error {
 
 // encodeMessage returns the Frame.Messages of one message.
 func encodeMessage(message *pb.ServerMessage) []byte {
-	encoded, err := proto.Marshal(&pb.ServerFrame{Messages: []*pb.ServerMessage{message}})
-	if err != nil {
-		panic("gateway: a validated string is not UTF-8: " + err.Error())
-	}
-	return encoded
+	return wire.Encode(&pb.ServerFrame{Messages: []*pb.ServerMessage{message}})
 }
 
 type binaryCodec struct{}

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/gobwas/ws"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -30,11 +30,7 @@ func (c fragmentingCodec) writeFrame(output *bytes.Buffer, frame outboundFrame) 
 	}
 	for start := 0; start < len(encoded); start += maxFragmentSize {
 		end := min(start+maxFragmentSize, len(encoded))
-		fragment, err := proto.Marshal(&pb.ServerFrame{Fragment: encoded[start:end], IsLastFragment: end == len(encoded)})
-		if err != nil {
-			return 0, err
-		}
-		writeMessage(output, ws.OpBinary, fragment)
+		writeMessage(output, ws.OpBinary, wire.Encode(&pb.ServerFrame{Fragment: encoded[start:end], IsLastFragment: end == len(encoded)}))
 	}
 	return len(encoded), nil
 }
