@@ -1,6 +1,6 @@
 // Package commit is the group commit of one run of a server.
 //
-// The core adds writes, mirror records and effects to the open batch. One goroutine has the core seal that batch, waits
+// The core adds writes, mirror records and effects to the open batch. One goroutine has the core finalise that batch, waits
 // until the store has made it durable, and only then releases its effects in order. Input that arrives meanwhile forms
 // the next batch, so batches grow with the load and an idle server adds no delay. On a leader of several nodes, the
 // store's Sync waits for a quorum; see package node.
@@ -50,18 +50,18 @@ type Options struct {
 	Clock  clock.Clock
 	// ElapsedClock gives each batch of writes and each mirror record its checkpoint.
 	ElapsedClock *elapsed.Clock
-	// Seal returns the result of TakeBatch from a turn of the core, or the error that has stopped the core.
-	Seal func() (*Batch, error)
+	// Finalize returns the result of TakeBatch from an iteration of the core, or the error that has stopped the core.
+	Finalize func() (*Batch, error)
 	// ObserveDuration is given the seconds of each sync.
 	ObserveDuration func(seconds float64)
 }
 
-// Pipeline commits batches. Run, Wake and GetSyncDuration are safe for concurrent use; the other methods need a turn of the core.
+// Pipeline commits batches. Run, Wake and GetSyncDuration are safe for concurrent use; the other methods need an iteration of the core.
 type Pipeline struct {
 	options Options
 	wakeup  chan struct{}
 	open    *Batch
-	// startedAt is the clock.Time at which the batch that is being synced was sealed, or zero.
+	// startedAt is the clock.Time at which the batch that is being synced was finalized, or zero.
 	startedAt atomic.Int64
 	// shedUntil is the clock.Time until which a slow commit counts.
 	shedUntil atomic.Int64
@@ -171,15 +171,15 @@ func (p *Pipeline) IsBehind(now clock.Time) bool {
 
 // TakeBatch follows ApplyWrites, and opens the next batch.
 func (p *Pipeline) TakeBatch(now clock.Time, isOverloaded bool) *Batch {
-	sealed := p.open
-	p.open = &Batch{mirrorIndex: sealed.mirrorIndex, released: make(chan struct{})}
+	finalized := p.open
+	p.open = &Batch{mirrorIndex: finalized.mirrorIndex, released: make(chan struct{})}
 	if isOverloaded {
-		sealed.syncInterval = OverloadSyncInterval
+		finalized.syncInterval = OverloadSyncInterval
 	}
-	if sealed.needsSync {
+	if finalized.needsSync {
 		p.startedAt.Store(int64(now))
 	}
-	return sealed
+	return finalized
 }
 
 // Wake has the open batch committed.
@@ -190,7 +190,7 @@ func (p *Pipeline) Wake() {
 	}
 }
 
-// Run commits batches until ctx ends, which is no error, or until Seal or the store fails.
+// Run commits batches until ctx ends, which is no error, or until Finalize or the store fails.
 func (p *Pipeline) Run(ctx context.Context) error {
 	pacer := &clock.Pacer{Clock: p.options.Clock}
 	for {
@@ -202,24 +202,24 @@ func (p *Pipeline) Run(ctx context.Context) error {
 		if pacer.WaitUntilDue(ctx) != nil {
 			continue
 		}
-		sealed, err := p.options.Seal()
+		finalized, err := p.options.Finalize()
 		if err != nil {
 			return err
 		}
-		if err := p.makeDurable(sealed, pacer); err != nil {
+		if err := p.makeDurable(finalized, pacer); err != nil {
 			return err
 		}
-		p.releaseBatch(sealed)
+		p.releaseBatch(finalized)
 	}
 }
 
-func (p *Pipeline) makeDurable(sealed *Batch, pacer *clock.Pacer) error {
-	if !sealed.needsSync {
+func (p *Pipeline) makeDurable(finalized *Batch, pacer *clock.Pacer) error {
+	if !finalized.needsSync {
 		// A deposed leader must not release even a batch without writes.
 		return p.options.Store.Confirm()
 	}
 	startedAt := clock.Time(p.startedAt.Load())
-	pacer.Interval = sealed.syncInterval
+	pacer.Interval = finalized.syncInterval
 	pacer.RecordRound(startedAt)
 	if err := p.options.Store.Sync(); err != nil {
 		return err
@@ -232,16 +232,16 @@ func (p *Pipeline) makeDurable(sealed *Batch, pacer *clock.Pacer) error {
 		p.shedUntil.Store(int64(now.Add(min(2*duration, MaxShedDuration))))
 	}
 	p.startedAt.Store(0)
-	p.options.Mirror.MarkDurable(sealed.mirrorIndex)
+	p.options.Mirror.MarkDurable(finalized.mirrorIndex)
 	return nil
 }
 
-func (p *Pipeline) releaseBatch(sealed *Batch) {
-	for _, effect := range sealed.effects {
+func (p *Pipeline) releaseBatch(finalized *Batch) {
+	for _, effect := range finalized.effects {
 		effect()
 	}
-	close(sealed.released)
-	for _, receipt := range sealed.receipts {
-		p.options.Mirror.NotifyMirrored(sealed.mirrorIndex, receipt.needsQuorum, receipt.notify)
+	close(finalized.released)
+	for _, receipt := range finalized.receipts {
+		p.options.Mirror.NotifyMirrored(finalized.mirrorIndex, receipt.needsQuorum, receipt.notify)
 	}
 }

@@ -339,10 +339,10 @@ func TestPeerWaitsForTheMutexTimeThatItUsed(t *testing.T) {
 		const holdTime = 100 * time.Millisecond
 		slow.step.Store(int64(holdTime))
 		query := replication.EncodeFrame(&pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_RosterQuery{RosterQuery: 1}})
-		flood, startedAt := bytes.Repeat(query, int(2*inbound.TurnBurst/holdTime)), time.Now()
+		flood, startedAt := bytes.Repeat(query, int(2*inbound.LoopTimeBurst/holdTime)), time.Now()
 		must(0, f.servers["a"].engine.handleFrame(f.getLink("a", "m"), federation.LaneEvents, flood, clock.Dating{}))
-		if elapsed := time.Since(startedAt); elapsed < inbound.TurnBurst {
-			t.Errorf("the peer waited %v, expected at least %v", elapsed, inbound.TurnBurst)
+		if elapsed := time.Since(startedAt); elapsed < inbound.LoopTimeBurst {
+			t.Errorf("the peer waited %v, expected at least %v", elapsed, inbound.LoopTimeBurst)
 		}
 	})
 }

@@ -17,7 +17,7 @@ import (
 // backlogDuration is how long a backlog of sendInvites takes to arrive over a delayed link.
 const backlogDuration = 3 * time.Second
 
-// sendInvites writes several turns' worth of control events on a.
+// sendInvites writes several quanta of control events on a.
 func (f *testFederation) sendInvites(roomID string) {
 	const inviteCount = 150
 	for index := range inviteCount {

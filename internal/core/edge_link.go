@@ -24,7 +24,7 @@ type EdgeLink struct {
 // AttachEdge starts the streams to an edge. digests may be nil. send must not block or change the batch, and must be safe for concurrent use.
 func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch)) *EdgeLink {
 	link := &EdgeLink{engine: e, send: send, joins: joinPrefetcher{sessions: make(map[uint64]*pb.SessionOpen)}}
-	// It precedes a new leader's first seal, which is long, and which then serves every edge. A stopped engine sends nothing.
+	// It precedes a new leader's first finalisation, which is long, and which then serves every edge. A stopped engine sends nothing.
 	_ = e.submit(&task{lane: commitLane, needsCommit: true, change: func() error {
 		link.edge = e.calls.AddEdge(digests)
 		e.edges[link.edge] = link
@@ -95,7 +95,7 @@ func (e *Engine) sendEdgeBatches(batches []call.EdgeBatch) {
 	e.loop.Pipeline.AddEffect(senders.Wait)
 }
 
-// sendReceipt needs no turn.
+// sendReceipt needs no iteration.
 func (l *EdgeLink) sendReceipt(request call.Acknowledge, receipt *pb.Receipt) {
 	reply := &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: &pb.Reply{RequestId: request.RequestID, Result: &pb.Reply_Receipt{Receipt: receipt}}}}
 	l.send(&pb.CoreBatch{Outputs: []*pb.SessionOutput{{Session: request.Session, Body: &pb.SessionOutput_Message{Message: reply}}}})

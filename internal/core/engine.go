@@ -2,7 +2,7 @@
 // replication of them.
 //
 // One event loop owns all state (loop.go). Each input (a device message, a peer message, a request or a tick) runs in
-// a turn: it steps the state machines, and their effects go into the open batch. Package commit releases a batch's
+// an iteration: it steps the state machines, and their effects go into the open batch. Package commit releases a batch's
 // effects only when its writes are durable. So nothing is acknowledged, shown or sent before it is durable, and a
 // renewal follows the events that it covers. Signature checks, key routing and the jobs of package graph run outside the loop.
 //
@@ -225,7 +225,7 @@ func (e *Engine) Close() {
 	e.graphs.Close()
 }
 
-// await runs change in a turn, and returns once all that it saw or wrote is durable.
+// await runs change in an iteration, and returns once all that it saw or wrote is durable.
 func (e *Engine) await(ctx context.Context, change func() error) error {
 	var released <-chan struct{}
 	err := e.updateWhenIdle(ctx, readLane, func() error {
@@ -260,7 +260,7 @@ func (e *Engine) Fail(cause error) {
 	_ = e.stage(func() error { e.loop.CheckStore(cause); return nil }) // It may have stopped already.
 }
 
-// runTimers does the work that only the passing of time causes. Leases and renewals are in seal.
+// runTimers does the work that only the passing of time causes. Leases and renewals are in finalizeBatch.
 func (e *Engine) runTimers() error {
 	e.loop.StoreDueCheckpoint()
 	e.replication.Tick()
@@ -285,7 +285,7 @@ func (e *Engine) newGraphPool() *graph.Pool {
 	options := graph.Options{
 		ServerName: e.options.ServerName, Store: e.options.Store, Clock: e.options.Clock, Tuning: e.options.GraphTuning,
 		Observe: func(control *graph.Graph) { e.rooms.ObserveGraph(control) }, FlushWrites: e.loop.ApplyWrites, Fail: e.loop.CheckStore,
-		RunTurn: func(change func()) {
+		RunIteration: func(change func()) {
 			_ = e.update(func() error { change(); return nil }) // A stopped engine needs no result.
 		},
 		IsLinked: func(serverName string) bool { return e.peers[serverName] != nil && e.peers[serverName].link != nil },

@@ -76,7 +76,7 @@ type testServer struct {
 	inheritedLeases *pb.LeaseUpdate
 	// clock replaces the federation's clock for the engine, if it is set.
 	clock clock.Clock
-	// tuning is that of the running engine. Tests change it in a turn.
+	// tuning is that of the running engine. Tests change it in an iteration.
 	tuning *graph.Tuning
 	jobs   jobThrottle
 	engine *Engine

@@ -29,7 +29,7 @@ type joinPin struct {
 	message *pb.Join
 }
 
-// pinJoins needs no turn. It omits resumes, which read nothing while their membership is live.
+// pinJoins needs no iteration. It omits resumes, which read nothing while their membership is live.
 func (p *joinPrefetcher) pinJoins(e *Engine, inputs []*pb.SessionInput) (pins []joinPin) {
 	for _, input := range inputs {
 		device, message := p.observeInput(input), input.GetRequest().GetJoin()
@@ -62,7 +62,7 @@ func (p *joinPrefetcher) observeInput(input *pb.SessionInput) *pb.SessionOpen {
 	return p.sessions[input.Session]
 }
 
-// retainUndecided takes handled, and releases the rows of each join that has been decided. It needs a turn.
+// retainUndecided takes handled, and releases the rows of each join that has been decided. It needs an iteration.
 func (p *joinPrefetcher) retainUndecided(edge *call.Edge, handled []joinPin) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -76,7 +76,7 @@ func (p *joinPrefetcher) retainUndecided(edge *call.Edge, handled []joinPin) {
 }
 
 // addMissingBaseline gives an Expiry from before release 0.3 the parents of its leave, which are the heads of that time, as its
-// baseline. It must not run in a turn. After a failure the baseline stays empty, which admits no removed device.
+// baseline. It must not run in an iteration. After a failure the baseline stays empty, which admits no removed device.
 func (e *Engine) addMissingBaseline(roomID string, deviceKey event.MembershipID) {
 	expiry, _ := e.options.Store.GetRowCache().FindExpiry(deviceKey[:])
 	isOld := len(expiry.GetControlParents()) == 0 || expiry.FirstJoin != nil

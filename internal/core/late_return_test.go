@@ -10,7 +10,7 @@ import (
 	"github.com/rollcall/rollcall/test/slow"
 )
 
-// To b, which was down while c entered, c is an outsider until the parent of its join has come from c itself.
+// To b, which was down while c entered, c is a non-member server until the parent of its join has come from c itself.
 func TestReturningServerAcceptsANewcomerWithManyEvents(t *testing.T) {
 	slow.SkipIfShort(t)
 	for _, runCount := range []int{1, 1, 1, 8} {

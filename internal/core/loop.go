@@ -50,7 +50,7 @@ func (e *Engine) startLoop() {
 	go e.runLoop()
 }
 
-// runLoop is the only goroutine that runs turns. It ends when the engine has stopped.
+// runLoop is the only goroutine that runs iterations. It ends when the engine has stopped.
 func (e *Engine) runLoop() {
 	defer close(e.stopped)
 	for e.loop.Err == nil {
@@ -84,15 +84,15 @@ func (e *Engine) runTask(t *task) {
 			e.loop.Pipeline.Wake()
 		}
 	}()
-	t.err = e.runTurn(t.change)
+	t.err = e.runIteration(t.change)
 }
 
-// runTurn reads the clock, runs change and executes its effects, unless the engine has stopped.
-func (e *Engine) runTurn(change func() error) (err error) {
+// runIteration reads the clock, runs change and executes its effects, unless the engine has stopped.
+func (e *Engine) runIteration(change func() error) (err error) {
 	if e.loop.Err != nil {
 		return e.loop.Err
 	}
-	defer e.graphs.EndTurn()
+	defer e.graphs.EndIteration()
 	defer e.recoverPageError(&err)
 	previous := e.loop.Now
 	e.loop.Now = e.options.Clock.Now()
@@ -143,12 +143,12 @@ func (e *Engine) submit(t *task) error {
 	return t.err
 }
 
-// submitGroup calls change with the first indexes below count in one task, each in a turn of its own, since in a busy
+// submitGroup calls change with the first indexes below count in one task, each in an iteration of its own, since in a busy
 // process each task costs its submitter a pass of the scheduler; see journal/lock-convoys.md. It stops at the first error.
 func (e *Engine) submitGroup(group task, count int, change func(index int) error) (runCount int, duration time.Duration, err error) {
 	group.change = func() (err error) {
 		for startedAt := e.loop.Now; runCount < count && err == nil && duration < maxTaskDuration; runCount++ {
-			err = e.runTurn(func() error { return change(runCount) })
+			err = e.runIteration(func() error { return change(runCount) })
 			duration = e.options.Clock.Now().Sub(startedAt)
 		}
 		return err
@@ -157,7 +157,7 @@ func (e *Engine) submitGroup(group task, count int, change func(index int) error
 	return runCount, duration, err
 }
 
-// update runs change in a turn, and has the batch committed.
+// update runs change in an iteration, and has the batch committed.
 func (e *Engine) update(change func() error) error {
 	return e.submit(&task{lane: controlLane, change: change, needsCommit: true})
 }
@@ -172,7 +172,7 @@ func (e *Engine) WaitForQueues() {
 	_ = e.submit(&task{lane: peerLane, change: func() error { return nil }}) // A stopped engine has no backlog.
 }
 
-// recoverPageError is deferred in each turn. It turns a failure of the page file into a failure of the
+// recoverPageError is deferred in each iteration. It turns a failure of the page file into a failure of the
 // store, so the next Engine rebuilds the graph from its events.
 func (e *Engine) recoverPageError(result *error) {
 	if err := paged.ConvertPanic(recover()); err != nil {

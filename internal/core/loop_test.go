@@ -24,7 +24,7 @@ func runWithEngine(t *testing.T, test func(e *Engine)) {
 	runFederation(t, []string{"a"}, func(f *testFederation) { test(f.servers["a"].engine) })
 }
 
-// blockLoop returns when the event loop is in a turn, which ends when release is called.
+// blockLoop returns when the event loop is in an iteration, which ends when release is called.
 func blockLoop(e *Engine) (release func()) {
 	released := make(chan struct{})
 	go func() { _ = e.stage(func() error { <-released; return nil }) }()

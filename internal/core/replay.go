@@ -61,7 +61,7 @@ func decodeRecord(payload []byte) (replayedRecord, error) {
 func (e *Engine) replayGroup(group []replayedRecord) error {
 	return e.updateWhenIdle(context.Background(), writeLane, func() error {
 		for ; len(group) > 0; group = group[1:] {
-			if err := e.runTurn(func() error { return e.rooms.ApplyRecord(group[0].LogRecord, group[0].events) }); err != nil {
+			if err := e.runIteration(func() error { return e.rooms.ApplyRecord(group[0].LogRecord, group[0].events) }); err != nil {
 				return err
 			}
 			e.rooms.UnloadReplayedRooms()
@@ -70,7 +70,7 @@ func (e *Engine) replayGroup(group []replayedRecord) error {
 	})
 }
 
-// decodeRecords converts the readings in payloads, which any run may have written, to this run's clock. It needs no turn. It
+// decodeRecords converts the readings in payloads, which any run may have written, to this run's clock. It needs no iteration. It
 // observes all the checkpoints first, since a later one bounds the age of an earlier one.
 func (e *Engine) decodeRecords(payloads [][]byte) (records []replayedRecord, err error) {
 	records = make([]replayedRecord, len(payloads))

@@ -134,7 +134,7 @@ func TestEachRenewalOfABacklogIsPushedUntilOneIsRecent(t *testing.T) {
 			_ = e.update(func() error {
 				renewal := &pb.Renewal{Incarnation: f.servers["a"].engine.options.Incarnation[:], AsOfUs: int64(e.loop.Now.Add(-age))}
 				must(0, e.replication.HandleRenewal(e.peers["a"].Peer, renewal, replication.FullRenewal, clock.Dating{WrittenAt: e.loop.Now, PeerSentAt: e.loop.Now}))
-				e.seal()
+				e.finalizeBatch()
 				return nil
 			})
 		}

@@ -112,7 +112,7 @@ func (e *Engine) RefuseSupersededWrite(ctx context.Context) error {
 	return err
 }
 
-// runRequest calls start in a turn, and returns the error that start passes to finish, in that turn or a later one. After
+// runRequest calls start in an iteration, and returns the error that start passes to finish, in that iteration or a later one. After
 // a *rooms.BusyError it calls start again.
 func (e *Engine) runRequest(ctx context.Context, queue lane, start func(finish func(error))) error {
 	results := make(chan error, 1)
@@ -144,7 +144,7 @@ func (e *Engine) runRequest(ctx context.Context, queue lane, start func(finish f
 	return cmp.Or(err, result)
 }
 
-// updateWhenIdle runs change in a turn, and again for as long as it fails with a *rooms.BusyError.
+// updateWhenIdle runs change in an iteration, and again for as long as it fails with a *rooms.BusyError.
 func (e *Engine) updateWhenIdle(ctx context.Context, queue lane, change func() error) error {
 	return e.runRequest(ctx, queue, func(finish func(error)) { finish(change()) })
 }

@@ -13,14 +13,14 @@ import (
 
 // This file implements retention.Engine.
 
-// DeleteStays implements retention.Engine. It loads no room.
-func (e *Engine) DeleteStays(ctx context.Context, batch retention.Batch) (kept []*retention.Stay, err error) {
+// DeleteRecords implements retention.Engine. It loads no room.
+func (e *Engine) DeleteRecords(ctx context.Context, batch retention.Batch) (kept []*retention.MembershipRecord, err error) {
 	err = e.await(ctx, func() error {
-		kept = batch.Stays
+		kept = batch.Records
 		if e.rooms.Loads[batch.RoomID] || e.rooms.CheckReady() != nil {
 			return e.rooms.CheckReady()
 		}
-		kept = e.rooms.DeleteStays(batch)
+		kept = e.rooms.DeleteRecords(batch)
 		return nil
 	})
 	return kept, err

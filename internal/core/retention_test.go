@@ -51,9 +51,9 @@ type hookedEngine struct {
 	beforeDelete func()
 }
 
-func (e hookedEngine) DeleteStays(ctx context.Context, batch retention.Batch) ([]*retention.Stay, error) {
+func (e hookedEngine) DeleteRecords(ctx context.Context, batch retention.Batch) ([]*retention.MembershipRecord, error) {
 	e.beforeDelete()
-	return e.Engine.DeleteStays(ctx, batch)
+	return e.Engine.DeleteRecords(ctx, batch)
 }
 
 func TestStayThatEndsDuringASweepIsKeptWholeForThePeriod(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestExclusionThatIsReversedInItsBatchEndsTheMembership(t *testing.T) {
-	// The scheduler sometimes seals between the two requests, so each case runs 8 times.
+	// The scheduler sometimes finalises between the two requests, so each case runs 8 times.
 	for _, expected := range slices.Repeat([]pb.LeaveReason{pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED}, 8) {
 		t.Run(expected.String(), func(t *testing.T) {
 			runFederation(t, abc[:1], func(f *testFederation) {
@@ -28,7 +28,7 @@ func TestExclusionThatIsReversedInItsBatchEndsTheMembership(t *testing.T) {
 						must(0, a.joinRoom("u", roomID))
 					}
 				}
-				// Both requests queue behind a blocked turn.
+				// Both requests queue behind a blocked iteration.
 				release := make(chan struct{})
 				go inspectRoom(a, roomID, func(*rooms.Room) struct{} { return <-release })
 				for _, isExcluded := range []bool{true, false} {

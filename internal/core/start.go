@@ -43,7 +43,7 @@ func (e *Engine) loadActiveRooms() error {
 	return nil
 }
 
-// loadRoomGroup resolves the small rooms outside any turn. An error stops the engine.
+// loadRoomGroup resolves the small rooms outside any iteration. An error stops the engine.
 func (e *Engine) loadRoomGroup(roomIDs []string) error {
 	controls, rooms, errs := make([]*graph.Graph, len(roomIDs)), make([]store.Room, len(roomIDs)), make([]error, len(roomIDs))
 	reader := e.options.Store.NewRoomReader()

@@ -30,7 +30,7 @@ func newConcurrentJoins(joinCount int) *controlHistory {
 	return h
 }
 
-// BenchmarkAttachJoins adds 2,000 joins as a resident gets them, and as an entrant does. Each has its own turn.
+// BenchmarkAttachJoins adds 2,000 joins as a resident gets them, and as an entrant does. Each has its own iteration.
 func BenchmarkAttachJoins(b *testing.B) {
 	h := newConcurrentJoins(2000)
 	byOrigin := slices.SortedStableFunc(slices.Values(h.events), func(first, second *event.Event) int { return cmp.Compare(first.Stream.Origin, second.Stream.Origin) })
@@ -43,9 +43,9 @@ func BenchmarkAttachJoins(b *testing.B) {
 			for b.Loop() {
 				g := o.openGraph(h.roomID)
 				for _, added := range test.events {
-					o.runTurn(func() { g.Add(added, FromPeer); g.TakeUpdate() })
+					o.runIteration(func() { g.Add(added, FromPeer); g.TakeUpdate() })
 				}
-				o.runTurn(func() {
+				o.runIteration(func() {
 					if g.Close() {
 						b.Fatal("events wait, expected none")
 					}
@@ -62,7 +62,7 @@ func BenchmarkLoad(b *testing.B) {
 			h.storeEvents(o.store)
 			for b.Loop() {
 				g := o.loadByJob(h.roomID)
-				o.runTurn(func() { g.Close() })
+				o.runIteration(func() { g.Close() })
 			}
 		})
 	}
@@ -73,14 +73,14 @@ func BenchmarkTurnDuringAResolution(b *testing.B) {
 	o, h := newTestOwner(b, func(tuning *Tuning, _ paged.File) { tuning.MaxInlineTime = 0 }), newMergeHistory(20_000)
 	h.storeEvents(o.store)
 	g := o.openGraph(h.roomID)
-	o.runTurn(func() {
+	o.runIteration(func() {
 		for _, added := range h.events {
 			g.Add(added, FromPeer)
 		}
 	})
 	time.Sleep(time.Second)
 	for b.Loop() {
-		o.runTurn(func() {
+		o.runIteration(func() {
 			if !g.HasWork() {
 				b.Fatal("the graph is idle, expected a resolution")
 			}
@@ -108,7 +108,7 @@ func BenchmarkReview(b *testing.B) {
 		set.addEvent(h.events[index], index == len(h.events)-1, authIDs)
 	}
 	for b.Loop() {
-		o.runTurn(func() { g.acquire(); set.scheduleReview() })
+		o.runIteration(func() { g.acquire(); set.scheduleReview() })
 		o.jobs.Wait()
 	}
 	if g.exclusions.applied == nil {

@@ -107,7 +107,7 @@ func (d *dag) attachReady() {
 	d.releaseEmptyWaitingSet()
 }
 
-// attachRound gives each origin one turn, and then resolves the heads. One origin's long fork makes every such
+// attachRound gives each origin one quantum, and then resolves the heads. One origin's long fork makes every such
 // resolution slow, so the events of a round share it. A round of a job ends early once a request waits, and any
 // other once hasTime is false.
 func (d *dag) attachRound() {
@@ -119,13 +119,13 @@ func (d *dag) attachRound() {
 		return len(inserted) == 0 || !d.owner.isAwaited
 	}
 	d.addChanges(d.Load(func() {
-		for turnCount := len(d.waiting.origins); turnCount > 0 && d.canAdvance() && mayContinue(); {
+		for quantumCount := len(d.waiting.origins); quantumCount > 0 && d.canAdvance() && mayContinue(); {
 			index := d.waiting.popReady()
 			if index == 0 {
-				turnCount--
+				quantumCount--
 			} else if next := d.readEvent(index); next != nil {
 				d.yieldToOwner()
-				isInserted := d.insertInTurn(next, index)
+				isInserted := d.insertInQuantum(next, index)
 				if isInserted {
 					inserted = append(inserted, next)
 				}
@@ -140,23 +140,23 @@ func (d *dag) attachRound() {
 	}
 }
 
-// attachNext makes one attempt to attach a ready event, or starts the next origin's turn.
+// attachNext makes one attempt to attach a ready event, or starts the next origin's quantum.
 func (d *dag) attachNext() {
 	index := d.waiting.popReady()
 	if index != 0 {
 		next := d.readEvent(index)
-		isInserted := next != nil && d.insertInTurn(next, index)
+		isInserted := next != nil && d.insertInQuantum(next, index)
 		if isInserted {
 			d.finishAttachment(next, index)
 		}
 	}
 }
 
-// insertInTurn is insertEvent for a result of popReady, and charges its cost to the turn.
-func (d *dag) insertInTurn(next *event.Event, index waitingIndex) bool {
+// insertInQuantum is insertEvent for a result of popReady, and charges its cost to the quantum.
+func (d *dag) insertInQuantum(next *event.Event, index waitingIndex) bool {
 	previousStepCount := d.GetStepCount()
 	isInserted := d.insertEvent(next, index)
-	d.waiting.ready.turnCost += CountUnits(next) + (d.GetStepCount()-previousStepCount)/stepsPerUnit
+	d.waiting.ready.quantumCost += CountUnits(next) + (d.GetStepCount()-previousStepCount)/stepsPerUnit
 	return isInserted
 }
 

@@ -44,7 +44,7 @@ func newTestOwner(t testing.TB, configure func(*Tuning, paged.File)) *testOwner 
 		configure(tuning, o.store.GetPageFile())
 	}
 	o.Pool = NewPool(Options{
-		ServerName: "a", Store: o.store, Clock: clock.NewRuntime(), Tuning: tuning, RunTurn: o.runTurn, Observe: o.applyUpdate,
+		ServerName: "a", Store: o.store, Clock: clock.NewRuntime(), Tuning: tuning, RunIteration: o.runIteration, Observe: o.applyUpdate,
 		FlushWrites: func() {}, Fail: func(err error) { o.err = err }, IsLinked: func(string) bool { return false },
 	})
 	t.Cleanup(func() {
@@ -54,10 +54,10 @@ func newTestOwner(t testing.TB, configure func(*Tuning, paged.File)) *testOwner 
 	return o
 }
 
-func (o *testOwner) runTurn(change func()) {
+func (o *testOwner) runIteration(change func()) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	defer o.EndTurn()
+	defer o.EndIteration()
 	change()
 }
 
@@ -72,15 +72,15 @@ func (o *testOwner) applyUpdate(g *Graph) {
 // openGraph returns an empty graph.
 func (o *testOwner) openGraph(roomID string) *Graph {
 	g := o.NewGraph(roomID)
-	o.runTurn(g.Open)
+	o.runIteration(g.Open)
 	return g
 }
 
-// addEvents stores and adds each event in its own turn, and waits for the jobs.
+// addEvents stores and adds each event in its own iteration, and waits for the jobs.
 func (o *testOwner) addEvents(g *Graph, events ...*event.Event) {
 	(&controlHistory{roomID: g.roomID, events: events}).storeEvents(o.store)
 	for _, added := range events {
-		o.runTurn(func() {
+		o.runIteration(func() {
 			g.Add(added, FromPeer)
 			if g.NeedsRebuild() {
 				g.StartRebuild()
@@ -93,7 +93,7 @@ func (o *testOwner) addEvents(g *Graph, events ...*event.Event) {
 
 // loadByJob returns nil if the load has failed.
 func (o *testOwner) loadByJob(roomID string) (loaded *Graph) {
-	o.runTurn(func() {
+	o.runIteration(func() {
 		o.StartLoad(roomID, func(g *Graph, _ store.Room) {
 			loaded = g
 			g.Open()
@@ -105,12 +105,12 @@ func (o *testOwner) loadByJob(roomID string) (loaded *Graph) {
 
 func (o *testOwner) runTicks(count int) {
 	for range count {
-		o.runTurn(o.RunTimers)
+		o.runIteration(o.RunTimers)
 	}
 }
 
 func (o *testOwner) countMembers(g *Graph) (count int) {
-	o.runTurn(func() {
+	o.runIteration(func() {
 		var list room.MemberList
 		for isComplete := false; !isComplete; {
 			isComplete = must(g.GetState().ReadMemberPage(&list))
@@ -126,7 +126,7 @@ func (o *testOwner) measureSize(g *Graph) int {
 	o.jobs.Wait()
 	must(0, o.store.Close())
 	sizeBefore := readHeapSize()
-	o.runTurn(func() { g.Close() })
+	o.runIteration(func() { g.Close() })
 	size := sizeBefore - readHeapSize()
 	o.store = must(store.Open(o.storeOptions))
 	o.options.Store, o.pages = o.store, paged.NewCache(o.store.GetPageFile(), idleSweepCount, maxPageCount)

@@ -15,7 +15,7 @@ import (
 // ErrBusy means that the request can be repeated at the next Options.Observe of the graph.
 var ErrBusy = errors.New("the graph is being resolved")
 
-// Graph is the control graph of one room. Its methods need a turn.
+// Graph is the control graph of one room. Its methods need an iteration.
 type Graph struct {
 	pool   *Pool
 	roomID string
@@ -23,7 +23,7 @@ type Graph struct {
 	// token is the lock.
 	token chan struct{}
 
-	// Only turns write these, so turns read them without the lock.
+	// Only iterations write these, so iterations read them without the lock.
 
 	// Usage is the units of the stored events, attached or not.
 	Usage           Usage
@@ -82,7 +82,7 @@ type Source int
 // The sources of Add.
 const (
 	FromPeer Source = iota
-	// FromLocal is an event that has passed Prepare in the same turn.
+	// FromLocal is an event that has passed Prepare in the same iteration.
 	FromLocal
 	// FromMirror is an event that a lost disk had. It arrives before anything is served.
 	FromMirror
@@ -129,14 +129,14 @@ func (g *Graph) Close() (hasWaitingEvents bool) {
 	return hasWaitingEvents
 }
 
-// Discard frees a graph that was never opened. It needs no turn.
+// Discard frees a graph that was never opened. It needs no iteration.
 func (g *Graph) Discard() {
 	g.current.releasePages()
 	g.exclusions.releasePages()
 	g.pages.Close()
 }
 
-// acquire locks the graph until the end of the turn.
+// acquire locks the graph until the end of the iteration.
 func (g *Graph) acquire() {
 	if g.isHeld {
 		return
@@ -153,7 +153,7 @@ func (g *Graph) recordFailure(err error) {
 	}
 }
 
-// checkFailure passes a recorded failure on to the turn.
+// checkFailure passes a recorded failure on to the iteration.
 func (g *Graph) checkFailure() {
 	if g.pageError != nil {
 		panic(g.pageError)
@@ -191,7 +191,7 @@ func (g *Graph) TakeUpdate() Update {
 	return taken
 }
 
-// Add takes a control event, which the caller stores in the same turn. It does nothing for a known event.
+// Add takes a control event, which the caller stores in the same iteration. It does nothing for a known event.
 func (g *Graph) Add(added *event.Event, source Source) {
 	g.acquire()
 	current, hasTime := g.current, g.pool.hasInlineTime
@@ -215,7 +215,7 @@ func (g *Graph) Add(added *event.Event, source Source) {
 	default:
 		var index waitingIndex
 		if g.isLarge() {
-			index = current.addWaiting(added) // It waits if its job outlasts the turn.
+			index = current.addWaiting(added) // It waits if its job outlasts the iteration.
 		}
 		g.resolve(hasTime, func() {
 			current.attach(added, index)

@@ -33,8 +33,8 @@ type job struct {
 	kind  JobKind
 	slots *semaphore.Weighted
 	work  func(yield func())
-	// turn is set while the job runs under the lock of a turn that waits for it. It takes whether the job has ended.
-	turn chan<- bool
+	// inlineResult is set while the job runs under the lock of an iteration that waits for it. It takes whether the job has ended.
+	inlineResult chan<- bool
 }
 
 func (g *Graph) newJob(kind JobKind, work func(yield func())) *job {
@@ -51,7 +51,7 @@ func (g *Graph) selectSlots(kind JobKind) *semaphore.Weighted {
 	return g.pool.ordinarySlots[kind]
 }
 
-// start runs the job once it has a slot and the turn has ended.
+// start runs the job once it has a slot and the iteration has ended.
 func (j *job) start() {
 	pool := j.graph.pool
 	pool.jobs.Go(func() {
@@ -62,16 +62,16 @@ func (j *job) start() {
 	})
 }
 
-// startInTurn is start, but the turn waits for the job while hasTime holds. Nearly all resolutions end by then, and
-// their results need no second turn.
-func (j *job) startInTurn(hasTime func() bool) {
+// startInline is start, but the iteration waits for the job while hasTime holds. Nearly all resolutions end by then, and
+// their results need no second iteration.
+func (j *job) startInline(hasTime func() bool) {
 	g := j.graph
 	if !hasTime() || !j.slots.TryAcquire(1) {
 		j.start()
 		return
 	}
 	hasEnded := make(chan bool)
-	j.turn, g.current.hasTime = hasEnded, hasTime
+	j.inlineResult, g.current.hasTime = hasEnded, hasTime
 	g.pool.jobs.Go(j.run)
 	g.isRunning[j.kind] = !<-hasEnded
 	g.checkFailure()
@@ -82,12 +82,12 @@ func (j *job) run() {
 	g := j.graph
 	j.runWork()
 	j.slots.Release(1)
-	if j.turn != nil {
-		j.turn <- true
+	if j.inlineResult != nil {
+		j.inlineResult <- true
 		return
 	}
 	g.unlock()
-	g.pool.options.RunTurn(func() { g.finishJob(j.kind) })
+	g.pool.options.RunIteration(func() { g.finishJob(j.kind) })
 }
 
 func (j *job) runWork() {
@@ -97,18 +97,18 @@ func (j *job) runWork() {
 	}
 }
 
-// yield lets a turn or another job use the graph. It invalidates pointers into pages.
+// yield lets an iteration or another job use the graph. It invalidates pointers into pages.
 func (j *job) yield() {
 	g := j.graph
 	switch {
-	case j.turn == nil:
+	case j.inlineResult == nil:
 		g.unlock()
 	case g.current.hasTime():
 		return
 	default:
 		g.current.hasTime = hasNoTime
-		j.turn <- false
-		j.turn = nil
+		j.inlineResult <- false
+		j.inlineResult = nil
 	}
 	j.resume()
 	if g.pageError != nil {
@@ -136,7 +136,7 @@ func (g *Graph) hasJob() bool { return g.isRunning != [jobKindCount]bool{} }
 // resolve runs work, which may resolve the graph. It has ended afterwards unless IsBusy holds.
 func (g *Graph) resolve(hasTime func() bool, work func()) {
 	if g.isLarge() {
-		g.newResolution(work).startInTurn(hasTime)
+		g.newResolution(work).startInline(hasTime)
 		return
 	}
 	g.current.hasTime = hasTime
@@ -170,7 +170,7 @@ func (g *Graph) startDueJobs() {
 	}
 }
 
-// finishJob runs in a turn, so that the requests that waited for the job precede the next one.
+// finishJob runs in an iteration, so that the requests that waited for the job precede the next one.
 func (g *Graph) finishJob(kind JobKind) {
 	g.acquire()
 	g.isRunning[kind] = false

@@ -28,7 +28,7 @@ var ErrNeedsJob = errors.New("the room is too large for an inline load")
 const maxSmallLoadSize, maxLargeLoadCount = 128 << 10, 4
 
 // LoadInline returns a room's graph and its other rows, or a nil graph if the store has none of its events. It needs no
-// turn, and the caller must call Open. A room with a backlog or stored proofs fails with ErrNeedsJob too, because their
+// iteration, and the caller must call Open. A room with a backlog or stored proofs fails with ErrNeedsJob too, because their
 // size does not bound the time of their replay.
 // The Room has no ControlEvents and no GraphSnapshot, and concurrent calls hold a bounded size of them.
 func (p *Pool) LoadInline(reader store.RoomReader, roomID string) (*Graph, store.Room, error) {
@@ -68,7 +68,7 @@ func (g *Graph) loadStoredRoom(stored store.Room) {
 	d.findStored = g.findStored // It frees the events while the graph waits for Open.
 }
 
-// StartLoad builds a room's graph in a job, and calls finish in a turn. The room's rows must not change until then.
+// StartLoad builds a room's graph in a job, and calls finish in an iteration. The room's rows must not change until then.
 // The Room has no ControlEvents, and finish must call Open.
 func (p *Pool) StartLoad(roomID string, finish func(*Graph, store.Room)) {
 	p.options.FlushWrites()
@@ -78,7 +78,7 @@ func (p *Pool) StartLoad(roomID string, finish func(*Graph, store.Room)) {
 		if err == nil {
 			stored, err = p.options.Store.ReadRoomWithoutGraph(g.hash)
 		}
-		p.options.RunTurn(func() {
+		p.options.RunIteration(func() {
 			if err == nil {
 				finish(g, stored)
 			} else {

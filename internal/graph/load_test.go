@@ -92,7 +92,7 @@ func TestSnapshotFromBeforeASuspensionIsNotRestored(t *testing.T) {
 	h.appendBranch("m", quota, base)
 	g := o.openGraph(h.roomID)
 	o.addEvents(g, h.events[:quota/2]...)
-	o.runTurn(func() { g.acquire(); g.startSnapshot() })
+	o.runIteration(func() { g.acquire(); g.startSnapshot() })
 	o.runTicks(1)
 	o.addEvents(g, h.events[quota/2:]...)
 	if rebuiltCount, loadedCount := o.countMembers(g), o.countMembers(o.loadByJob(h.roomID)); rebuiltCount != 1 || loadedCount != 1 {
@@ -121,12 +121,12 @@ func TestUnreadablePageOfAResolutionFailsTheNextTurn(t *testing.T) {
 	h := newForkedHistory(1000)
 	g := o.openGraph(h.roomID)
 	o.addEvents(g, h.events[:len(h.events)-1]...)
-	o.options.RunTurn = func(change func()) {
+	o.options.RunIteration = func(change func()) {
 		defer func() { o.err = paged.ConvertPanic(recover()) }()
-		o.runTurn(change)
+		o.runIteration(change)
 	}
 	o.tuning.Throttle = func(context.Context, string, JobKind) {
-		o.runTurn(func() {
+		o.runIteration(func() {
 			g.acquire()
 			for range 3 {
 				g.pages.Sweep(maxPageCount)
@@ -151,7 +151,7 @@ func TestOversizedLoadsDelayNoOrdinaryOne(t *testing.T) {
 			h.appendBranch("m", ordinaryUnitCount, base)
 		}
 		h.storeEvents(o.store)
-		o.runTurn(func() { o.StartLoad(h.roomID, func(g *Graph, _ store.Room) { g.Open(); loaded <- index }) })
+		o.runIteration(func() { o.StartLoad(h.roomID, func(g *Graph, _ store.Room) { g.Open(); loaded <- index }) })
 	}
 	if index := <-loaded; index != oversizedRoomCount {
 		t.Errorf("room %d was loaded first, expected the ordinary room %d", index, oversizedRoomCount)
@@ -172,7 +172,7 @@ func TestOversizedResolutionsDelayNoOrdinaryOne(t *testing.T) {
 	h := newForkedHistory(ordinaryUnitCount)
 	g := o.openGraph(h.roomID)
 	o.addEvents(g, h.events[:ordinaryUnitCount]...)
-	o.runTurn(func() {
+	o.runIteration(func() {
 		g.Add(h.events[ordinaryUnitCount], FromPeer)
 		if !g.IsBusy() {
 			t.Error("an oversized graph was resolved without a slot for it")

@@ -31,11 +31,11 @@ type Tuning struct {
 	// MaxPendingSize bounds the bytes of one origin's stored events that are not attached, over all rooms. Beyond it
 	// only awaited events are taken. MaxCachedSize bounds those that are also in memory.
 	MaxPendingSize, MaxCachedSize int
-	// MaxInlineUnitCount is the size of a graph from which one event may take too long for a turn.
+	// MaxInlineUnitCount is the size of a graph from which one event may take too long for an iteration.
 	MaxInlineUnitCount int
 	// MaxOrdinaryUnitCount is the size above which a graph is oversized.
 	MaxOrdinaryUnitCount int
-	// MaxInlineTime is how long one turn resolves graphs, or waits for jobs that do.
+	// MaxInlineTime is how long one iteration resolves graphs, or waits for jobs that do.
 	MaxInlineTime time.Duration
 	// MaxInlineLoadSize is the bytes of control events and live entries up to which LoadInline succeeds.
 	MaxInlineLoadSize int
@@ -60,22 +60,22 @@ type Options struct {
 	Clock      clock.Clock
 	// Tuning is nil for NewTuning.
 	Tuning *Tuning
-	// RunTurn has the owner run change in a turn. Jobs call it, and it may block.
-	RunTurn func(change func())
+	// RunIteration has the owner run change in an iteration. Jobs call it, and it may block.
+	RunIteration func(change func())
 
-	// The remaining functions are called only in a turn.
+	// The remaining functions are called only in an iteration.
 
 	// Observe reports that a job of the graph has ended, or that its timers have caused an Update.
 	Observe func(*Graph)
 	// FlushWrites makes every event that was added so far readable in Store.
 	FlushWrites func()
-	// Fail reports a failure of the store or the page file. No result of the turn may be used afterwards.
+	// Fail reports a failure of the store or the page file. No result of the iteration may be used afterwards.
 	Fail func(error)
 	// IsLinked reports whether a message to the server would be sent.
 	IsLinked func(serverName string) bool
 }
 
-// Pool has what the graphs of one server share. Its methods need a turn, unless they state otherwise.
+// Pool has what the graphs of one server share. Its methods need an iteration, unless they state otherwise.
 type Pool struct {
 	// largeLoadSlots has an element for each running LoadInline of a large room.
 	largeLoadSlots chan struct{}
@@ -92,14 +92,14 @@ type Pool struct {
 
 	// pendingSizes and cachedSizes count the bytes of each origin's waiting events.
 	pendingSizes, cachedSizes sharedCounts[string]
-	// outsiderUnitCounts has the units of the proofs that each source gave in rooms that it had not joined.
-	outsiderUnitCounts sharedCounts[store.ProofSource]
+	// nonMemberUnitCounts has the units of the proofs that each source gave in rooms that it had not joined.
+	nonMemberUnitCounts sharedCounts[store.ProofSource]
 
-	// Only turns use the remaining fields.
+	// Only iterations use the remaining fields.
 
-	// held has the graphs that the present turn has locked.
+	// held has the graphs that the present iteration has locked.
 	held []*Graph
-	// inlineDeadline is zero until the present turn resolves a graph.
+	// inlineDeadline is zero until the present iteration resolves a graph.
 	inlineDeadline clock.Time
 	// timed has the graphs that have resident pages or other timers, in the order of their next sweep.
 	timed []*Graph
@@ -129,14 +129,14 @@ func NewPool(options Options) *Pool {
 // SetOptions gives a Pool that has only loaded graphs to an owner. It keeps the Tuning and the page file.
 func (p *Pool) SetOptions(options Options) { p.options = options }
 
-// Close returns once each job has finished its present event. It must follow the last turn.
+// Close returns once each job has finished its present event. It must follow the last iteration.
 func (p *Pool) Close() {
 	p.cancel()
 	p.jobs.Wait()
 }
 
-// EndTurn starts the jobs that the turn has made necessary, and unlocks the graphs that it has used.
-func (p *Pool) EndTurn() {
+// EndIteration starts the jobs that the iteration has made necessary, and unlocks the graphs that it has used.
+func (p *Pool) EndIteration() {
 	for _, g := range p.held {
 		g.startDueJobs()
 		if g.hasJob() {
@@ -152,7 +152,7 @@ func (p *Pool) EndTurn() {
 	p.held, p.inlineDeadline = p.held[:0], 0
 }
 
-// hasInlineTime reports whether the turn may go on resolving.
+// hasInlineTime reports whether the iteration may go on resolving.
 func (p *Pool) hasInlineTime() bool {
 	now := p.options.Clock.Now()
 	if p.inlineDeadline == 0 {
@@ -168,7 +168,7 @@ func (p *Pool) RunTimers() {
 	p.timed = slices.Delete(p.timed, 0, count)
 	for _, g := range timed {
 		g.acquire()
-		// EndTurn lists the graph again, behind those that the sweep did not reach.
+		// EndIteration lists the graph again, behind those that the sweep did not reach.
 		g.isTimed = sweepLimit == 0
 		if g.isTimed {
 			p.timed = append(p.timed, g)

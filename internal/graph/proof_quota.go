@@ -22,16 +22,16 @@ func (s *proofSet) chargeEvent(charged *event.Event, isExclusion bool) bool {
 		return false
 	}
 	if !g.current.WasAdmitted(s.source.ServerName) {
-		if s.outsiderUnitCount >= quota.getProofAllowance() && g.pool.outsiderUnitCounts.getCount(s.source) >= int(quota) {
+		if s.nonMemberUnitCount >= quota.getProofAllowance() && g.pool.nonMemberUnitCounts.getCount(s.source) >= int(quota) {
 			return false
 		}
-		s.addOutsiderUnits(unitCount)
+		s.addNonMemberUnits(unitCount)
 	}
 	s.unitCounts[key] += unitCount
 	return true
 }
 
-func (s *proofSet) addOutsiderUnits(delta int) {
-	s.outsiderUnitCount += delta
-	s.table.graph.pool.outsiderUnitCounts.addCount(s.source, delta)
+func (s *proofSet) addNonMemberUnits(delta int) {
+	s.nonMemberUnitCount += delta
+	s.table.graph.pool.nonMemberUnitCounts.addCount(s.source, delta)
 }

@@ -20,7 +20,7 @@ func TestSearchTakesOnlyTheBansThatTheOtherServerAccepted(t *testing.T) {
 	o.addEvents(g, h.events...)
 	links := []*pb.ProofLink{{AuthEventIds: make([][]byte, room.AuthRoleCount)}, {AuthEventIds: make([][]byte, room.AuthRoleCount)}}
 	links[0].AuthEventIds[room.RoleSenderMembership] = make([]byte, len(event.ID{}))
-	o.runTurn(func() {
+	o.runIteration(func() {
 		source := store.ProofSource{ServerName: "b", IsRelayed: true}
 		g.SearchProofs()
 		g.AddProofLinks(source, links, bans)

@@ -27,8 +27,8 @@ type proofSet struct {
 	// events has the encoded SignedEvent of each node that is not in the room's log.
 	events     paged.Bytes
 	unitCounts map[proofQuotaKey]int
-	// outsiderUnitCount is the set's part of Pool.outsiderUnitCounts.
-	outsiderUnitCount          int
+	// nonMemberUnitCount is the set's part of Pool.nonMemberUnitCounts.
+	nonMemberUnitCount         int
 	review                     proofReview
 	fetch                      proofFetch
 	search                     proofSearch
@@ -62,7 +62,7 @@ func newProofSet(table *exclusionTable, source store.ProofSource) *proofSet {
 
 func (s *proofSet) releasePages() {
 	s.isReleased = true
-	s.addOutsiderUnits(-s.outsiderUnitCount)
+	s.addNonMemberUnits(-s.nonMemberUnitCount)
 	s.nodes.Release()
 	s.byID.Release()
 	s.events.Release()

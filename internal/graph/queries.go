@@ -8,7 +8,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// GetState returns the attached events and their resolved state, for reading until the end of the turn. While
+// GetState returns the attached events and their resolved state, for reading until the end of the iteration. While
 // IsBusy holds, each key has its previous or its next value. A rebuild replaces the result.
 func (g *Graph) GetState() *room.Graph {
 	g.acquire()

@@ -10,7 +10,7 @@ import (
 // A snapshot keeps the time of a room's next load linear in its graph. Each tick writes one chunk of it,
 // while the graph goes on taking events.
 
-// snapshotChunkSize bounds a snapshot's share of a turn and of an fsync.
+// snapshotChunkSize bounds a snapshot's share of an iteration and of an fsync.
 const snapshotChunkSize = 512 << 10
 
 // snapshotWriter is a snapshot in progress.

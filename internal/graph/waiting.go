@@ -45,7 +45,7 @@ type waitingEvent struct {
 	isModeration                     bool
 }
 
-// originMask has a bit for each index into waitingSet.origins, modulo 64. It only orders requests and turns.
+// originMask has a bit for each index into waitingSet.origins, modulo 64. It only orders requests and queues.
 type originMask uint64
 
 func getOriginBit(originIndex int) originMask { return 1 << (originIndex % 64) }

@@ -39,7 +39,7 @@ func TestWaitingEventsAgreeWithASearchInAnyOrder(t *testing.T) {
 		tuning.Pages, tuning.MaxCachedSize = paged.NewCache(memoryPageFile{}, 1, 0), 2*cachedEventOverhead
 		pool := NewPool(Options{ServerName: "a", Clock: clock.NewRuntime(), Tuning: tuning})
 		owner := pool.NewGraph(h.roomID)
-		owner.Open() // The test is one turn, so no job starts.
+		owner.Open() // The test is one iteration, so no job starts.
 		graph := owner.current
 		graph.findStored = func(id event.ID) *event.Event { return stored[id] }
 		sumSizes := func(sizes *sharedCounts[string]) int {

@@ -157,7 +157,7 @@ func (n *Node) transferLeadership() bool {
 	}
 	successor := n.findSuccessor()
 	if successor != nil {
-		n.resignTo(successor)
+		n.transferLeadershipTo(successor)
 	}
 	return successor != nil
 }

@@ -53,11 +53,11 @@ func (n *Node) resignForProblem() bool {
 		return false
 	}
 	n.options.Logger.Warn("handing the leadership to another node", "problem", problem, "successor", successor.address)
-	n.resignTo(successor)
+	n.transferLeadershipTo(successor)
 	return true
 }
 
-func (n *Node) resignTo(successor *peer) {
+func (n *Node) transferLeadershipTo(successor *peer) {
 	n.endLeadership()
 	n.endedTerm, n.endedAt = n.raft.BasicStatus().GetTerm(), n.now
 	n.publishLeader()

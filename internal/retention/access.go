@@ -81,7 +81,7 @@ func describeRoom(ctx context.Context, source *store.Store, room store.RoomHash,
 // UserEventPage is a result of ListUserEvents.
 type UserEventPage struct {
 	Events []*event.Event
-	// IsDeletedByOrigin has the memberships of Events whose stays their origin has deleted.
+	// IsDeletedByOrigin has the memberships of Events whose membership records their origin has deleted.
 	IsDeletedByOrigin map[event.MembershipID]bool
 	// NextToken is nil on the last page.
 	NextToken []byte

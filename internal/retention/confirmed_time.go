@@ -13,7 +13,7 @@ import (
 const (
 	// maxClockDifference is how far the wall clock may be from the counted time before the peers are asked.
 	maxClockDifference = time.Minute
-	// maxFirstQueryDelay bounds the time between queries until a peer has answered, since new stays are unconfirmed meanwhile.
+	// maxFirstQueryDelay bounds the time between queries until a peer has answered, since new membership records are unconfirmed meanwhile.
 	maxFirstQueryDelay = time.Minute
 	// saveInterval bounds the counted time that a restart loses.
 	saveInterval = time.Hour
@@ -21,7 +21,7 @@ const (
 	slewDivisor = 16
 )
 
-// ConfirmedClock gives the calendar time by which stays expire. A deletion is final, so one wrong wall clock must
+// ConfirmedClock gives the calendar time by which membership records expire. A deletion is final, so one wrong wall clock must
 // not cause it. The clock counts on from a stored time with the monotonic clock, and follows a step of the wall
 // clock only as far as a peer's clock agrees. A downtime looks like such a step.
 type ConfirmedClock struct {

@@ -11,7 +11,7 @@ import (
 )
 
 // In a forked stream several events share a sequence number. A deletion is a range of those numbers, so it takes all of
-// them. Before an erasure takes events of other stays with it, their origin signs them again under new numbers.
+// them. Before an erasure takes events of other membership records with it, their origin signs them again under new numbers.
 
 // forkedEvent is one of the events that share a sequence number.
 type forkedEvent struct {
@@ -19,11 +19,11 @@ type forkedEvent struct {
 	membershipID event.MembershipID
 }
 
-// deleteForked deletes the stays of batch, which share the sequence numbers of forks, or else records them as kept.
+// deleteForked deletes the membership records of batch, which share the sequence numbers of forks, or else records them as kept.
 func (s *sweep) deleteForked(ctx context.Context, room store.RoomHash, streams []event.Stream, batch Batch, forks [][]forkedEvent) error {
 	isDeleted := map[event.MembershipID]bool{}
-	for _, stay := range batch.Stays {
-		isDeleted[stay.ID] = true
+	for _, membership := range batch.Records {
+		isDeleted[membership.ID] = true
 	}
 	isDisplaced, displacedIDs := map[store.EventKey]bool{}, map[event.MembershipID]bool{}
 	for _, fork := range forks {
@@ -39,8 +39,8 @@ func (s *sweep) deleteForked(ctx context.Context, room store.RoomHash, streams [
 	if len(isDisplaced) == 0 {
 		return s.deleteBatch(ctx, batch)
 	}
-	// An expired stay can wait for the others to expire.
-	if !slices.ContainsFunc(batch.Stays, func(stay *Stay) bool { return stay.IsErased }) {
+	// An expired membership record can wait for the others to expire.
+	if !slices.ContainsFunc(batch.Records, func(membership *MembershipRecord) bool { return membership.IsErased }) {
 		return nil
 	}
 	eventsByID := map[event.MembershipID][]*event.Event{}
@@ -62,15 +62,15 @@ func (s *sweep) deleteForked(ctx context.Context, room store.RoomHash, streams [
 	if isDeletable {
 		return s.deleteBatch(ctx, batch)
 	}
-	s.recordKept(batch.Origin, batch.Stays) // The next attempt finds the copies.
+	s.recordKept(batch.Origin, batch.Records) // The next attempt finds the copies.
 	if len(originals) == 0 {
 		return nil
 	}
 	return s.engine.CopyEvents(ctx, batch.RoomID, originals)
 }
 
-// listUncopied returns the events of one stay that must be signed again before its displaced events are deleted. Its
-// leave comes first, so that no server shows the membership again. A stay that has not ended needs its entries as they are.
+// listUncopied returns the events of one membership record that must be signed again before its displaced events are deleted. Its
+// leave comes first, so that no server shows the membership again. A membership record that has not ended needs its entries as they are.
 func listUncopied(events []*event.Event, isDisplaced map[store.EventKey]bool) (uncopied []*event.Event, hasEnded bool) {
 	leaveIndex := slices.IndexFunc(events, func(next *event.Event) bool { return next.Body.GetCallLeave() != nil })
 	if leaveIndex < 0 {

@@ -1,8 +1,9 @@
-// Package retention deletes stays that have expired or whose user is erased. A stay is the call events of one
+// Package retention deletes membership records that have expired or whose user is erased. A membership record, which the
+// manual calls a stay, is the call events of one
 // membership: its join, its updates and its leave.
 //
 // A Worker runs cycles of three steps. The sweep scans the store, outside the core's event loop, and asks the core
-// to delete the stays that it finds. The compaction removes them from the mirrored log, and the purge from the
+// to delete the membership records that it finds. The compaction removes them from the mirrored log, and the purge from the
 // store's files. docs/retention.md has the operator's view, and journal/retention.md the design.
 package retention
 
@@ -21,14 +22,14 @@ import (
 
 const (
 	pageSize = 256 << 10
-	// maxPlanSize bounds the stays in memory. A room with more is scanned again.
+	// maxPlanSize bounds the membership records in memory. A room with more is scanned again.
 	maxPlanSize = 200_000
-	// batchSize bounds the stays that the core deletes in one turn of its event loop.
+	// batchSize bounds the membership records that the core deletes in one turn of its event loop.
 	batchSize = 256
 )
 
-// Stay is the stored events of one membership.
-type Stay struct {
+// MembershipRecord is the stored events of one membership.
+type MembershipRecord struct {
 	ID               event.MembershipID
 	UserID, DeviceID string
 	Events           []store.EventKey
@@ -37,19 +38,19 @@ type Stay struct {
 	// WasLive is set if the membership had not ended before Events was read. If it has ended since, Events may
 	// lack its last events.
 	WasLive bool
-	// IsErased is set if an erasure covers the stay. Otherwise all its events have expired.
+	// IsErased is set if an erasure covers the membership record. Otherwise all its events have expired.
 	IsErased bool
 
 	isRecent, isForked bool
 }
 
-// Batch is stays of one origin in one room.
+// Batch is membership records of one origin in one room.
 type Batch struct {
 	RoomID, Origin string
-	Stays          []*Stay
-	// IsAtomic is set if the stays share sequence numbers, so that all must be deleted or none.
+	Records        []*MembershipRecord
+	// IsAtomic is set if the membership records share sequence numbers, so that all must be deleted or none.
 	IsAtomic bool
-	// DisplacedEvents belong to other stays, share those sequence numbers, and have copies under others.
+	// DisplacedEvents belong to other membership records, share those sequence numbers, and have copies under others.
 	DisplacedEvents []store.EventKey
 }
 
@@ -79,7 +80,7 @@ type sweep struct {
 	erasures map[string]map[UserHash]*pb.Erasure
 
 	deletedCount int
-	// unfinished has the erasures that cover a stay which this sweep could not delete.
+	// unfinished has the erasures that cover a membership record which this sweep could not delete.
 	unfinished map[*pb.Erasure]bool
 }
 
@@ -186,111 +187,111 @@ func (s *sweep) isExpired(candidate *event.Event, followsRecent bool) bool {
 	return elapsed.Epoch < s.arrivedBefore || isDateExpired && !followsRecent
 }
 
-// sweepOrigin deletes up to maxPlanSize stays, and reports whether there may be more.
+// sweepOrigin deletes up to maxPlanSize membership records, and reports whether there may be more.
 func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin string, streams []event.Stream) (hasMore bool, err error) {
-	template, staysByID := Batch{Origin: origin}, map[event.MembershipID]*Stay{}
+	template, recordsByID := Batch{Origin: origin}, map[event.MembershipID]*MembershipRecord{}
 	hasRecentEvent := map[event.Stream]bool{}
 	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
 		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned, hasRecentEvent[scanned.Stream])
 		hasRecentEvent[scanned.Stream] = hasRecentEvent[scanned.Stream] || !isExpired
-		if (isErased || isExpired) && staysByID[scanned.MembershipID] == nil {
+		if (isErased || isExpired) && recordsByID[scanned.MembershipID] == nil {
 			template.RoomID = scanned.RoomID
-			staysByID[scanned.MembershipID] = &Stay{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
-			template.Stays = append(template.Stays, staysByID[scanned.MembershipID])
+			recordsByID[scanned.MembershipID] = &MembershipRecord{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
+			template.Records = append(template.Records, recordsByID[scanned.MembershipID])
 		}
 		// An expired event may follow any other, because a clock can be set back, and a copy keeps its original's date.
-		return len(staysByID) < maxPlanSize
+		return len(recordsByID) < maxPlanSize
 	})
-	if err != nil || len(staysByID) == 0 {
+	if err != nil || len(recordsByID) == 0 {
 		return false, err
 	}
-	forks, err := s.collectEvents(ctx, room, streams, staysByID)
+	forks, err := s.collectEvents(ctx, room, streams, recordsByID)
 	if err != nil {
 		return false, err
 	}
 	previousCount := s.deletedCount
-	var plain, forked []*Stay
-	for _, stay := range template.Stays {
+	var plain, forked []*MembershipRecord
+	for _, membership := range template.Records {
 		switch {
-		case stay.isRecent:
-		case stay.isForked:
-			forked = append(forked, stay)
+		case membership.isRecent:
+		case membership.isForked:
+			forked = append(forked, membership)
 		default:
-			plain = append(plain, stay)
+			plain = append(plain, membership)
 		}
 	}
-	for template.Stays = range slices.Chunk(plain, batchSize) {
+	for template.Records = range slices.Chunk(plain, batchSize) {
 		if err := s.deleteBatch(ctx, template); err != nil {
 			return false, err
 		}
 	}
-	template.Stays, template.IsAtomic = forked, true
+	template.Records, template.IsAtomic = forked, true
 	if len(forked) > 0 {
 		err = s.deleteForked(ctx, room, streams, template, forks)
 	}
-	return len(staysByID) >= maxPlanSize && s.deletedCount > previousCount, err
+	return len(recordsByID) >= maxPlanSize && s.deletedCount > previousCount, err
 }
 
-// collectEvents fills in the events of the stays. It reads every event of the origin, because a leave must never
+// collectEvents fills in the events of the membership records. It reads every event of the origin, because a leave must never
 // be deleted while one of its entries remains. It returns each group of events that share a sequence number,
-// if one of them belongs to staysByID.
-func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, staysByID map[event.MembershipID]*Stay) (forks [][]forkedEvent, err error) {
+// if one of them belongs to recordsByID.
+func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, recordsByID map[event.MembershipID]*MembershipRecord) (forks [][]forkedEvent, err error) {
 	stored, err := s.store.ReadRoomWithoutGraph(room)
 	if err != nil {
 		return nil, err
 	}
 	for _, live := range stored.LiveEntries {
-		if stay := staysByID[live.MembershipID]; stay != nil {
-			stay.WasLive = true
+		if membership := recordsByID[live.MembershipID]; membership != nil {
+			membership.WasLive = true
 		}
 	}
 	var group []forkedEvent
 	endGroup := func() {
 		if slices.ContainsFunc(group, func(next forkedEvent) bool { return next.membershipID != group[0].membershipID }) &&
-			slices.ContainsFunc(group, func(next forkedEvent) bool { return staysByID[next.membershipID] != nil }) {
+			slices.ContainsFunc(group, func(next forkedEvent) bool { return recordsByID[next.membershipID] != nil }) {
 			forks = append(forks, slices.Clone(group))
 		}
 		group = group[:0]
 	}
 	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
-		key, stay := store.GetEventKey(scanned), staysByID[scanned.MembershipID]
+		key, membership := store.GetEventKey(scanned), recordsByID[scanned.MembershipID]
 		if len(group) > 0 && (key.Stream != group[0].key.Stream || key.Sequence != group[0].key.Sequence) {
 			endGroup()
 		}
 		group = append(group, forkedEvent{key, scanned.MembershipID})
-		if stay == nil {
+		if membership == nil {
 			return true
 		}
-		stay.Events, stay.isRecent = append(stay.Events, key), stay.isRecent || !stay.IsErased && !s.isExpired(scanned, false)
+		membership.Events, membership.isRecent = append(membership.Events, key), membership.isRecent || !membership.IsErased && !s.isExpired(scanned, false)
 		if leave := scanned.Body.GetCallLeave(); leave != nil {
-			stay.HasLeave, stay.DeviceID = true, leave.DeviceId
+			membership.HasLeave, membership.DeviceID = true, leave.DeviceId
 		} else if scanned.Body.GetCallEntry().Revision == 0 {
-			stay.HasJoin = true
+			membership.HasJoin = true
 		}
 		return true
 	})
 	endGroup()
 	for _, next := range slices.Concat(forks...) {
-		if stay := staysByID[next.membershipID]; stay != nil {
-			stay.isForked = true
+		if membership := recordsByID[next.membershipID]; membership != nil {
+			membership.isForked = true
 		}
 	}
 	return forks, err
 }
 
 func (s *sweep) deleteBatch(ctx context.Context, batch Batch) error {
-	kept, err := s.engine.DeleteStays(ctx, batch)
+	kept, err := s.engine.DeleteRecords(ctx, batch)
 	if err == nil {
-		s.deletedCount += len(batch.Stays) - len(kept)
+		s.deletedCount += len(batch.Records) - len(kept)
 		s.recordKept(batch.Origin, kept)
 	}
 	return err
 }
 
-func (s *sweep) recordKept(origin string, kept []*Stay) {
-	for _, stay := range kept {
-		if stay.IsErased {
-			s.unfinished[s.erasures[origin][HashUserID(stay.UserID)]] = true
+func (s *sweep) recordKept(origin string, kept []*MembershipRecord) {
+	for _, membership := range kept {
+		if membership.IsErased {
+			s.unfinished[s.erasures[origin][HashUserID(membership.UserID)]] = true
 		}
 	}
 }

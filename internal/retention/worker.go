@@ -25,7 +25,7 @@ const (
 	// and at least once in maxCycleInterval.
 	cyclesPerPeriod  = 16
 	maxCycleInterval = 7 * 24 * time.Hour
-	// An erasure that could not delete all its stays is repeated after a delay that doubles up to maxRetryDelay.
+	// An erasure that could not delete all its membership records is repeated after a delay that doubles up to maxRetryDelay.
 	minRetryDelay, maxRetryDelay = 2 * time.Second, time.Hour
 	// prologueRecordLength is how many deletions one record of a snapshot has.
 	prologueRecordLength = 64
@@ -35,8 +35,8 @@ const (
 
 // Engine is the part of the engine that decides and records deletions.
 type Engine interface {
-	// DeleteStays deletes the stays of batch durably, and returns those that it must keep for now.
-	DeleteStays(ctx context.Context, batch Batch) (kept []*Stay, err error)
+	// DeleteRecords deletes the membership records of batch durably, and returns those that it must keep for now.
+	DeleteRecords(ctx context.Context, batch Batch) (kept []*MembershipRecord, err error)
 	// CopyEvents durably signs call events of a room again under new sequence numbers, in order. It does nothing if they
 	// are another server's, or the room is not ready.
 	CopyEvents(ctx context.Context, roomID string, originals []*event.Event) error
@@ -62,7 +62,7 @@ type Worker struct {
 	CompactLog func(ctx context.Context, prologue [][]byte, filter func([]byte) ([]byte, error)) error
 	Clock      clock.Clock
 	Logger     *slog.Logger
-	// ConfirmedClock decides which stays with a confirmed date have expired, and ElapsedClock which others have.
+	// ConfirmedClock decides which membership records with a confirmed date have expired, and ElapsedClock which others have.
 	ConfirmedClock ConfirmedClock
 	ElapsedClock   *elapsed.Clock
 	// NewGroupPurgeCheck is node.Leadership.NewPurgeCheck, or nil on a single node.
@@ -175,7 +175,7 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	return nil
 }
 
-// finishErasures confirms those of w.purged whose stays no node's files can have. It does not wait, so a node that is down
+// finishErasures confirms those of w.purged whose membership records no node's files can have. It does not wait, so a node that is down
 // delays no other deletion.
 func (w *Worker) finishErasures(ctx context.Context) error {
 	for len(w.purged) > 0 {

@@ -14,7 +14,7 @@ import (
 // MaxSuspendedWriteCount bounds the writes of a suspended user that add to the log and evict others' values from the store.
 const MaxSuspendedWriteCount = 100
 
-// AdmitWrite refuses the API write of ctx if it is superseded or a duplicate. It must run in the turn that executes the
+// AdmitWrite refuses the API write of ctx if it is superseded or a duplicate. It must run in the iteration that executes the
 // write, so that no later write runs in between, and the epoch is durable whenever the write is.
 func (t *Table) AdmitWrite(ctx context.Context) error {
 	if userID := writeepoch.GetUserID(ctx); userID != "" {

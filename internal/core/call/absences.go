@@ -20,7 +20,7 @@ type roomAbsences struct {
 	statedAt clock.Time
 }
 
-// FireLeases is the first step of a seal. For each overdue lease it commits the leave, or during the grace period
+// FireLeases is the first step of a finalisation. For each overdue lease it commits the leave, or during the grace period
 // marks the membership absent. No rate limit applies to these leaves.
 func (m *Machine) FireLeases() {
 	m.DecideResumes()
@@ -101,7 +101,7 @@ func (m *Machine) removeAbsence(member *membership) {
 }
 
 // ScheduleAbsences must be called at each tick. It marks the rooms dirty whose absences have changed through a
-// keep-alive or the passing of time, so that the next seal announces them.
+// keep-alive or the passing of time, so that the next finalisation announces them.
 func (m *Machine) ScheduleAbsences() {
 	if len(m.absences) == 0 {
 		return
@@ -168,7 +168,7 @@ func (m *Machine) hasNewAbsences(r *Room) bool {
 	return len(absences.members) < len(stated.ByPrefix) && m.now.Sub(absences.statedAt) >= limits.RenewalInterval
 }
 
-// StateAbsences announces the room's absences if they have changed. It is part of the seal of a dirty room, after
+// StateAbsences announces the room's absences if they have changed. It is part of the finalisation of a dirty room, after
 // its leaves and before the renewal.
 func (m *Machine) StateAbsences(r *Room) {
 	if m.absences[r] == nil {

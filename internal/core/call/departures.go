@@ -56,7 +56,7 @@ func listDepartureReports(userID string, join *pb.Join) []departureReport {
 	return reports
 }
 
-// recordDepartures records the departures that a resume reports. The next seal ends those memberships before it
+// recordDepartures records the departures that a resume reports. The next finalisation ends those memberships before it
 // publishes any roster.
 func (m *Machine) recordDepartures(userID string, join *pb.Join) {
 	switch reports := m.loadReports[join.RoomId]; {
@@ -82,7 +82,7 @@ func (m *Machine) BeginLoad(roomID string) {
 }
 
 // FinishLoad applies the departures that were reported during the room's load, and must be called after AddRoom.
-// If the server's recovery has ended meanwhile, they count only in the next seal.
+// If the server's recovery has ended meanwhile, they count only in the next finalisation.
 func (m *Machine) FinishLoad(r *Room) {
 	reports := m.loadReports[r.ID]
 	delete(m.loadReports, r.ID)
@@ -146,7 +146,7 @@ func (m *Machine) findReportedRemoval(r *Room, expiry *pb.Expiry) pb.LeaveReason
 	return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 }
 
-// ExpireDepartures stops accepting reported departures once the recovery after a start is over. In a seal it must
+// ExpireDepartures stops accepting reported departures once the recovery after a start is over. In a finalisation it must
 // be called after EndExcludedMemberships.
 func (m *Machine) ExpireDepartures() {
 	if m.recovery.HasDecidedMemberships() && !m.recovery.MayRecoverLostEvents(m.now) {

@@ -6,8 +6,8 @@
 // none. Some effects have a result, which is the next input. The machine reads the store and the control graphs
 // only through [Host] and [RoomState].
 //
-// The owner collects writes and messages in an open batch. A seal closes that batch: the owner calls the methods
-// that are marked as part of a seal, for each room that is dirty, and then commits the batch. A run is the time
+// The owner collects writes and messages in an open batch. A finalisation closes that batch: the owner calls the methods
+// that are marked as part of a finalisation, for each room that is dirty, and then commits the batch. A run is the time
 // from one start of the core to its stop. P1 to P8 are the promises in docs/promises.md.
 //
 // A membership exists exactly as long as its entry, the signed event that puts it on the roster, so no entry is

@@ -12,7 +12,7 @@ import (
 // Effect is work for the owner.
 type Effect interface{ isEffect() }
 
-// BootstrapRoom asks for a current copy of a room. The owner answers with HandleBootstrap, in this turn or a later one.
+// BootstrapRoom asks for a current copy of a room. The owner answers with HandleBootstrap, in this iteration or a later one.
 type BootstrapRoom struct {
 	Join           *Join
 	RoomID, UserID string
@@ -71,7 +71,7 @@ type Acknowledge struct {
 	IsLeave bool
 }
 
-// MarkDirty includes a room in the next seal.
+// MarkDirty includes a room in the next finalisation.
 type MarkDirty struct{ Room *Room }
 
 // PushAbsences sets this server's absences in a room, and sends them to the room's other servers.

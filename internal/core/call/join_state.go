@@ -30,7 +30,7 @@ const (
 	joinBootstrapped
 	// joinCommitting waits for HandleRoomJoin, and then for HandleCommit.
 	joinCommitting
-	// joinBound has a membership, and waits for the seal at which its entry is shown.
+	// joinBound has a membership, and waits for the finalisation at which its entry is shown.
 	joinBound
 	// joinAttached has been answered. The edge sends the session its call.
 	joinAttached

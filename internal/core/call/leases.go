@@ -9,7 +9,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Each seal tells every edge which keep-alives the core has applied. An edge reports those times to its devices,
+// Each finalisation tells every edge which keep-alives the core has applied. An edge reports those times to its devices,
 // and the next leader continues the leases from them. See journal/lease-handover.md.
 
 // edgeSettleDelay is how long a new leader waits for further keep-alives that the edges have taken without a leader.

@@ -168,7 +168,7 @@ func (m *Machine) Ready() (effects []Effect) {
 
 func (m *Machine) addEffect(effect Effect) { m.effects = append(m.effects, effect) }
 
-// Tick runs the machine's timers, except for leases, which FireLeases checks at each seal.
+// Tick runs the machine's timers, except for leases, which FireLeases checks at each finalisation.
 func (m *Machine) Tick() {
 	if m.now >= m.unjoinedLeavesResetAt {
 		// A new map, because a cleared map keeps the capacity of its largest burst.

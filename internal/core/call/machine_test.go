@@ -150,7 +150,7 @@ func TestIndexesFollowTheJoinStatesUnderRandomInputs(t *testing.T) {
 			}
 		}
 	}
-	// The three other states end within their turn.
+	// The three other states end within their iteration.
 	if len(stateCounts) != 6 || stateCounts[joinQueued]+stateCounts[joinBootstrapped]+stateCounts[joinCommitting] > 0 {
 		t.Errorf("the states between two turns are %v, expected all but the queued and the committing ones", stateCounts)
 	}

@@ -153,7 +153,7 @@ func (m *Machine) expireMembership(expired *membership) {
 }
 
 // EndExcludedMemberships commits a leave for each local membership that a ban, kick, removal or suspension
-// excludes. That makes the removal final: state resolution can undo a ban, but not a leave. It is part of the seal
+// excludes. That makes the removal final: state resolution can undo a ban, but not a leave. It is part of the finalisation
 // of a dirty room.
 func (m *Machine) EndExcludedMemberships(r *Room) {
 	if !r.mayExcludeOwn {
@@ -168,7 +168,7 @@ func (m *Machine) EndExcludedMemberships(r *Room) {
 }
 
 // EndExcludedMembershipsOf does the same for userID at once. It must precede a request that admits the user again, since
-// the seal would miss an exclusion that is reversed in its own batch.
+// the finalisation would miss an exclusion that is reversed in its own batch.
 func (m *Machine) EndExcludedMembershipsOf(userID string) {
 	for _, checked := range m.membershipsOf[userID] {
 		if checked.room.mayExcludeOwn {

@@ -9,7 +9,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// PublishRoom is part of the seal of a dirty room. It queues the changes of its roster and of its origins for the
+// PublishRoom is part of the finalisation of a dirty room. It queues the changes of its roster and of its origins for the
 // edges, and answers the joins that wait for them.
 func (m *Machine) PublishRoom(r *Room, changes []roster.Change, origins []*pb.RoomOrigin) {
 	if m.hasSynchronizedEdge() {
@@ -73,13 +73,13 @@ func (m *Machine) attachJoiners(r *Room) {
 	}
 }
 
-// EdgeBatch is what one seal tells one edge.
+// EdgeBatch is what one finalisation tells one edge.
 type EdgeBatch struct {
 	Edge  *Edge
 	Batch *pb.CoreBatch
 }
 
-// TakeBatches is the last step of a seal, and returns a batch for each edge. listRenewals returns the renewals
+// TakeBatches is the last step of a finalisation, and returns a batch for each edge. listRenewals returns the renewals
 // that the edges lack, or all of them with isComplete. newLeaseUpdate returns an update without leases.
 //
 // Renewals are included only while the server is serving, when every dirty room has been published. An edge

@@ -84,13 +84,13 @@ func (m *Machine) RemoveRoom(r *Room) {
 	m.roomUpdates = append(m.roomUpdates, &pb.RoomUpdate{RoomId: r.ID, IsUnloaded: true})
 }
 
-// RecheckRoom makes the next seal end the memberships that the room's state excludes.
+// RecheckRoom makes the next finalisation end the memberships that the room's state excludes.
 func (m *Machine) RecheckRoom(r *Room) {
 	r.mayExcludeOwn = true
 	m.markDirty(r)
 }
 
-// RecheckUser makes the next seal end the memberships of a user that Host.CheckAccess refuses.
+// RecheckUser makes the next finalisation end the memberships of a user that Host.CheckAccess refuses.
 func (m *Machine) RecheckUser(userID string) {
 	for _, affected := range m.membershipsOf[userID] {
 		m.RecheckRoom(affected.room)

@@ -235,7 +235,7 @@ func formatOutput(output *pb.SessionOutput) string {
 	}
 }
 
-// expectLines seals, and compares the lines since the last call.
+// expectLines finalises, and compares the lines since the last call.
 func (s *transcript) expectLines(expected ...string) {
 	s.t.Helper()
 	s.seal()

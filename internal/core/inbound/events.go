@@ -18,7 +18,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// eventChunkSize is how many events are verified on one goroutine, or applied in one turn, so that a large batch neither
+// eventChunkSize is how many events are verified on one goroutine, or applied in one iteration, so that a large batch neither
 // takes long nor delays keep-alives.
 const eventChunkSize = 64
 

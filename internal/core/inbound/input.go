@@ -10,7 +10,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// Input is a verified message, or a part of one that is small enough for one turn of the core.
+// Input is a verified message, or a part of one that is small enough for one iteration of the core.
 type Input struct {
 	// Message is valid as far as that does not depend on the core's state. Its RoomId is valid if its kind has one.
 	Message *pb.ReplicationMessage

@@ -145,7 +145,7 @@ func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 	// A forwarder does not check what an origin gave it first-hand, so a bad signature is not its fault.
 	isRepeated := make(map[string]bool)
 	summary.ForwardedRenewals = slices.DeleteFunc(summary.ForwardedRenewals, func(forwarded *pb.ForwardedRenewal) bool {
-		// One for each origin bounds the turn.
+		// One for each origin bounds the iteration.
 		if isRepeated[forwarded.SignedRenewal.GetOrigin()] {
 			return true
 		}

@@ -15,24 +15,24 @@ const (
 	BytesPerWorkUnit = 1 << 10
 	// watermarksPerWorkUnit is how many watermarks cost as much as verifying one event.
 	watermarksPerWorkUnit = 32
-	// turnRate is how long a peer's turns may last in each second. One group of them counts as at
+	// loopTimeRate is how long a peer's iterations may last in each second. One group of them counts as at
 	// most maxChargedDuration, since the process may have been paused during it.
-	turnRate           = 500 * time.Millisecond
-	TurnBurst          = 5 * time.Second
+	loopTimeRate       = 500 * time.Millisecond
+	LoopTimeBurst      = 5 * time.Second
 	maxChargedDuration = time.Second
 )
 
 // Quota bounds what one peer can make this server do. It is safe for concurrent use.
 type Quota struct {
-	// work counts work units, and turns microseconds.
-	work, turns *rate.Limiter
+	// work counts work units, and loopTime microseconds.
+	work, loopTime *rate.Limiter
 }
 
 // NewQuota returns a full Quota.
 func NewQuota() *Quota {
 	return &Quota{
-		work:  rate.NewLimiter(WorkRate, WorkBurst),
-		turns: rate.NewLimiter(rate.Limit(turnRate.Microseconds()), int(TurnBurst.Microseconds())),
+		work:     rate.NewLimiter(WorkRate, WorkBurst),
+		loopTime: rate.NewLimiter(rate.Limit(loopTimeRate.Microseconds()), int(LoopTimeBurst.Microseconds())),
 	}
 }
 

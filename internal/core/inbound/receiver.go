@@ -105,7 +105,7 @@ func (r *receiver) applyPending() error {
 			return err
 		}
 		inputs = inputs[appliedCount:]
-		if err := r.waitForLimiter(r.Quota.turns, int(min(duration, maxChargedDuration).Microseconds())); err != nil {
+		if err := r.waitForLimiter(r.Quota.loopTime, int(min(duration, maxChargedDuration).Microseconds())); err != nil {
 			return err
 		}
 	}

@@ -75,11 +75,11 @@ func NewStorageError(cause error) error {
 // A reboot loses the time since the last checkpoint. Each batch of writes has one, and these bound the interval on an idle server.
 const minCheckpointInterval, maxCheckpointInterval = 10 * time.Second, time.Hour
 
-// GetElapsedTime returns the reading of the elapsed clock in this turn.
+// GetElapsedTime returns the reading of the elapsed clock in this iteration.
 func (s *State) GetElapsedTime() elapsed.Time { return s.ElapsedClock.GetTimeAt(s.Now) }
 
 // RequestCheckpoints stores checkpoints at doubling intervals, so that a reboot loses at most half of the age of a reading of
-// this turn, or minCheckpointInterval.
+// this iteration, or minCheckpointInterval.
 func (s *State) RequestCheckpoints() {
 	s.checkpointsRequestedAt, s.nextCheckpointAt = s.Now, min(s.nextCheckpointAt, s.Now.Add(minCheckpointInterval))
 }

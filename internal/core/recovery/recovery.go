@@ -45,7 +45,7 @@ type Timeline struct {
 	StartedAt, RenewedAt        clock.Time
 	GraceStartedAt, GraceEndsAt clock.Time
 	IsGraceAfterFailovers       bool
-	// AsOf is the previous leader's last seal. GetTimeline leaves it zero.
+	// AsOf is the previous leader's last finalisation. GetTimeline leaves it zero.
 	AsOf clock.Time
 }
 

@@ -171,7 +171,7 @@ func (m *Machine) admitBootstrappingPeer(requester *Origin, userID string) {
 		requester.waitingUserID, r.hasWaitingBootstrap = userID, true
 		return
 	}
-	err := newNotResidentError(m.self.Name)
+	err := newNotInRoomError(m.self.Name)
 	// The bootstrapping peer compares an empty room with its other former servers itself. Only those are told of a new entry.
 	if r.Own.IsParticipant || r.isEmpty() && r.Own.wasAdmitted() {
 		if err = refusal; err == nil {
@@ -181,7 +181,7 @@ func (m *Machine) admitBootstrappingPeer(requester *Origin, userID string) {
 	}
 	if !r.Own.IsParticipant && requester.wasAdmitted() && requester.request != nil {
 		// Either copy may be the newer one, so the bootstrapping peer judges the user by both.
-		err = newNotResidentError(m.self.Name)
+		err = newNotInRoomError(m.self.Name)
 		m.sendControlEvents(requester, requester.request)
 		m.sendFinalSummary(requester, true, false)
 	}

@@ -82,7 +82,7 @@ func (m *Machine) AddDeletion(writer *Origin, position *stream.Position, ranges 
 }
 
 // HandleDeletions marks as deleted the events that sender can no longer serve. The owner stores changes, and
-// removes the entries in ended, in the same turn.
+// removes the entries in ended, in the same iteration.
 //
 // A deletion that the origin itself states is final. A third server could hide a leave with a false one, so its
 // deletions count only provisionally and while the origin is absent. The exception is this server's own lost
@@ -124,7 +124,7 @@ func (m *Machine) HandleDeletions(sender *Origin, deletions []*stream.Deletion) 
 }
 
 // DropProvisionalRanges must be called before the summary in which an origin states watermarks is handled. The
-// owner stores changed, and deletes the entries and events of dropped, in the same turn. The origin then decides
+// owner stores changed, and deletes the entries and events of dropped, in the same iteration. The origin then decides
 // again whether each entry after such a range is live.
 func (m *Machine) DropProvisionalRanges(o *Origin, watermarks []stream.Watermark) (changed []*stream.Position, dropped []*event.Event) {
 	for _, position := range o.Streams {

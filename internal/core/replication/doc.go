@@ -16,7 +16,7 @@
 // [Machine.Ready] returns. The machine reads events and control graphs only through [History].
 //
 // The order on a link is part of the protocol: events, then the summaries whose watermarks include them, then the
-// renewal that covers both. The owner therefore seals, or closes, each batch of writes by calling
+// renewal that covers both. The owner therefore finalises each batch of writes by calling
 // [Machine.ReplicateRoom] for each dirty room, [Machine.SendRenewals] and [Machine.TakeFrames], and sends the
 // frames once the batch is durable.
 package replication

@@ -106,7 +106,7 @@ func (m *Machine) RecordOutOfOrder(writer *Origin, stored *event.Event) *stream.
 	return position
 }
 
-// PushEvent makes the next seal send an event to the room's servers.
+// PushEvent makes the next finalisation send an event to the room's servers.
 func (m *Machine) PushEvent(r *Room, pushed *event.Event) {
 	r.Outgoing = append(r.Outgoing, pushed)
 	m.MarkDirty(r)

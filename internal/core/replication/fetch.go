@@ -20,7 +20,7 @@ const (
 	// refetchTimeout is when the same peer is asked again. Its page may only be slow, and a second
 	// copy would queue behind it.
 	refetchTimeout = time.Minute
-	// MaxPageSize bounds a history page, and with it the time of the turn that serves one.
+	// MaxPageSize bounds a history page, and with it the time of the iteration that serves one.
 	MaxPageSize = 512 << 10
 	// maxOfferCount bounds exchange.offers. The peer's next summary names the streams that did not fit again.
 	maxOfferCount = 256
@@ -52,8 +52,8 @@ type historyFetch struct {
 	timeoutAt clock.Time
 	// progressBefore is the source's sumCursors at the time of the request.
 	progressBefore uint64
-	// turn rotates the choice of source, so that a peer that never answers cannot block the others.
-	turn int
+	// nextIndex rotates the choice of source, so that a peer that never answers cannot block the others.
+	nextIndex int
 }
 
 // collectOffers records an offer for each stream in which the sender's summary has events that this server lacks.
@@ -171,7 +171,7 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 	r.fetch.source = nil
 	remotes := r.ListRemoteOrigins()
 	for offset := range remotes {
-		index := (r.fetch.turn + offset) % len(remotes)
+		index := (r.fetch.nextIndex + offset) % len(remotes)
 		source := remotes[index]
 		// The mirrors are a cheaper source than the peers for a server that lost its disk.
 		if m.now < max(source.offersDueAt, source.refetchAt) || !m.hasReplayed {
@@ -199,7 +199,7 @@ func (m *Machine) advanceFetch(r *Room) (hasOffers bool) {
 			source.offers[index].precedesRequest = true
 		}
 		source.refetchAt = m.now.Add(refetchTimeout)
-		r.fetch = historyFetch{source: source, timeoutAt: m.now.Add(fetchTimeout), progressBefore: source.sumCursors(), turn: index + 1}
+		r.fetch = historyFetch{source: source, timeoutAt: m.now.Add(fetchTimeout), progressBefore: source.sumCursors(), nextIndex: index + 1}
 		return true
 	}
 	return hasOffers

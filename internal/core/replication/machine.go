@@ -62,7 +62,7 @@ type History interface {
 	GetBootstrapProgress(userID string, isOverdue bool) BootstrapProgress
 }
 
-// Ready is the effects of the inputs since the last call of Machine.Ready. Frames are taken separately, at a seal.
+// Ready is the effects of the inputs since the last call of Machine.Ready. Frames are taken separately, at a finalisation.
 type Ready struct {
 	// Positions are stored. Their digests have been computed again.
 	Positions []RoomPosition
@@ -123,7 +123,7 @@ type Machine struct {
 	// congestedPeers may have postponed exchanges.
 	congestedPeers map[*Peer]struct{}
 
-	// dirtyRooms have work for the next seal, and timedRooms may have work for a later tick.
+	// dirtyRooms have work for the next finalisation, and timedRooms may have work for a later tick.
 	dirtyRooms []*Room
 	timedRooms map[*Room]struct{}
 	// comparisons has the rooms whose compareAt is set, in its order.

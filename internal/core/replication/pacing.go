@@ -19,7 +19,7 @@ const (
 // little, because renewals queue behind them.
 var maxQueuedSizes = [priorityCount]int{priorityActive: 8 << 20, priorityIdle: 256 << 10}
 
-// maxResumedExchangeCount bounds the waiting exchanges of one peer and priority that a seal tries again.
+// maxResumedExchangeCount bounds the waiting exchanges of one peer and priority that a finalisation tries again.
 const maxResumedExchangeCount = 1024
 
 func (m *Machine) isCongested(p *Peer, priority exchangePriority) bool {
@@ -30,7 +30,7 @@ func (m *Machine) isCongested(p *Peer, priority exchangePriority) bool {
 	return queuedSize >= maxQueuedSizes[priority]
 }
 
-// postponeIfCongested reports whether the exchange with o must wait for a later seal, and then schedules that.
+// postponeIfCongested reports whether the exchange with o must wait for a later finalisation, and then schedules that.
 func (m *Machine) postponeIfCongested(o *Origin) bool {
 	priority, hasEntries := priorityIdle, func(writer *Origin) bool { return writer.Entries.CountEntries() > 0 }
 	if o.request != nil || o.Room.bootstrap != nil || slices.ContainsFunc(o.Room.Origins, hasEntries) {
@@ -46,7 +46,7 @@ func (m *Machine) postponeIfCongested(o *Origin) bool {
 	return true
 }
 
-// ResumeExchanges marks the rooms whose exchanges have waited for a link as dirty, at the start of a seal.
+// ResumeExchanges marks the rooms whose exchanges have waited for a link as dirty, at the start of a finalisation.
 func (m *Machine) ResumeExchanges() {
 	for p := range m.congestedPeers {
 		remainingCount := 0

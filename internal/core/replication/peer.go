@@ -117,7 +117,7 @@ func (m *Machine) chargeWork(p *Peer, eventCount int) {
 	}
 }
 
-// HandleLinkUp makes the next seal send p a summary of every shared room.
+// HandleLinkUp makes the next finalisation send p a summary of every shared room.
 func (m *Machine) HandleLinkUp(p *Peer) {
 	p.isLinked, p.linkedAt, p.signedRenewalSentAt = true, m.now, 0
 	p.linkEpoch++
@@ -171,7 +171,7 @@ func (m *Machine) sendEncodedToPeer(p *Peer, frame []byte) {
 	}
 }
 
-// TakeFrames ends a seal. The result is for the events lane.
+// TakeFrames ends a finalisation. The result is for the events lane.
 func (m *Machine) TakeFrames() (outgoing []Outgoing) {
 	for _, p := range m.busyPeers {
 		if len(p.frames) > 0 {

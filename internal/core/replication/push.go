@@ -39,7 +39,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		if !remote.Peer.isLinked {
 			continue
 		}
-		m.askForOmittedOffers(remote) // It may have been an outsider.
+		m.askForOmittedOffers(remote) // It may have been a non-member server.
 		mayRead, enteringUserID := m.MayRead(remote), r.bootstrap.getUserFor(remote)
 		if remote.disputesParticipation() {
 			// A request that names a refused user gets no control events.
@@ -86,7 +86,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 				m.sendFinalSummary(remote, isAnswer, isAskDue)
 			}
 			if isAnswer || isAskDue || remote.isPushing {
-				m.sendRefusal(remote.Peer, r.ID, "", newNotResidentError(remote.Peer.Name))
+				m.sendRefusal(remote.Peer, r.ID, "", newNotInRoomError(remote.Peer.Name))
 			}
 			remote.isPushing, remote.hasAskedForWatermarks = false, remote.isAwaitingWatermarks
 		case isAnswer || remote.needsSummary || remote.needsAnswer:
@@ -124,7 +124,7 @@ func (m *Machine) MayRead(o *Origin) bool {
 	return o.IsParticipant || m.now < o.bootstrapAccessUntil
 }
 
-func newNotResidentError(serverName string) error {
+func newNotInRoomError(serverName string) error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s is not in the room", serverName)
 }
 
@@ -252,7 +252,7 @@ func (m *Machine) readEvents(reader *Origin, cursors []stream.Watermark, sizeLim
 	return events
 }
 
-// PushAbsences tells the room's servers of this server's new absences, ahead of the seal's renewals.
+// PushAbsences tells the room's servers of this server's new absences, ahead of the finalisation's renewals.
 func (m *Machine) PushAbsences(r *Room, absences *roster.Absences) {
 	isNew := m.SetAbsences(r.Own, absences)
 	if !isNew {

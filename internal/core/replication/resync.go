@@ -23,7 +23,7 @@ func (m *Machine) StartResync(r *Room, p *Peer, roomID string) {
 	case !remote.isPushing:
 		// The peer gets no watermarks until its events show that it has joined.
 		m.requestLostRoom(p, roomID)
-		m.sendRefusal(p, roomID, "", newNotResidentError(p.Name))
+		m.sendRefusal(p, roomID, "", newNotInRoomError(p.Name))
 	}
 }
 

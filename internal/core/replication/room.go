@@ -17,7 +17,7 @@ type Room struct {
 	// Origins has each server that wrote to the room or asked about it. Own is the first.
 	Origins []*Origin
 	Own     *Origin
-	// Outgoing is the events to push at the next seal.
+	// Outgoing is the events to push at the next finalisation.
 	Outgoing []*event.Event
 
 	// hash names the room in an announcement.
@@ -97,7 +97,7 @@ type exchange struct {
 	bootstrapAccessUntil clock.Time
 	// waitingUserID is the user of a bootstrapping server whose admission waits for the resolved state.
 	waitingUserID string
-	// needsSummary makes the next seal send a summary, and needsAnswer makes that summary ask for an answer.
+	// needsSummary makes the next finalisation send a summary, and needsAnswer makes that summary ask for an answer.
 	needsSummary, needsAnswer bool
 	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out, and hasRepeatedAsk once
 	// its answer has caused a second one.
@@ -250,7 +250,7 @@ func (m *Machine) SetParticipant(o *Origin, isParticipant bool) {
 		}
 	}
 	m.updateParticipant(o, isParticipant)
-	// The seal checks only the last state of a batch.
+	// The finalisation checks only the last state of a batch.
 	for _, remote := range o.Room.ListRemoteOrigins() {
 		if o == remote || o == o.Room.Own {
 			m.checkExit(remote)
@@ -273,7 +273,7 @@ func (m *Machine) updateParticipant(o *Origin, isParticipant bool) {
 	}
 }
 
-// MarkDirty includes the room in the next seal.
+// MarkDirty includes the room in the next finalisation.
 func (m *Machine) MarkDirty(r *Room) {
 	if !r.isDirty {
 		r.isDirty = true

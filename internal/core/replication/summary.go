@@ -120,7 +120,7 @@ func (r *Room) selectKnownWatermarks(watermarks map[string][]stream.Watermark) m
 func (m *Machine) handleUnknownRoom(p *Peer, roomID string, summary *pb.RoomSummary, watermarks map[string][]stream.Watermark) {
 	switch {
 	case summary.EnteringUserId != "" && summary.NeedsAnswer:
-		m.sendRefusal(p, roomID, "", newNotResidentError(m.self.Name))
+		m.sendRefusal(p, roomID, "", newNotInRoomError(m.self.Name))
 	case summary.IsAnswer || len(watermarks[m.self.Name]) == 0:
 	case m.hasReplayed:
 		m.requestLostRoom(p, roomID)
@@ -184,7 +184,7 @@ func (m *Machine) queueComparison(r *Room) {
 	}
 }
 
-// StartComparisons schedules the summaries that are due, at the start of a seal. They are sent with the periodic
+// StartComparisons schedules the summaries that are due, at the start of a finalisation. They are sent with the periodic
 // renewals, so that they cost no link writes of their own.
 func (m *Machine) StartComparisons() {
 	for m.now >= m.nextRenewalAt && len(m.comparisons) > 0 && m.now >= m.comparisons[0].compareAt {

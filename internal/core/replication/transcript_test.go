@@ -137,7 +137,7 @@ func (s *transcript) receiveOldRenewal(sender string, age time.Duration) {
 	}
 }
 
-// advanceTime runs a seal after each tick.
+// advanceTime runs a finalisation after each tick.
 func (s *transcript) advanceTime(duration time.Duration) {
 	for range duration / tickInterval {
 		s.SetTime(s.now.Add(tickInterval))
@@ -194,7 +194,7 @@ func formatMessage(message *pb.ReplicationMessage) string {
 	return strings.TrimSpace(strings.Join(append(words, summary.GetEnteringUserId()), " "))
 }
 
-// expectLines seals, and compares the lines since the last call.
+// expectLines finalises, and compares the lines since the last call.
 func (s *transcript) expectLines(expected ...string) {
 	s.t.Helper()
 	s.seal()

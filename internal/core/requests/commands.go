@@ -15,7 +15,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// commitRequest runs change in a turn of a ready server, and waits for the receipt of the event that it returns, which may be nil.
+// commitRequest runs change in an iteration of a ready server, and waits for the receipt of the event that it returns, which may be nil.
 func (s *Service) commitRequest(ctx context.Context, change func() (*event.Event, error)) (*pb.Receipt, error) {
 	return s.host.Write(ctx, func(finish func(*event.Event, error)) { finish(change()) })
 }

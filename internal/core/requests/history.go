@@ -95,7 +95,7 @@ func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequ
 	return response, nil
 }
 
-// readHistory calls read in a turn with the result of findRoom, which is nil for an unknown room. The first page of
+// readHistory calls read in an iteration with the result of findRoom, which is nil for an unknown room. The first page of
 // request waits up to maxHistoryWait for events that the store is known to lack, and then fails.
 func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest, findRoom func() (*Room, error), read func(*Room)) error {
 	if len(request.PageToken) > 0 && !store.IsEventPageToken(request.PageToken) {

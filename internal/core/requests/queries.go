@@ -15,7 +15,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// readRoom runs read in a turn for a member of the room, and returns once what it saw is durable.
+// readRoom runs read in an iteration for a member of the room, and returns once what it saw is durable.
 func (s *Service) readRoom(ctx context.Context, roomID, userID string, read func(*Room)) error {
 	return s.host.Read(ctx, func() error {
 		r, err := s.findMemberRoom(roomID, userID)
@@ -29,7 +29,7 @@ func (s *Service) readRoom(ctx context.Context, roomID, userID string, read func
 	})
 }
 
-// GetRoom returns a room's resolved state. It reads each page of members in a separate turn, so a later page can
+// GetRoom returns a room's resolved state. It reads each page of members in a separate iteration, so a later page can
 // show a later state.
 func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRoomResponse, error) {
 	var response *pb.GetRoomResponse

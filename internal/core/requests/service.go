@@ -1,7 +1,7 @@
 // Package requests executes the requests of the HTTP API. It resolves their targets, builds their events and
 // responses, and keeps the state that only they need: roster watchers and roster queries.
 //
-// That work runs in turns. A turn is the handling of one input by the core's event loop, which has exclusive
+// That work runs in iterations. An iteration is the handling of one input by the core's event loop, which has exclusive
 // access to the core's state. A room that is being loaded or resolved in the background returns a busy error, and
 // the Host repeats the request once the room is idle.
 package requests
@@ -17,15 +17,15 @@ import (
 
 // Host runs requests on the event loop. Its methods may be called from any goroutine, except the last two, which need an iteration.
 type Host interface {
-	// Write calls start in a turn once the server is ready, and again if it fails with a busy error. start must
-	// call finish, in that turn or a later one. Write returns the receipt for the event passed to finish, which
+	// Write calls start in an iteration once the server is ready, and again if it fails with a busy error. start must
+	// call finish, in that iteration or a later one. Write returns the receipt for the event passed to finish, which
 	// may be nil.
 	Write(ctx context.Context, start func(finish func(*event.Event, error))) (*pb.Receipt, error)
-	// Run calls change in a turn, and again if it fails with a busy error.
+	// Run calls change in an iteration, and again if it fails with a busy error.
 	Run(ctx context.Context, change func() error) error
 	// Read is like Run, but returns only when all the state that read saw is durable.
 	Read(ctx context.Context, read func() error) error
-	// RunWithRosters calls change in a turn, once the rosters of the selected rooms no longer omit members that
+	// RunWithRosters calls change in an iteration, once the rosters of the selected rooms no longer omit members that
 	// are expected to return within seconds, as they do just after a restart, and allow roomsync.ListMembers.
 	RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error
 	// Wait reads from signal, unless ctx ends or the core stops first.
@@ -49,7 +49,7 @@ type Service struct {
 	queryCount uint64
 }
 
-// Hooks are what the core calls in its own turns.
+// Hooks are what the core calls in its own iterations.
 type Hooks struct {
 	// NotifyWatchers passes the roster changes of a room to its watchers, once the open batch is durable.
 	NotifyWatchers func(roomID string, changes []roster.Change)

@@ -31,7 +31,7 @@ type watcher struct {
 	roomIDs map[string]bool
 	// available has a value when the fields below have changed.
 	available chan struct{}
-	// awaited has, by room ID and membership ID, the absent members that no change has named yet. Only turns use it.
+	// awaited has, by room ID and membership ID, the absent members that no change has named yet. Only iterations use it.
 	awaited map[string]map[string]*roster.Entry
 
 	mu      sync.Mutex
@@ -227,10 +227,10 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 	if len(encoded) == 0 {
 		return
 	}
-	sealedAt, isOutdated := s.rooms.Now, false
+	finalizedAt, isOutdated := s.rooms.Now, false
 	s.rooms.Pipeline.AddEffect(func() {
 		now := s.rooms.Clock.Now()
-		isLate := isOutdatedAt(sealedAt, now)
+		isLate := isOutdatedAt(finalizedAt, now)
 		for _, change := range encoded {
 			change.ChangedAtUs = int64(now)
 			isOutdated = isOutdated || isLate && change.LeaveReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED

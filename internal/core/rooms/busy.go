@@ -9,7 +9,7 @@ import (
 )
 
 // A room is busy while it loads or catches up, and for its control events while a job resolves its graph. Whatever
-// meets a busy room waits in the room's queue, and runs again in the turn that ends the cause.
+// meets a busy room waits in the room's queue, and runs again in the iteration that ends the cause.
 
 // BusyError is the error of an attempt that met a busy room.
 type BusyError struct {

@@ -43,58 +43,58 @@ func (t *Table) viewOrigin(roomID, name string) originView {
 	return view
 }
 
-func (v originView) mayDelete(stay *retention.Stay) bool {
-	if v.isLive(stay.ID) && (v.isOwn || v.loaded != nil && !v.loaded.IsAbsent()) {
+func (v originView) mayDelete(membership *retention.MembershipRecord) bool {
+	if v.isLive(membership.ID) && (v.isOwn || v.loaded != nil && !v.loaded.IsAbsent()) {
 		return false
 	}
-	return !slices.ContainsFunc(stay.Events, func(key store.EventKey) bool {
+	return !slices.ContainsFunc(membership.Events, func(key store.EventKey) bool {
 		position := v.streams.Find(key.Stream)
 		return position == nil || position.IsDigestStale() || v.isOwn && key.Sequence > position.Complete
 	})
 }
 
-// hasEndedSinceScan reports whether stay.Events may lack a leave that is too recent to expire.
-func (t *Table) hasEndedSinceScan(roomID string, stay *retention.Stay) bool {
-	if !stay.WasLive {
+// hasEndedSinceScan reports whether membership.Events may lack a leave that is too recent to expire.
+func (t *Table) hasEndedSinceScan(roomID string, membership *retention.MembershipRecord) bool {
+	if !membership.WasLive {
 		return false
 	}
-	leave, err := t.Store.FindLeave(store.HashRoomID(roomID), stay.ID)
+	leave, err := t.Store.FindLeave(store.HashRoomID(roomID), membership.ID)
 	t.CheckStore(err)
 	return leave != nil
 }
 
-// deleteStay adds the stay's sequence numbers to ranges. An event beyond a gap gets none, and can be fetched again.
-func (t *Table) deleteStay(view originView, stay *retention.Stay, ranges map[*stream.Position][]stream.Range) {
-	room, isLive := store.HashRoomID(view.roomID), view.isLive(stay.ID)
+// deleteRecord adds the membership record's sequence numbers to ranges. An event beyond a gap gets none, and can be fetched again.
+func (t *Table) deleteRecord(view originView, membership *retention.MembershipRecord, ranges map[*stream.Position][]stream.Range) {
+	room, isLive := store.HashRoomID(view.roomID), view.isLive(membership.ID)
 	isInOneStream, isInRanges := true, true
-	for _, key := range stay.Events {
+	for _, key := range membership.Events {
 		t.GetWrites().DeleteEvent(room, key)
 		position := view.streams.Find(key.Stream)
-		isInOneStream, isInRanges = isInOneStream && key.Stream == stay.Events[0].Stream, isInRanges && key.Sequence <= position.Complete
+		isInOneStream, isInRanges = isInOneStream && key.Stream == membership.Events[0].Stream, isInRanges && key.Sequence <= position.Complete
 		if key.Sequence <= position.Complete {
 			ranges[position] = append(ranges[position], stream.Range{First: key.Sequence, Last: key.Sequence, IsProvisional: isLive})
 		}
 	}
 	if isLive {
-		t.GetWrites().DeleteLiveEntry(room, stay.ID)
+		t.GetWrites().DeleteLiveEntry(room, membership.ID)
 		if view.loaded != nil {
-			t.dropEntry(view.loaded, stay.ID)
+			t.dropEntry(view.loaded, membership.ID)
 		}
 	}
 	if view.isOwn {
-		t.deleteJoinTimes(view.roomID, stay.UserID, stay.DeviceID, stay.ID)
+		t.deleteJoinTimes(view.roomID, membership.UserID, membership.DeviceID, membership.ID)
 	}
-	// The tombstone stays while an entry of the membership could still arrive, or a delayed request of a recent stay.
+	// The tombstone stays while an entry of the membership could still arrive, or a delayed request of a recent membership record.
 	hasEveryStream := view.streams.IsComplete() && (view.isOwn || view.loaded != nil && view.loaded.Entries.IsCovered())
-	if stay.IsErased || !stay.HasJoin || !stay.HasLeave || !isInRanges || !isInOneStream && !hasEveryStream {
+	if membership.IsErased || !membership.HasJoin || !membership.HasLeave || !isInRanges || !isInOneStream && !hasEveryStream {
 		return
 	}
-	t.GetWrites().DeleteTombstones(room, stay.ID)
+	t.GetWrites().DeleteTombstones(room, membership.ID)
 	if view.isOwn {
-		deviceKey := admission.ComputeDeviceKey(view.roomID, stay.UserID, stay.DeviceID)
+		deviceKey := admission.ComputeDeviceKey(view.roomID, membership.UserID, membership.DeviceID)
 		expiry, err := t.Store.FindExpiry(deviceKey[:])
 		t.CheckStore(err)
-		if expiry != nil && (len(expiry.MembershipId) == 0 || bytes.Equal(expiry.MembershipId, stay.ID[:])) {
+		if expiry != nil && (len(expiry.MembershipId) == 0 || bytes.Equal(expiry.MembershipId, membership.ID[:])) {
 			t.GetWrites().DeleteExpiry(deviceKey[:])
 		}
 	}
@@ -222,20 +222,20 @@ func (t *Table) deleteReplayedJoinTimes(events []*event.Event) {
 	}
 }
 
-// DeleteStays returns the stays of batch that cannot be deleted yet. Its room must not be loading.
-func (t *Table) DeleteStays(batch retention.Batch) (kept []*retention.Stay) {
+// DeleteRecords returns the membership records of batch that cannot be deleted yet. Its room must not be loading.
+func (t *Table) DeleteRecords(batch retention.Batch) (kept []*retention.MembershipRecord) {
 	t.ApplyWrites() // No later read may split the batch.
 	view := t.viewOrigin(batch.RoomID, batch.Origin)
-	blocked := slices.DeleteFunc(slices.Clone(batch.Stays), func(stay *retention.Stay) bool {
-		return view.mayDelete(stay) && !t.hasEndedSinceScan(batch.RoomID, stay)
+	blocked := slices.DeleteFunc(slices.Clone(batch.Records), func(membership *retention.MembershipRecord) bool {
+		return view.mayDelete(membership) && !t.hasEndedSinceScan(batch.RoomID, membership)
 	})
-	if len(blocked) == len(batch.Stays) || batch.IsAtomic && len(blocked) > 0 {
-		return batch.Stays
+	if len(blocked) == len(batch.Records) || batch.IsAtomic && len(blocked) > 0 {
+		return batch.Records
 	}
 	ranges := make(map[*stream.Position][]stream.Range)
-	for _, stay := range batch.Stays {
-		if !slices.Contains(blocked, stay) {
-			t.deleteStay(view, stay, ranges)
+	for _, membership := range batch.Records {
+		if !slices.Contains(blocked, membership) {
+			t.deleteRecord(view, membership, ranges)
 		}
 	}
 	for _, key := range batch.DisplacedEvents {

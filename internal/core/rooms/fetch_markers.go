@@ -35,7 +35,7 @@ func (b *Backlog) advanceFetchMarkers() bool {
 	return b.fetchedAdmissions != nil || len(b.unfinished) > 0
 }
 
-// writeServerMarkers must run in each turn that adds a fetched admission, an unfinished sender or a summary.
+// writeServerMarkers must run in each iteration that adds a fetched admission, an unfinished sender or a summary.
 func (b *Backlog) writeServerMarkers() {
 	if len(b.fetchedAdmissions)+len(b.writtenOffers)+len(b.unfinished) == 0 || !b.table.Recovery.HasReplayed() {
 		return

@@ -11,7 +11,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// GetState returns the resolved state, which is valid until the end of the turn.
+// GetState returns the resolved state, which is valid until the end of the iteration.
 func (r *Room) GetState() *roomgraph.Graph { return r.Control.GetState() }
 
 // CheckIdle returns a *BusyError while the resolved state may lack an acknowledged event.

@@ -99,7 +99,7 @@ func (r *Room) AuthorizeJoin(userID string) error {
 // CurrentRoomRequest waits for this server to have a current copy of a room. The room is unusable with an error.
 type CurrentRoomRequest func(*Room, error)
 
-// WithCurrentRoom calls resume in this turn or a later one.
+// WithCurrentRoom calls resume in this iteration or a later one.
 func (t *Table) WithCurrentRoom(roomID, userID string, resume CurrentRoomRequest) {
 	r, err := t.EnsureRoom(roomID)
 	if err == nil {

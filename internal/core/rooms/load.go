@@ -56,7 +56,7 @@ func (t *Table) StartLoad(roomID string, isPartOfStart bool) {
 	})
 }
 
-// finishLoad runs the room's whole queue in one turn, so that no renewal covers only a part of a peer's messages.
+// finishLoad runs the room's whole queue in one iteration, so that no renewal covers only a part of a peer's messages.
 func (t *Table) finishLoad(r *Room, isPartOfStart bool) {
 	delete(t.Loads, r.ID)
 	if isPartOfStart {

@@ -23,7 +23,7 @@ func (r *Room) isMigrating() bool {
 	return r.Own.IsParticipant && r.GetState().IsMigrating() && !r.hasFailedMigration && !r.table.KeepsVersion2
 }
 
-// Migrate precedes each seal of a dirty room, and each retry of its waiting requests. An upgrade at stale heads leaves more
+// Migrate precedes each finalisation of a dirty room, and each retry of its waiting requests. An upgrade at stale heads leaves more
 // events to version 3, so one that changes no value waits for every participant.
 func (r *Room) Migrate() {
 	defer r.applyMigrationReview()

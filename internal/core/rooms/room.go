@@ -31,7 +31,7 @@ type Room struct {
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
 	suspectingServers []string
-	// IsPublished is set once a seal has told the edges of the roster.
+	// IsPublished is set once a finalisation has told the edges of the roster.
 	IsPublished bool
 	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
 	hasFailedMigration bool

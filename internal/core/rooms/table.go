@@ -179,7 +179,7 @@ func (t *Table) UnloadIdleRooms() {
 // maxReplayedRoomCount is how many rooms the replay of a start loads before it unloads those without a call.
 const maxReplayedRoomCount = 1024
 
-// UnloadReplayedRooms keeps the memory of a replay independent of the server's history. It needs a turn without pending effects.
+// UnloadReplayedRooms keeps the memory of a replay independent of the server's history. It needs an iteration without pending effects.
 func (t *Table) UnloadReplayedRooms() {
 	if t.Recovery.HasReplayed() || len(t.Loaded) < t.retainedRoomCount+maxReplayedRoomCount {
 		return

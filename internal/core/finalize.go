@@ -7,9 +7,9 @@ import (
 	"github.com/rollcall/rollcall/internal/federation"
 )
 
-// seal turns the state that the batch changed into messages. The order is the protocol: due leaves, then this
+// finalizeBatch turns the state that the batch changed into messages. The order is the protocol: due leaves, then this
 // server's own renewal, then what devices and peers are told, and renewals to peers last.
-func (e *Engine) seal() {
+func (e *Engine) finalizeBatch() {
 	isRenewing := e.recovery.IsRenewing()
 	if isRenewing {
 		e.visitDirtyRooms((*rooms.Room).Migrate)
@@ -18,7 +18,7 @@ func (e *Engine) seal() {
 	}
 	e.replication.StartComparisons()
 	e.replication.ResumeExchanges()
-	e.visitDirtyRooms(e.sealRoom)
+	e.visitDirtyRooms(e.finalizeRoom)
 	e.replication.ClearDirtyRooms()
 	e.sendEdgeBatches(e.calls.TakeBatches(e.replication.ListRenewals, e.newLeaseUpdate))
 	e.loop.ApplyWrites()
@@ -62,7 +62,7 @@ func (e *Engine) getRenewalKind() replication.RenewalKind {
 	return replication.FullRenewal
 }
 
-func (e *Engine) sealRoom(r *rooms.Room) {
+func (e *Engine) finalizeRoom(r *rooms.Room) {
 	r.PublishRoster(e.requestHooks.NotifyWatchers)
 	if e.recovery.HasReplayed() {
 		e.replication.ReplicateRoom(r.Room, r.Control.BuildPushedProofs(r.Outgoing))
@@ -75,13 +75,13 @@ func (e *Engine) newPipeline() *commit.Pipeline {
 	return commit.New(commit.Options{
 		Store: e.options.Store, Mirror: e.options.Mirror, Clock: e.options.Clock, ElapsedClock: e.loop.ElapsedClock,
 		ObserveDuration: e.options.Metrics.commitDuration.Observe,
-		Seal: func() (sealed *commit.Batch, err error) {
+		Finalize: func() (finalized *commit.Batch, err error) {
 			err = e.submit(&task{lane: commitLane, change: func() error {
-				e.seal()
-				sealed = e.loop.Pipeline.TakeBatch(e.loop.Now, e.calls.IsOverloaded())
+				e.finalizeBatch()
+				finalized = e.loop.Pipeline.TakeBatch(e.loop.Now, e.calls.IsOverloaded())
 				return e.loop.Err
 			}})
-			return sealed, err
+			return finalized, err
 		},
 	})
 }

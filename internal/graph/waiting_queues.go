@@ -5,10 +5,10 @@ import "github.com/rollcall/rollcall/internal/platform/paged"
 // Origins take turns at attaching their ready events. An event is in the queue of its own origin and of each
 // origin that waits for it, so an origin's progress depends only on its own events and their ancestors.
 
-// maxTurnCost ends a turn. An attempt costs the units of its event, and one for each stepsPerUnit steps of the graph.
+// maxQuantumCost ends a quantum. An attempt costs the units of its event, and one for each stepsPerUnit steps of the graph.
 const (
-	maxTurnCost  = 512
-	stepsPerUnit = 32
+	maxQuantumCost = 512
+	stepsPerUnit   = 32
 )
 
 // readyQueues has the storage and the schedule of the origins' queues.
@@ -17,8 +17,8 @@ type readyQueues struct {
 	firstFree entryNumber
 	// count is the number of ready events.
 	count int
-	// originIndex has the turn, and has used turnCost of it.
-	originIndex, turnCost int
+	// originIndex has the quantum, and has used quantumCost of it.
+	originIndex, quantumCost int
 }
 
 // entryNumber is one more than an index into readyQueues.entries, or 0 for none.
@@ -72,10 +72,10 @@ func (w *waitingSet) enqueueForDependents(index waitingIndex, dependents originM
 	}
 }
 
-// popReady returns the next event of the turn, which the caller passes to releaseChildren or awaitParent. If
-// the turn is over, it starts that of the next origin and returns 0.
+// popReady returns the next event of the quantum, which the caller passes to releaseChildren or awaitParent. If
+// the quantum is over, it starts that of the next origin and returns 0.
 func (w *waitingSet) popReady() waitingIndex {
-	for queue := &w.origins[w.ready.originIndex].queue; queue.first != 0 && w.ready.turnCost < maxTurnCost; {
+	for queue := &w.origins[w.ready.originIndex].queue; queue.first != 0 && w.ready.quantumCost < maxQuantumCost; {
 		w.cache.Trim()
 		index := w.ready.popEntry(queue)
 		if w.events.At(index).isReady {
@@ -84,6 +84,6 @@ func (w *waitingSet) popReady() waitingIndex {
 			return index
 		}
 	}
-	w.ready.originIndex, w.ready.turnCost = (w.ready.originIndex+1)%len(w.origins), 0
+	w.ready.originIndex, w.ready.quantumCost = (w.ready.originIndex+1)%len(w.origins), 0
 	return 0
 }
