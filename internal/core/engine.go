@@ -140,7 +140,7 @@ func New(options Options) (*Engine, error) {
 		options:  options,
 		loop:     loopstate.New(options.Store, options.Clock, options.ElapsedClock),
 		stopped:  make(chan struct{}),
-		recovery: recovery.New(recovery.Options{StartedAt: options.StartedAt, MajorityStartedAt: options.MajorityStartedAt, Inherited: decodeTimeline(options.InheritedLeases)}),
+		recovery: recovery.New(recovery.Options{StartedAt: options.StartedAt, MajorityStartedAt: options.MajorityStartedAt, Inherited: options.InheritedLeases}),
 		peers:    make(map[string]*peer),
 		edges:    make(map[*call.Edge]*EdgeLink),
 	}
@@ -156,7 +156,7 @@ func New(options Options) (*Engine, error) {
 	e.replication = replication.New(replication.Options{
 		ServerName: options.ServerName, Incarnation: options.Incarnation, StartedAt: options.StartedAt, TickInterval: tickInterval,
 		GetSigningKey: options.GetSigningKey, Directory: options.Directory, GetQueuedSize: e.getQueuedSize,
-		ServerStartedAt: e.recovery.GetTimeline().StartedAt,
+		ServerStartedAt: e.recovery.GetStartTime(),
 	})
 	rules, err := options.Store.ListAccessRules()
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/federation"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // finalizeBatch turns the state that the batch changed into messages. The order is the protocol: due leaves, then this
@@ -20,7 +21,7 @@ func (e *Engine) finalizeBatch() {
 	e.replication.ResumeExchanges()
 	e.visitDirtyRooms(e.finalizeRoom)
 	e.replication.ClearDirtyRooms()
-	e.sendEdgeBatches(e.calls.TakeBatches(e.replication.ListRenewals, e.newLeaseUpdate))
+	e.sendEdgeBatches(e.calls.TakeBatches(e.replication.ListRenewals, func() *pb.LeaseUpdate { return e.recovery.NewLeaseUpdate(e.loop.Now) }))
 	e.loop.ApplyWrites()
 	if isRenewing {
 		e.replication.SendRenewals(e.getRenewalKind(), e.loop.Pipeline.GetMirrorIndex(), e.calls.IsOverloaded())

@@ -95,28 +95,6 @@ func (e *Engine) isAwaitingLeaves() bool {
 	return false
 }
 
-// newLeaseUpdate returns one that has only the timeline of the recovery.
-func (e *Engine) newLeaseUpdate() *pb.LeaseUpdate {
-	timeline := e.recovery.GetTimeline()
-	return &pb.LeaseUpdate{
-		AsOfUs: int64(e.loop.Now), StartedAtUs: int64(timeline.StartedAt), RenewedAtUs: int64(timeline.RenewedAt),
-		GraceStartedAtUs: int64(timeline.GraceStartedAt), GraceDurationUs: int64(timeline.GraceEndsAt - timeline.GraceStartedAt),
-		IsGraceAfterFailovers: timeline.IsGraceAfterFailovers,
-	}
-}
-
-// decodeTimeline returns nil for nil.
-func decodeTimeline(update *pb.LeaseUpdate) *recovery.Timeline {
-	if update == nil {
-		return nil
-	}
-	return &recovery.Timeline{
-		StartedAt: clock.Time(update.StartedAtUs), RenewedAt: clock.Time(update.RenewedAtUs),
-		GraceStartedAt: clock.Time(update.GraceStartedAtUs), GraceEndsAt: clock.Time(update.GraceStartedAtUs + update.GraceDurationUs),
-		AsOf: clock.Time(update.AsOfUs), IsGraceAfterFailovers: update.IsGraceAfterFailovers,
-	}
-}
-
 // advanceRecovery runs at each tick.
 func (e *Engine) advanceRecovery() {
 	// The first catch-up of a run also delays its leases and renewals, so it is never prolonged.

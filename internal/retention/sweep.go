@@ -1,6 +1,5 @@
 // Package retention deletes membership records that have expired or whose user is erased. A membership record, which the
-// manual calls a stay, is the call events of one
-// membership: its join, its updates and its leave.
+// manual calls a stay, is the call events of one membership: its join, its updates and its leave.
 //
 // A Worker runs cycles of three steps. The sweep scans the store, outside the core's event loop, and asks the core
 // to delete the membership records that it finds. The compaction removes them from the mirrored log, and the purge from the

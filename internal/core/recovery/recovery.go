@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // maxLinkSetupDuration is the four round trips of a link to a connected peer.
@@ -36,17 +37,7 @@ type Options struct {
 	// MajorityStartedAt is since when a majority of the nodes has been up, or zero if that is unknown or there is one node.
 	MajorityStartedAt clock.Time
 	// Inherited is set after a failover, which continues the previous leader's recovery. The store then has every event of the earlier runs.
-	Inherited *Timeline
-}
-
-// Timeline is the times of a recovery that outlive a leader.
-type Timeline struct {
-	// StartedAt is the server's start, and RenewedAt its last full renewal or zero.
-	StartedAt, RenewedAt        clock.Time
-	GraceStartedAt, GraceEndsAt clock.Time
-	IsGraceAfterFailovers       bool
-	// AsOf is the previous leader's last finalisation. GetTimeline leaves it zero.
-	AsOf clock.Time
+	Inherited *pb.LeaseUpdate
 }
 
 // Machine is the recovery of one run.
@@ -82,11 +73,11 @@ type Machine struct {
 func New(options Options) *Machine {
 	if inherited := options.Inherited; inherited != nil {
 		m := &Machine{
-			startedAt: inherited.StartedAt, isInherited: true, returnedAt: inherited.RenewedAt,
-			graceStartedAt: inherited.GraceStartedAt, graceEndsAt: inherited.GraceEndsAt, graceCredit: limits.LossCredit,
+			startedAt: clock.Time(inherited.StartedAtUs), isInherited: true, returnedAt: clock.Time(inherited.RenewedAtUs),
+			graceStartedAt: clock.Time(inherited.GraceStartedAtUs), graceEndsAt: clock.Time(inherited.GraceStartedAtUs + inherited.GraceDurationUs), graceCredit: limits.LossCredit,
 			isGraceAfterFailovers: inherited.IsGraceAfterFailovers, majorityStartedAt: options.MajorityStartedAt,
 		}
-		if inherited.AsOf != 0 && options.StartedAt.Sub(inherited.AsOf) > limits.MaxFailoverSeriesDuration {
+		if inherited.AsOfUs != 0 && options.StartedAt.Sub(clock.Time(inherited.AsOfUs)) > limits.MaxFailoverSeriesDuration {
 			m.startGrace(options.StartedAt)
 			m.isGraceAfterFailovers = true
 		}
@@ -97,13 +88,16 @@ func New(options Options) *Machine {
 	return m
 }
 
-// GetTimeline returns what the next leader inherits.
-func (m *Machine) GetTimeline() Timeline {
-	return Timeline{
-		StartedAt: m.startedAt, RenewedAt: max(m.returnedAt, m.renewedAt),
-		GraceStartedAt: m.graceStartedAt, GraceEndsAt: m.graceEndsAt, IsGraceAfterFailovers: m.isGraceAfterFailovers,
+// NewLeaseUpdate returns the times that the next leader inherits, without leases.
+func (m *Machine) NewLeaseUpdate(now clock.Time) *pb.LeaseUpdate {
+	return &pb.LeaseUpdate{
+		AsOfUs: int64(now), StartedAtUs: int64(m.startedAt), RenewedAtUs: int64(max(m.returnedAt, m.renewedAt)),
+		GraceStartedAtUs: int64(m.graceStartedAt), GraceDurationUs: int64(m.graceEndsAt - m.graceStartedAt), IsGraceAfterFailovers: m.isGraceAfterFailovers,
 	}
 }
+
+// GetStartTime returns the server's start, which a failover does not change.
+func (m *Machine) GetStartTime() clock.Time { return m.startedAt }
 
 // MarkLoaded reports that the active rooms are in memory.
 func (m *Machine) MarkLoaded(now clock.Time) {

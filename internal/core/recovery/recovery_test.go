@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 func getTime(seconds float64) clock.Time {
@@ -98,7 +99,7 @@ func TestLostRoomMakesTheFirstCatchUpTakeItsFullTime(t *testing.T) {
 }
 
 func TestCompleteLogRenewsBeforeTheCatchUp(t *testing.T) {
-	m := New(Options{StartedAt: clock.Epoch, Inherited: &Timeline{}})
+	m := New(Options{StartedAt: clock.Epoch, Inherited: &pb.LeaseUpdate{}})
 	m.MarkLoaded(clock.Epoch)
 	m.StartCatchUp(clock.Epoch)
 	m.RecordRenewal(clock.Epoch, true)

@@ -12,10 +12,12 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/loopstate"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -274,4 +276,44 @@ func (t *Table) HandlePage(p *replication.Peer, page *pb.RoomListPage) {
 		}
 	}
 	j.cursor, j.requestedAt, j.hasSentPage, j.hasListEnded = page.NextRoomHash, 0, true, len(page.NextRoomHash) == 0
+}
+
+// CheckRoom fails if r may lack lost events, because no participant has been heard and some server of r is not compared.
+// In a room that this server has left, every server must be compared.
+func (t *Table) CheckRoom(r *replication.Room) error {
+	for _, remote := range r.ListRemoteOrigins() {
+		if slices.Contains(t.ListWithheldRooms(remote.Peer.Name), r.ID) {
+			return t.NewWithheldError(remote.Peer.Name, r.ID)
+		}
+	}
+	var names []string
+	for _, remote := range r.ListRemoteOrigins() {
+		switch {
+		case r.IsFormerServerTo(remote.Peer.Name) && t.MayHaveLostEvents(remote.Peer.Name):
+			// Each peer has its own read limit, so one summary is not enough.
+			names = append(names, remote.Peer.Name)
+		case remote.HasSummary() && remote.IsParticipant && !r.IsFormerServerTo(remote.Peer.Name):
+			return nil
+		case !remote.HasSummary() && len(remote.Streams) > 0 && t.MayHaveLostEvents(remote.Peer.Name):
+			names = append(names, remote.Peer.Name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return t.NewIncompleteError(names...)
+}
+
+// NewIncompleteError says that the comparisons with peerNames are not finished.
+func (t *Table) NewIncompleteError(peerNames ...string) error {
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
+		"the history is incomplete: server %s has lost data, and has yet to compare its rooms with %s; revoke a server that is gone for good",
+		t.options.ServerName, strings.Join(peerNames, ", "))
+}
+
+// NewWithheldError is for a result of ListWithheldRooms.
+func (t *Table) NewWithheldError(peerName, roomID string) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the history may be incomplete: server %s has lost data, and %s withholds stays of room %s, because it has no record of whether they precede that server's exit; let one of its users join that room again",
+		t.options.ServerName, peerName, roomID)
 }
