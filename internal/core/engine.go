@@ -83,8 +83,8 @@ type Options struct {
 	CheckQuarantine func(roomID, userID string) error
 	// KeepsVersion2 is set only by tests that need the rooms of release 0.3. The engine then creates version 2 and signs no upgrade.
 	KeepsVersion2 bool
-	// ListMarkDigests returns the keys of EdgeBatch.resume_probes that can stand for a device.
-	ListMarkDigests func(userID, deviceID string) []uint32
+	// ComputeMarkDigest returns the key of EdgeBatch.resume_probes that stands for a device.
+	ComputeMarkDigest func(userID, deviceID string) uint32
 	// GraphTuning is nil outside tests and the simulation.
 	GraphTuning *graph.Tuning
 	Limits      Limits

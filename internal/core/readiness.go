@@ -51,7 +51,7 @@ func (e *Engine) MarkRecovered() {
 
 // isProbed is that of call.Options.
 func (e *Engine) isProbed(userID, deviceID string) bool {
-	return e.recovery.HasProbes(e.loop.Now) && e.recovery.IsProbed(e.loop.Now, e.options.ListMarkDigests(userID, deviceID))
+	return e.recovery.HasProbes(e.loop.Now) && e.recovery.IsProbed(e.loop.Now, e.options.ComputeMarkDigest(userID, deviceID))
 }
 
 // detectStall handles a gap in which the process did not run.

@@ -90,9 +90,9 @@ func (a *markAuthority) computeDeviceDigest(userID, deviceID string) markDigest 
 	return digest
 }
 
-// ListMarkDigests returns the arguments of Options.ReportResumeProbe that can stand for a device.
-func (g *Gateway) ListMarkDigests(userID, deviceID string) []uint32 {
-	return []uint32{g.marks.computeDeviceDigest(userID, deviceID).toUint32()}
+// ComputeMarkDigest returns the argument of Options.ReportResumeProbe that stands for a device.
+func (g *Gateway) ComputeMarkDigest(userID, deviceID string) uint32 {
+	return g.marks.computeDeviceDigest(userID, deviceID).toUint32()
 }
 
 func (a *markAuthority) issueMark(digest markDigest, wallTime time.Time) string {

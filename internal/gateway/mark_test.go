@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -136,7 +135,7 @@ func TestProbeStandsForItsDevice(t *testing.T) {
 		h.checkResponse("/healthz?"+d.receiveMessage().GetResumeMark().GetText(), "", "", 200, "ok")
 		digest := <-reported
 		for device, expected := range map[[2]string]bool{{userID, "laptop"}: true, {userID, "phone"}: false, {"@bob:a.example", "laptop"}: false} {
-			if isMatch := slices.Contains(h.gateway.ListMarkDigests(device[0], device[1]), digest); isMatch != expected {
+			if isMatch := h.gateway.ComputeMarkDigest(device[0], device[1]) == digest; isMatch != expected {
 				t.Errorf("isMatch is %t for %v, expected %t", isMatch, device, expected)
 			}
 		}

@@ -320,7 +320,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		Preloaded:         r.preloaded,
 		RequireLink:       r.network.Require,
 		CheckQuarantine:   r.checkQuarantinedJoin,
-		ListMarkDigests:   s.gateway.ListMarkDigests,
+		ComputeMarkDigest: s.gateway.ComputeMarkDigest,
 		Limits: core.Limits{
 			MaxCallSize: bounds.MaxCallSize, MaxDeviceCount: bounds.MaxDeviceCount,
 			MaxDevicesPerUser: bounds.MaxDevicesPerUser, MaxRoomsPerUser: bounds.MaxRoomsPerUser,

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
@@ -57,9 +56,9 @@ func (m *Machine) RecordProbe(now clock.Time, markDigest uint32) {
 // HasProbes reports whether IsProbed is true for any device.
 func (m *Machine) HasProbes(now clock.Time) bool { return now < m.lastProbeDeadline }
 
-// IsProbed reports whether a probe with one of markDigests still prolongs its device's grace period.
-func (m *Machine) IsProbed(now clock.Time, markDigests []uint32) bool {
-	return slices.ContainsFunc(markDigests, func(digest uint32) bool { return now < m.probeDeadlines[digest] })
+// IsProbed reports whether a probe with markDigest still prolongs its device's grace period.
+func (m *Machine) IsProbed(now clock.Time, markDigest uint32) bool {
+	return now < m.probeDeadlines[markDigest]
 }
 
 // IsGraceProlonged reports whether the grace period of any device outlasts the time in which rosters must agree (P3).
