@@ -14,9 +14,9 @@ Everything here is model-reviewed. A refutation without a test name is reasoning
 | `lost-leave-in-a-version-2-room` | Fixed | Same test: `TestLostLeaveOfAPeerStaysInARoomOfVersion2` |
 | `old-home-ignores-a-device-removal` | Refused | `TestRemovalOfAnUnseenExpiredDeviceForbidsItsRejoin` has the trigger without that release |
 | `old-release-leaves-join-times` | Fixed | `TestMigrationConvertsRemovalsAndDeletesJoinTimes` |
-| `old-server-releases-a-late-addition` | Refused, and fixed in the SDKs | `TestLateFrameAddsNoMemberThatHasLeft` |
+| `old-server-releases-a-late-addition` | Refused, and fixed in the SDKs | `TestStandingDelayHoldsOnlyAdditions`: a frame without a confirmation releases nobody |
 | `paused-write-reaches-an-old-client` | Limit, now `paused-write-adds-a-leaver` | It had been deleted, but a stream's reader and an SDK of 0.2 can still connect |
-| `repeated-ban-ends-a-call` | Gone with the repetitions. A server of 0.3 still repeats until the room's upgrade | `TestServerMigratesARoomThatItEntersAndNoneThatItHasLeft` |
+| `repeated-ban-ends-a-call` | This release repeats nothing; a limit beside 0.3 | It had been deleted. `TestMigrationRestoresNoSupersededRepetition` covers stored repetitions |
 | `repeated-kick-ejects-a-release-user` | Refused | |
 | `resignation-undoes-a-ban` | Fixed | `TestMigrationRestoresWhatVersion2Loses`, first row |
 | `version-2-fork-misjudges-events` | Fixed | That test's next three rows |
@@ -65,6 +65,7 @@ Everything here is model-reviewed. A refutation without a test name is reasoning
 | `lost-suspension-undoes-a-reinstatement` | Order the two records by uptime within one boot | Upheld. A memory snapshot restores the uptime, and that error would admit a suspended user |
 | `paused-write-adds-a-leaver` | Check again after the write; refuse such clients | Upheld. The bytes have left by then, and the requests are equal |
 | `reboot-refuses-a-waiting-join` | Take the downtime from a mirror's clock | **Refuted** for a server that reaches a mirror. Not built: the clock starts before any mirror answers, and must not jump |
+| `repeated-ban-ends-a-call` | Ignore a superseded repetition; sign the reversal again | Upheld. The first disagrees with release 0.3, and the second is a repetition too |
 | `rollback-past-a-join` | The device returns its signed entry | Upheld. It has the same entry after a lost removal |
 | `short-outage-loses-a-removal`, `snapshot-revives-a-membership` | Refuse unmirrored moderation; keep a copy on the moderator's device | Upheld. The first stops moderation in a cut, and no start can wait for a device. The second's trigger lacked a write with one unreachable copy |
 | `slow-lobby-join-is-replaced` | A counter in `localStorage` | Upheld. Two programs with one device ID need share no storage |
@@ -78,6 +79,7 @@ Everything here is model-reviewed. A refutation without a test name is reasoning
 | Limit | Refutation tried | Verdict |
 | --- | --- | --- |
 | [Only release 0.3 can lose a ban at a late upgrade](room-version-2-migration.md) | Make the stale upgrade the room's only one | **Refuted**: every server lost the ban for good. Fixed (`TestStaleUpgradeLiftsNoBanOfAnOlderServer`) |
+| The migration adds no wrong restriction | A repetition of 0.3 that a concurrent unlock had superseded | **Refuted**: the lock returned on every server. Fixed (`TestMigrationRestoresNoSupersededRepetition`) |
 | `GetRoom` omits a retained ban or lock | Show it | **Fixed**. A retained demotion shows only once its target's server has applied it |
 | A server of 0.3 admits its user despite a retained ban or lock | Repeat the ban in the moderator's name | Upheld, since repetitions override later decisions. Upgraded servers now withhold keys from a banned user, and log that |
 | A hostile server with two former moderators can have a ban retained, by a fork that only version 2 accepts | Count only early cutovers | Upheld. An honest server that returns late has the same events. An unban lifts it |

@@ -286,6 +286,39 @@ func TestStaleUpgradeLiftsNoBanOfAnOlderServer(t *testing.T) {
 	}
 }
 
+// forkRepetition has b repeat a lock, as release 0.3 does, while a lifts it.
+func (f *testFederation) forkRepetition(roomID string) {
+	a, b := f.servers["a"], f.servers["b"]
+	lock := must(b.engine.SetJoinRule(f.t.Context(), roomID, "@senior:b", pb.JoinRule_JOIN_RULE_INVITE))
+	time.Sleep(time.Second)
+	must(a.engine.ChangeMember(f.t.Context(), roomID, "@owner:a", "@anna:a", requests.ActionInvite, ""))
+	must(0, a.joinRoom("anna", roomID))
+	f.setLevel(roomID, "@owner:a", "@anna:a", 70)
+	time.Sleep(time.Second)
+	b.isolate()
+	b.commitBody(roomID, &pb.Event{Sender: "@senior:b", RepeatedEvent: lock.EventId, Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}}})
+	time.Sleep(time.Second)
+	must(a.engine.SetJoinRule(f.t.Context(), roomID, "@anna:a", pb.JoinRule_JOIN_RULE_PUBLIC))
+	f.healAll()
+}
+
+// Version 3 would prefer the repetition, but it stands for a decision that a moderator has reversed.
+func TestMigrationRestoresNoSupersededRepetition(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		f.keepRoomVersion2()
+		roomID := f.createForkableRoom()
+		f.forkRepetition(roomID)
+		f.expectJoinRule(roomID, abc, pb.JoinRule_JOIN_RULE_PUBLIC)
+		f.setKeepsVersion2(false)
+		time.Sleep(15 * time.Second)
+		f.expectRoomVersion(roomID, abc, event.LatestRoomVersion)
+		f.expectJoinRule(roomID, abc, pb.JoinRule_JOIN_RULE_PUBLIC)
+		if err := f.servers["c"].joinRoom("outsider", roomID); err != nil {
+			f.t.Errorf("a join after the migration failed: %v", err)
+		}
+	})
+}
+
 // expectBanUntilUnban also requires that the ban outlasts the disk of home.
 func (f *testFederation) expectBanUntilUnban(roomID string, home *testServer, user string) {
 	f.t.Helper()

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -26,8 +27,10 @@ type migration struct {
 	// hasNewResult is set by each review, and cleared by TakeMigrationReview.
 	hasNewResult bool
 	retained     []nodeIndex
-	// upgradeParent is the baseline if an upgrade there would change the state and lift no restriction, and otherwise noNode.
+	// upgradeParent is the baseline if an upgrade there would change the state and undo no moderator's decision, and otherwise noNode.
 	upgradeParent nodeIndex
+	// originals has, for each event with which release 0.3 has repeated a lost decision, that decision.
+	originals map[nodeIndex]nodeIndex
 }
 
 // observeAccepted follows the insertion of the accepted event at index into the heads.
@@ -46,6 +49,14 @@ func (g *Graph) observeAccepted(index nodeIndex, added *action, parentCount int,
 		writer.baseline = index
 	}
 	m, accepted := &g.migration, *g.nodes.At(index)
+	if len(added.repeatedID) == len(event.ID{}) && accepted.isPowerEvent() {
+		if original, isPresent := g.findNode(event.ID(added.repeatedID)); isPresent && g.nodes.At(original).key == accepted.key {
+			if m.originals == nil {
+				m.originals = make(map[nodeIndex]nodeIndex)
+			}
+			m.originals[index] = cmp.Or(m.originals[original], original)
+		}
+	}
 	m.hasFork = m.hasFork || !isVersion3 && (parentCount > 1 || len(g.heads) > 1)
 	m.needsReview = m.needsReview || m.hasFork && (!isVersion3 || !g.followsAllUpgrades(index) ||
 		slices.ContainsFunc(m.retained, func(retained nodeIndex) bool {
@@ -75,7 +86,7 @@ func (g *Graph) ReviewMigration() {
 	}
 	g.extendLineages()
 	current := g.resolveEvents(g.listResolvedHeads())
-	reviewed := migration{hasFork: true, hasNewResult: true}
+	reviewed := migration{hasFork: true, hasNewResult: true, originals: g.migration.originals}
 	if !g.isVersion3(current) {
 		var lost stateSet
 		current, lost = g.convertState(current, g.listResolvedHeads())
@@ -164,13 +175,17 @@ func (g *Graph) selectUpgradeParent(current stateSet) (baseline nodeIndex) {
 	if baseline == noNode || g.findLocalMember(g.nodes.At(baseline).state) == "" {
 		return noNode
 	}
-	next, isChanged, liftsRestriction := g.resolveAtCutover(baseline), false, false
+	next, isChanged, undoesDecision := g.resolveAtCutover(baseline), false, false
 	defer g.sets.release(next)
 	g.sets.visitDifference(current, next, 0, func(index nodeIndex) {
 		g.countStep()
-		isChanged, liftsRestriction = true, liftsRestriction || g.sets.contains(current, index) && g.isLifted(index, next)
+		if isChanged = true; g.sets.contains(current, index) {
+			undoesDecision = undoesDecision || g.isLifted(index, next)
+		} else { // A repetition whose value is not lost has been superseded.
+			undoesDecision = undoesDecision || g.migration.originals[index] != noNode && !g.isLifted(index, current)
+		}
 	})
-	if !isChanged || liftsRestriction {
+	if !isChanged || undoesDecision {
 		return noNode
 	}
 	return baseline
@@ -178,21 +193,22 @@ func (g *Graph) selectUpgradeParent(current stateSet) (baseline nodeIndex) {
 
 // isLifted reports whether the event at index is a ban, kick, lock, demotion or removal from the call, and state, which has the form
 // of version 3, has neither its effect nor a later decision in its place. An unban counts as a kick, since it follows a ban.
+// A decision is later than a repetition if it follows the original.
 func (g *Graph) isLifted(index nodeIndex, state stateSet) bool {
 	source := *g.nodes.At(index)
 	if !source.isPowerEvent() {
 		return false
 	}
-	winner := g.findKeyEvent(state, g.lineages.At(index).key)
+	winner, original := g.findKeyEvent(state, g.lineages.At(index).key), cmp.Or(g.migration.originals[index], index)
 	if source.getMembership() == membershipBan {
-		for later := winner; later > index; later = g.nodes.At(later).auth[authTarget] {
-			if g.countStep(); g.isUnban(g.nodes.At(later)) && g.descendsFrom(later, index) {
+		for later := winner; later > original; later = g.nodes.At(later).auth[authTarget] {
+			if g.countStep(); g.isUnban(g.nodes.At(later)) && g.descendsFrom(later, original) {
 				return false
 			}
 		}
 		return g.nodes.At(winner).getMembership() != membershipBan
 	}
-	if g.descendsFrom(winner, index) {
+	if g.descendsFrom(winner, original) {
 		return false
 	}
 	switch source.kind {

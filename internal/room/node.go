@@ -151,11 +151,12 @@ type action struct {
 	intentUserID string
 	roomVersion  uint32
 	isBaseline   bool
+	repeatedID   []byte
 }
 
 // describeBody returns the action of a control event. Its content shares memory with body.
 func describeBody(body *pb.Event) action {
-	described := action{sender: body.Sender, intent: body.Intent, isBaseline: body.IsBaseline}
+	described := action{sender: body.Sender, intent: body.Intent, isBaseline: body.IsBaseline, repeatedID: body.RepeatedEvent}
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
 		described.roomVersion = content.Create.GetRoomVersion()
