@@ -58,13 +58,13 @@ type sender struct {
 func (from *sender) applyInput(input inbound.Input) error {
 	switch body := input.Body.(type) {
 	case *pb.ReplicationMessage_Renewal:
-		return from.peer.handleRenewal(body.Renewal, replication.FullRenewal, input.Dating)
+		return from.handleRenewal(body.Renewal, replication.FullRenewal, input.Dating)
 	case *pb.ReplicationMessage_PartialRenewal:
-		return from.peer.handleRenewal(body.PartialRenewal, replication.PartialRenewal, input.Dating)
+		return from.handleRenewal(body.PartialRenewal, replication.PartialRenewal, input.Dating)
 	case *pb.ReplicationMessage_ReturnedRenewal:
-		from.peer.handleReturnedRenewal(body.ReturnedRenewal, input.Dating)
+		from.handleReturnedRenewal(body.ReturnedRenewal, input.Dating)
 	case *pb.ReplicationMessage_Announcement:
-		from.peer.handleAnnouncement(store.RoomHash(body.Announcement))
+		from.handleAnnouncement(store.RoomHash(body.Announcement))
 	case *pb.ReplicationMessage_Offer:
 		from.engine.replication.HandleOffer(from.Peer, body.Offer)
 	case *pb.ReplicationMessage_RoomListRequest:
@@ -137,7 +137,7 @@ func (from *sender) applyRoomInput(r *rooms.Room, input inbound.Input) {
 		}
 	case inbound.Summary:
 		if isLinked {
-			from.peer.handleSummary(r, input, body)
+			from.handleSummary(r, input, body)
 		}
 	default:
 		if isLinked && r != nil {
