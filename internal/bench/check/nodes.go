@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// NodeFault is the loss of one node of a server that has several. Faults that overlap hit different nodes.
+// NodeFault is the loss of one node of a server that has several. Faults that overlap hit different nodes, or none if no node is left.
 type NodeFault struct {
 	Kind       FaultKind
 	Start, End time.Duration
@@ -28,7 +28,23 @@ func (f NodeFault) getRecoveryEnd() time.Duration {
 	return f.End
 }
 
-// listMajorityLosses returns the times without a majority of voting nodes, as faults of whole servers. No other
+// lacksMajority reports whether the faults that are in effect at a time hit so many nodes of server that no majority can vote.
+func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
+	var ends []time.Duration
+	nodeCount := 1
+	for _, f := range slices.SortedStableFunc(slices.Values(faults), func(a, b NodeFault) int { return cmp.Compare(a.Start, b.Start) }) {
+		if f.Server != server || f.Start > at {
+			continue
+		}
+		nodeCount, ends = f.NodeCount, slices.DeleteFunc(ends, func(end time.Duration) bool { return end <= f.Start })
+		if len(ends) < nodeCount {
+			ends = append(ends, f.End)
+		}
+	}
+	return len(slices.DeleteFunc(ends, func(end time.Duration) bool { return end <= at })) > (nodeCount-1)/2
+}
+
+// listMajorityLosses returns the times at which a server may lack a majority of voting nodes, as faults of whole servers. No other
 // loss of a node changes the timeline, since it begins no allowance.
 func listMajorityLosses(faults []NodeFault) (losses []Fault) {
 	for _, last := range faults {
@@ -50,7 +66,7 @@ func listMajorityLosses(faults []NodeFault) (losses []Fault) {
 			continue
 		}
 		slices.Sort(ends)
-		loss := Fault{Kind: Kill, Start: last.Start, End: ends[excessCount-1], Servers: []int{last.Server}, LosesMarker: endsProcess}
+		loss := Fault{Kind: Kill, Start: last.Start, End: ends[excessCount-1], Servers: []int{last.Server}, LosesMarker: endsProcess, isUpperBound: true}
 		if loss.End == never {
 			loss.Kind, loss.End = Wipe, latestEnd
 		}

@@ -19,7 +19,7 @@ func newNodeHistory(t *testing.T) *history {
 
 func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 	newLoss := func(kind FaultKind, start, end float64) []Fault {
-		return []Fault{{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: []int{2}, LosesMarker: true}}
+		return []Fault{{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: []int{2}, LosesMarker: true, isUpperBound: true}}
 	}
 	for name, test := range map[string]struct {
 		faults   []NodeFault
@@ -33,6 +33,24 @@ func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 	} {
 		if actual := listMajorityLosses(test.faults); !reflect.DeepEqual(actual, test.expected) {
 			t.Errorf("%s: the losses are %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestServerIsCutOffOnlyWhileFaultsHitAMajority(t *testing.T) {
+	first, second := newNodeFault(Kill, 20, 100), newNodeFault(Kill, 21, 120)
+	for name, test := range map[string]struct {
+		faults      []NodeFault
+		expectedEnd float64
+	}{
+		"two nodes":                   {[]NodeFault{first, second}, 100},
+		"a wiped node may vote again": {[]NodeFault{newNodeFault(Wipe, 10, 15), first, second}, 100},
+		"three nodes":                 {[]NodeFault{first, second, newNodeFault(Pause, 30, 110)}, 110},
+		"a fault finds no node":       {[]NodeFault{first, second, newNodeFault(Pause, 30, 110), newNodeFault(Kill, 40, 130)}, 110},
+	} {
+		path := newHistoryWith(t, TimelineOptions{NodeFaults: test.faults}).timeline.getPath(2, 0)
+		if expected := (intervalSet{{second.Start + expiryLimit, toDuration(test.expectedEnd)}}); !reflect.DeepEqual(path.expired.load(), expected) {
+			t.Errorf("%s: its members must be expired during %v, expected %v", name, path.expired.load(), expected)
 		}
 	}
 }

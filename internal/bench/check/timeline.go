@@ -40,6 +40,8 @@ type Fault struct {
 	// RoundTrip and MbitPerSecond describe a SlowLink. Zero leaves either unchanged.
 	RoundTrip     time.Duration
 	MbitPerSecond float64
+	// isUpperBound marks a result of listMajorityLosses, during which the server may be up.
+	isUpperBound bool
 }
 
 func (f Fault) losesDisk() bool   { return f.Kind == Wipe || f.Kind == Rollback }
@@ -132,6 +134,9 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 			}
 		}
 	}
+	for _, fault := range options.NodeFaults {
+		boundaries = append(boundaries, fault.Start, fault.End)
+	}
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 
@@ -221,12 +226,12 @@ func (b *timelineBuilder) addEpoch(epoch interval, network *topology) {
 			path.capped.add(epoch.start, epoch.end+catchUpAllowance)
 		}
 	}
-	reaches := network.computeReachability()
-	b.epochs = append(b.epochs, reachabilityEpoch{epoch, reaches})
-	b.addExpiries(epoch, reaches)
+	b.epochs = append(b.epochs, reachabilityEpoch{epoch, network.computeReachability(network.isDown)})
+	b.addExpiries(epoch, network)
 }
 
-func (b *timelineBuilder) addExpiries(epoch interval, reaches [][]bool) {
+func (b *timelineBuilder) addExpiries(epoch interval, network *topology) {
+	reaches := network.computeReachability(network.isProvablyDown)
 	count := len(reaches)
 	for index := range b.timeline.paths {
 		source, target := index/count, index%count
@@ -240,7 +245,7 @@ func (b *timelineBuilder) addExpiries(epoch interval, reaches [][]bool) {
 				b.heardAt[index] = max(b.heardAt[index], b.heardAt[source*count+forwarder])
 			}
 		}
-		if reaches[target][target] {
+		if !network.isDown[target] {
 			upSince := b.routedSince[target*count+target]
 			start := max(epoch.start, b.heardAt[index]+expiryLimit, upSince+catchUpAllowance)
 			b.timeline.paths[index].expired.planned.add(start, epoch.end)

@@ -7,7 +7,9 @@ import (
 
 // topology is the state of the servers and links at one instant.
 type topology struct {
-	isDown, isIsolated []bool
+	// isDown lifts a server's obligations. isProvablyDown implies it, and obliges the others to expire that server's members.
+	// They differ while a node that has returned may or may not vote yet.
+	isDown, isProvablyDown, isIsolated []bool
 	// isDropped[a][b] is set when what a sends to b is lost.
 	isDropped [][]bool
 	// roundTrip and isCapped apply to every link of a server.
@@ -24,6 +26,9 @@ func newTopology(options TimelineOptions, at time.Duration) *topology {
 		roundTrip:  slices.Repeat([]time.Duration{options.RoundTrip}, count),
 		isCapped:   make([]bool, count),
 	}
+	for server := range count {
+		network.isProvablyDown = append(network.isProvablyDown, lacksMajority(options.NodeFaults, server, at))
+	}
 	for _, fault := range options.Faults {
 		if at < fault.Start || at >= fault.End {
 			continue
@@ -32,6 +37,7 @@ func newTopology(options TimelineOptions, at time.Duration) *topology {
 			switch {
 			case fault.stopsServer():
 				network.isDown[server] = true
+				network.isProvablyDown[server] = network.isProvablyDown[server] || !fault.isUpperBound
 			case fault.Kind == Isolate:
 				network.isIsolated[server] = true
 				network.dropTraffic(server, Fault{Servers: fault.Servers})
@@ -115,11 +121,11 @@ func (n *topology) findRoute(a, b int) route {
 
 // computeReachability says whether data can flow from one server to another at all: in one
 // direction, at any speed, over any number of servers.
-func (n *topology) computeReachability() [][]bool {
-	reaches := newMatrix(len(n.isDown))
+func (n *topology) computeReachability(isDown []bool) [][]bool {
+	reaches := newMatrix(len(isDown))
 	for a := range reaches {
 		for b := range reaches {
-			reaches[a][b] = !n.isDown[a] && !n.isDown[b] && !n.isDropped[a][b]
+			reaches[a][b] = !isDown[a] && !isDown[b] && !n.isDropped[a][b]
 		}
 	}
 	for forwarder := range reaches {

@@ -412,7 +412,7 @@ func TestJoinThatAPausedNodeHeldDoesNotReplaceALaterJoin(t *testing.T) {
 
 // These rules hold whenever the servers were up.
 var timelessRules = []check.Rule{
-	check.RuleEventNotDurable, check.RuleMemberReturned, check.RuleUnknownMember, check.RuleEventMissing, check.RuleFinalRostersDiffer, check.RuleFinalHeadsDiffer,
+	check.RuleEventNotDurable, check.RuleFalselyMirrored, check.RuleMemberReturned, check.RuleUnknownMember, check.RuleEventMissing, check.RuleFinalRostersDiffer, check.RuleFinalHeadsDiffer,
 	check.RuleKeyUsedAfterLeave, check.RuleDepartedDecrypted, check.RuleUnknownRecipient, check.RuleWrongPlaintext, check.RuleEarlierKeyShared, check.RuleEarlierDecrypted,
 }
 
@@ -453,13 +453,7 @@ func mayAwaitWipedNodes(faults []scenario.Fault, at scenario.Seconds) bool {
 // isExcused reports whether violation may come from a wrong assumption of the checker about when a majority votes.
 func isExcused(faults []scenario.Fault, violation check.Example) bool {
 	at := scenario.Seconds(violation.AtS)
-	if !mayLackMajority(faults, at) {
-		return false
-	}
-	if violation.Rule == check.RuleFalselyMirrored {
-		return true // The server may have had a majority sooner than the checker requires, and so have reached a mirror.
-	}
-	return !slices.Contains(timelessRules, violation.Rule) && mayAwaitWipedNodes(faults, at)
+	return mayLackMajority(faults, at) && !slices.Contains(timelessRules, violation.Rule) && mayAwaitWipedNodes(faults, at)
 }
 
 func TestOverlappingNodeSchedules(t *testing.T) {
