@@ -21,6 +21,13 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [graph-jobs](graph-jobs.md) | Large graphs are resolved by jobs |
 | | [stale-requests](stale-requests.md) | An old request never overrides a later decision |
 | | [retention](retention.md) | Expiry and erasure of attendance |
+| | [core-layout](core-layout.md) | The loaded rooms are a package of their own |
+| | [elapsed-clock](elapsed-clock.md) | A durable clock for ages |
+| | [join-order](join-order.md) | The order of joins and removals on the elapsed clock |
+| | [room-sync](room-sync.md) | One state machine decides whether a room is complete enough |
+| | [room-version-2-migration](room-version-2-migration.md) | Migrating rooms of version 2 |
+| | [unconfirmed-dates](unconfirmed-dates.md) | An unconfirmed date deletes and discloses nothing |
+| | [unproved-bans](unproved-bans.md) | Failing closed against hostile servers |
 | Keys | [key-bundles](key-bundles.md) | Bundles, not one message for each recipient |
 | | [key-repair](key-repair.md) | Only unconfirmed keys are repeated; reports wait for slow devices |
 | | [key-rotation](key-rotation.md) | Rotation by deadline, not by a fixed window |
@@ -47,6 +54,12 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [lease-handover](lease-handover.md) | Leases across a failover, and the links between nodes |
 | | [duplicate-servers](duplicate-servers.md) | Two copies of one server |
 | | [known-limits](known-limits.md) | Why the known limits remain |
+| | [deadlines-across-failovers](deadlines-across-failovers.md) | Deadlines across failovers and restarts |
+| | [mirror-quorums](mirror-quorums.md) | A start hears a quorum of mirrors |
+| | [node-upgrade](node-upgrade.md) | Upgrading the nodes of a server to store format 6 |
+| | [one-replay](one-replay.md) | Late records are replayed only at a start |
+| | [quarantine](quarantine.md) | The end of a Raft log is quarantined |
+| | [store-format-6](store-format-6.md) | One resumable migration to format 6 |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
 | | [edge](edge.md) | Outboxes that hold state, and resume by difference |
 | | [device-sessions](device-sessions.md) | Round trips, silence and failover in the SDKs |
@@ -56,6 +69,12 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [pages](pages.md) | The pages, as new users try them |
 | | [tokens](tokens.md), [directory-exchange](directory-exchange.md) | Who a user is, and who a server is |
 | | [local-federations](local-federations.md) | The demo's and the tests' server processes |
+| | [account-owners](account-owners.md) | An account belongs to its issuer |
+| | [held-additions](held-additions.md) | A late frame's additions wait, and nothing else does |
+| | [pages-in-outages](pages-in-outages.md) | What the pages show in an outage |
+| | [pending-writes](pending-writes.md) | Pages list their unanswered writes instead of passing a client ID on |
+| | [sdk-faults](sdk-faults.md) | Each fault of one SDK, looked for in the other |
+| | [site-faults](site-faults.md) | Logs, DNS, files and local commands at a real site |
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |
 | | [earlier-measurements](earlier-measurements.md) | Figures of version 0.1 and before |
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | The correctness fixes against release 0.2 |
@@ -72,6 +91,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [mutation-checks](mutation-checks.md) | Rules broken on purpose |
 | | [stream-reuse](stream-reuse.md), [graph-bounds](graph-bounds.md), [awaited-events](awaited-events.md) | Stream digests, and the bounds on one server's streams, heads and control events |
 | | [security-review](security-review.md), [promise-audit](promise-audit.md) | Reviews by models that wrote none of the code |
+| | [limit-review](limit-review.md) | Review of the limits |
 
 ## Bugs
 

@@ -21,7 +21,7 @@ Spin model confirms that. Partial renewals are signed, and a forwarded renewal h
 
 **Limits.** A room of version 2 keeps the old rule, because release 0.2 would otherwise disagree with this one for 30 s. A new leader inherits only the origin's dates. If that origin
 had absent entries, it uses the old rule for those that may be among them, until a renewal or a forwarded one arrives. Both are known issues, with tests:
-the first and [the second](../test/known-issues/failover-after-a-peers-crash-loop). No fix of the second was tried. It needs a date for each entry in what a leader publishes to its edges.
+the first and the second. No fix of the second was tried. It needs a date for each entry in what a leader publishes to its edges.
 
 **Tests.** `TestShortOutageAfterACrashLoopHidesNoLiveMember`, in which a third server gets only forwarded renewals, `TestPartialRenewalRestartsTheTTLOfOnlyTheEntriesThatItCovers` and
 `TestNewLeaderRestartsNoTTLOfAnAbsentEntry`. `TestOnlyFullRenewalsAreSignedOrReturned` forbade the signature, and now requires it.

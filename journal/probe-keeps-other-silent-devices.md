@@ -26,4 +26,4 @@ Only [a long series of failovers](../test/known-issues/long-failover-series) beg
 **Failed attempt.** Ending every probe's extension 10 s after the start passes the new test. But browsers at a round trip of 900 ms then lose their memberships (P6, `TestDistantBrowserKeepsItsMembershipThroughARestart`).
 
 **Open.** Keep-alives are not stored, so the new process cannot tell the two devices apart. Storing the start of each long silence was not tried. It would not settle a silence of just under 15 s followed by an outage of 4 s,
-where P6 needs the membership beyond 30 s. The limit of 60 s holds. `TestOwnProbesKeepNoDeviceBeyondMaxSilence` is [expected to fail](../test/known-issues/own-probes-keep-a-silent-device).
+where P6 needs the membership beyond 30 s. The limit of 60 s holds. `TestOwnProbesKeepNoDeviceBeyondMaxSilence` is expected to fail.

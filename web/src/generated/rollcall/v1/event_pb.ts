@@ -152,16 +152,15 @@ export type Event = Message<"rollcall.v1.Event"> & {
   confirmedAtMs: bigint;
 
   /**
-   * Set in a call event if the origin has mirrors, and none has stated its time since the origin's start. Both dates may
-   * then be too early, so the retention period also counts from the event's arrival on each server.
+   * Set in a call event without `is_date_confirmed`. Release 0.3 then counts the retention period from its arrival too.
    *
    * @generated from field: bool is_date_unconfirmed = 30;
    */
   isDateUnconfirmed: boolean;
 
   /**
-   * Set in a call event if a mirror has stated its time since the origin's start. An event without it, such as one of
-   * release 0.2, expires only with the events before it in its stream.
+   * Set in a call event if a mirror has stated its time since the origin's start. Without it, the retention period
+   * counts from the event's arrival on each server.
    *
    * @generated from field: bool is_date_confirmed = 31;
    */
