@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,6 +20,20 @@ import (
 // while a goroutine waits for a mutex. Below this size the smallest memtable is far from full.
 const maxDelayedLogSize = 64 << 10
 
+// purgeStart is when a purge began. It rotates the log whatever its size, so it ends the delay of each fsync in
+// progress, and no fsync is delayed at that instant.
+type purgeStart struct {
+	at time.Time
+	// ctx ends with the next purge, or with the process.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func newPurgeStart(ctx context.Context, at time.Time) *purgeStart {
+	ctx, cancel := context.WithCancel(ctx)
+	return &purgeStart{at, ctx, cancel}
+}
+
 // diskConditions is how a server's disk behaves, across restarts.
 type diskConditions struct {
 	syncDelay, writeCount atomic.Int64
@@ -28,14 +44,25 @@ type diskConditions struct {
 
 // wrapFileSystem returns files as a process with these ctx and clock sees them.
 func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, processClock clock.Clock) vfs.FS {
+	var latestPurge atomic.Pointer[purgeStart]
+	latestPurge.Store(newPurgeStart(ctx, time.Time{}))
 	return reopeningFS{errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
+		case errorfs.OpList:
+			if bytes.Contains(debug.Stack(), []byte("store.(*Store).replaceLogs")) {
+				latestPurge.Swap(newPurgeStart(ctx, time.Now())).cancel()
+			}
+			return nil
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
+			purge := latestPurge.Load()
+			if purge.at.Equal(time.Now()) {
+				break
+			}
 			if info, err := files.Stat(operation.Path); err == nil && strings.HasSuffix(operation.Path, ".log") && info.Size() < maxDelayedLogSize {
 				// Once the process is killed, nothing reads these files again.
-				_ = processClock.Sleep(ctx, time.Duration(d.syncDelay.Load()))
+				_ = processClock.Sleep(purge.ctx, time.Duration(d.syncDelay.Load()))
 			}
-			d.injectSyncFault(ctx, processClock, operation)
+			d.injectSyncFault(purge.ctx, processClock, operation)
 		case errorfs.OpFileReadAt:
 			return d.injectReadFault(ctx, processClock, operation)
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:

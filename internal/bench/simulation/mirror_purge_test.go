@@ -11,9 +11,6 @@ import (
 // D5: serverA is a mirror of serverB. The crash delays one node's purge, which otherwise follows within seconds.
 func TestMirrorIsStaleUntilItHasPurgedTheOldLog(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
-		for _, server := range slices.Concat(f.nodes, f.Servers) {
-			server.SetSyncDelay(0) // See maxDelayedLogSize.
-		}
 		admin, userID := f.newOperatorClient(serverB), f.formatUserID(serverB, "erased")
 		f.join(serverB, "erased").hangUp()
 		time.Sleep(2 * time.Second)
@@ -32,6 +29,28 @@ func TestMirrorIsStaleUntilItHasPurgedTheOldLog(t *testing.T) {
 		f.requireNoError(err)
 		if len(state.StaleMirrors)+len(state.UnconfirmedServers) > 0 {
 			f.Errorf("after the node's return, stale_mirrors is %v and unconfirmed_servers is %v, expected none", state.StaleMirrors, state.UnconfirmedServers)
+		}
+	})
+}
+
+// Each purge rotates a write-ahead log whose fsync is delayed, while the core writes. That must not stop virtual time.
+func TestPurgesCompleteDuringDelayedSyncs(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		admin, userID := f.newOperatorClient(serverA), f.formatUserID(serverA, "erased")
+		f.join(serverA, "erased").hangUp()
+		for _, server := range f.Servers {
+			server.SetSyncDelay(maxSyncDelay)
+		}
+		_, err := admin.EraseUser(f.Context(), &pb.EraseUserRequest{UserId: userID})
+		f.requireNoError(err)
+		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); {
+			f.join(serverA, "a").hangUp()
+		}
+		time.Sleep(30 * time.Second)
+		state, err := admin.GetErasure(f.Context(), &pb.GetErasureRequest{UserId: userID})
+		f.requireNoError(err)
+		if len(state.StaleMirrors)+len(state.UnconfirmedServers) > 0 {
+			f.Errorf("stale_mirrors is %v and unconfirmed_servers is %v, expected none", state.StaleMirrors, state.UnconfirmedServers)
 		}
 	})
 }

@@ -27,10 +27,6 @@ func TestErasureIsConfirmedOnlyAfterEveryNodesPurge(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateNodes(t, func(f *nodeFixture) {
-				// A purge rotates the write-ahead log, and a delay of that fsync can stop virtual time. See maxDelayedLogSize.
-				for _, server := range slices.Concat(f.nodes, f.Servers) {
-					server.SetSyncDelay(0)
-				}
 				admin, userID := f.newNodeServices(1, f.nodes[1].identity.Secrets.AdminToken).Admin, f.formatUserID(serverA, "erased")
 				f.joinNode(0, "erased").hangUp()
 				endFault := beginFault(f, f.nodes[2])

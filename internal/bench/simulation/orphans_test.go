@@ -103,9 +103,6 @@ func (f *nodeFixture) commitOnTwoNodes(snapshotIndex int) {
 func TestStayAfterACompactionOnALateNodeIsReplayed(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		holder, rolledBack := f.nodes[0], f.nodes[1]
-		for _, server := range slices.Concat(f.nodes, f.Servers) {
-			server.SetSyncDelay(0) // See maxDelayedLogSize.
-		}
 		f.joinNode(0, "erased").hangUp()
 		for _, node := range f.nodes {
 			f.Network.Cut(node.Name, f.Servers[serverB].Name)

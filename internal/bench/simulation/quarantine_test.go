@@ -56,9 +56,6 @@ func (f *nodeFixture) verifyEmptyQuarantine() error {
 
 func (f *nodeFixture) resolveQuarantine(action pb.QuarantineAction) {
 	f.Helper()
-	for _, node := range f.nodes {
-		node.SetSyncDelay(0) // A purge follows; see maxDelayedLogSize.
-	}
 	time.Sleep(time.Second)
 	_, err := f.newOperatorClient(serverA).ResolveQuarantine(f.Context(), &pb.ResolveQuarantineRequest{Action: action})
 	f.requireNoError(err)

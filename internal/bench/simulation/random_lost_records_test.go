@@ -185,9 +185,6 @@ func TestLostBranchSchedules(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+2*(*seedCount); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			simulateNodesWith(t, Options{Seed: seed}, func(f *nodeFixture) {
-				for _, server := range slices.Concat(f.nodes, f.Servers) {
-					server.SetSyncDelay(0) // See maxDelayedLogSize.
-				}
 				b := &lostBranch{nodeFixture: f, random: rand.New(rand.NewPCG(uint64(seed), 3)), isExcluded: map[string]bool{}}
 				holderIndex := b.random.IntN(2)
 				b.holder, b.other, b.areMirrorsAway = f.nodes[holderIndex], f.nodes[1-holderIndex], b.random.IntN(4) > 0

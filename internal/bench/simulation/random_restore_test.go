@@ -207,9 +207,6 @@ func TestRandomMirrorFaultsLoseNoEventOfAnIdleRoom(t *testing.T) {
 			simulate(t, Options{Seed: seed, ServerCount: 4, RoundTrip: defaultRoundTrip}, func(f *fixture) {
 				h := &mirroredHistory{fixture: f, random: rand.New(rand.NewPCG(uint64(seed), 2)), eventIDs: map[string][][]byte{}, isDown: map[int]bool{}}
 				h.isCheckedAtEveryStep = seed%seedCountFactor == 1
-				for _, s := range f.Servers {
-					s.SetSyncDelay(0) // A purge syncs while it holds a mutex of Pebble's, so virtual time could not advance.
-				}
 				h.writeRoom()
 				f.requireNoError(f.Servers[serverA].CopyData(0))
 				for step := 1; step <= 36; step++ {
