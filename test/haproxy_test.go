@@ -39,10 +39,19 @@ func startHAProxy(t *testing.T, federation *cluster.Federation, server *cluster.
 	return "https://" + address, federationAddress
 }
 
+func countConnections(t *testing.T, node *cluster.Server) (count int) {
+	t.Helper()
+	_, exposition := fetchMetrics(t, node, node.Secrets.AdminToken)
+	_, value, _ := strings.Cut(exposition, "\nrollcall_gateway_connections ")
+	_, err := fmt.Sscan(value, &count)
+	requireSuccess(t, err)
+	return count
+}
+
 // P8. The devices and the peer know only the load balancer, and each node has one of three members and of three joiners.
 func TestHAProxyRecipeLeavesAHungNode(t *testing.T) {
 	t.Parallel()
-	for name, isLeader := range map[string]bool{"leader": true, "follower": false} {
+	for _, name := range []string{"leader", "follower", "busiest node"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			federation := launchWithOptions(t, cluster.Options{Servers: []cluster.ServerOptions{{OtherNodes: make([]cluster.NodeOptions, 2)}, {}}})
@@ -56,7 +65,7 @@ func TestHAProxyRecipeLeavesAHungNode(t *testing.T) {
 				requireSuccess(t, restarted.Start())
 				requireSuccess(t, restarted.WaitUntilReady(newStepContext(t)))
 			}
-			time.Sleep(time.Second) // Each node passes a check.
+			time.Sleep(5 * time.Second) // Each node passes its checks, also at the default interval.
 			newBalancedDevice := func(user string) *client.Client {
 				token, err := server.IssueToken(user)
 				requireSuccess(t, err)
@@ -71,7 +80,10 @@ func TestHAProxyRecipeLeavesAHungNode(t *testing.T) {
 			}
 			leader, err := server.FindLeader(newStepContext(t))
 			requireSuccess(t, err)
-			hung := server.Nodes[slices.IndexFunc(server.Nodes, func(node *cluster.Server) bool { return (node == leader) == isLeader })]
+			hung := server.Nodes[slices.IndexFunc(server.Nodes, func(node *cluster.Server) bool { return (node == leader) == (name == "leader") })]
+			if name == "busiest node" { // With affinity, that one gets every dial.
+				hung = slices.MaxFunc(server.Nodes, func(a, b *cluster.Server) int { return countConnections(t, a) - countConnections(t, b) })
+			}
 
 			requireSuccess(t, hung.Pause())
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
