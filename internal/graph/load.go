@@ -99,7 +99,7 @@ func (p *Pool) buildGraph(roomID string, load func(*Graph)) (built *Graph, err e
 	}()
 	load(g)
 	g.current.ReviewMigration()
-	g.pages.TrimFully()
+	g.pages.TrimAfterLoad()
 	return g, nil
 }
 

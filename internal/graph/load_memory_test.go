@@ -3,6 +3,8 @@ package graph
 import (
 	"testing"
 	"testing/synctest"
+
+	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
 func TestLoadsOfLargeRoomsHoldABoundedSize(t *testing.T) {
@@ -30,4 +32,24 @@ func TestLoadsOfLargeRoomsHoldABoundedSize(t *testing.T) {
 			t.Errorf("the result keeps %d decoded events, expected none", eventCount)
 		}
 	})
+}
+
+func TestLoadsDoNotFillThePageCache(t *testing.T) {
+	const maxPageCount, loadCount = 8192, 8
+	file := memoryPageFile{}
+	o := newTestOwner(t, func(tuning *Tuning, _ paged.File) { tuning.Pages = paged.NewCache(file, 1, maxPageCount) })
+	h, base := newControlHistory()
+	h.appendBranch("m", 2000, base)
+	h.storeEvents(o.store)
+	for index := range loadCount {
+		if _, _, err := o.loadInline(h.roomID); err != nil {
+			t.Fatal(err)
+		}
+		if index == 0 && len(file) > 0 {
+			t.Errorf("the first load evicted %d pages, expected none", len(file))
+		}
+	}
+	if len(file) == 0 {
+		t.Errorf("%d loads evicted no page", loadCount)
+	}
 }

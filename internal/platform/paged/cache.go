@@ -102,15 +102,22 @@ func (c *Cache) Sweep(countLimit int) (count int) {
 // It does nothing on a nil Cache.
 func (c *Cache) Trim() {
 	if c != nil && c.pageCount.Load() > c.maxPageCount {
-		c.evictExcess(int(c.maxPageCount / workingSetDivisor))
+		c.evictExcess(int(c.maxPageCount/workingSetDivisor), c.maxPageCount)
 	}
 }
 
 // TrimFully is Trim without the working set.
-func (c *Cache) TrimFully() { c.evictExcess(0) }
+func (c *Cache) TrimFully() { c.evictExcess(0, c.maxPageCount) }
 
-func (c *Cache) evictExcess(keptCount int) {
-	hasExcess := func() bool { return len(c.queue) > keptCount && c.pageCount.Load() > c.maxPageCount }
+// TrimAfterLoad is TrimFully, but a large Cache yields already at an eighth of the cap. A load touches each page once, and a
+// start loads many rooms before the first Sweep.
+func (c *Cache) TrimAfterLoad() {
+	c.evictExcess(int(c.maxPageCount/workingSetDivisor/8), c.maxPageCount/8)
+	c.TrimFully()
+}
+
+func (c *Cache) evictExcess(keptCount int, maxPageCount int64) {
+	hasExcess := func() bool { return len(c.queue) > keptCount && c.pageCount.Load() > maxPageCount }
 	if !hasExcess() {
 		return
 	}
