@@ -11,6 +11,9 @@ import (
 // finalizeBatch turns the state that the batch changed into messages. The order is the protocol: due leaves, then this
 // server's own renewal, then what devices and peers are told, and renewals to peers last.
 func (e *Engine) finalizeBatch() {
+	if e.recovery.HasReplayed() {
+		e.loop.GetElapsedTime() // The first reading fixes the clock, now that the mirrors have stated the downtime.
+	}
 	isRenewing := e.recovery.IsRenewing()
 	if isRenewing {
 		e.visitDirtyRooms((*rooms.Room).Migrate)

@@ -99,7 +99,7 @@ func (e *Engine) getQueuedSize(p *replication.Peer) int {
 // sendFrames sends on the present link, if there is one, once the open batch is durable.
 func (p *peer) sendFrames(lane federation.Lane, frames [][]byte) {
 	if link := p.link; link != nil {
-		suffix := wire.Encode(&pb.ReplicationFrame{ElapsedOffsetUs: new(int64(p.engine.loop.ElapsedClock.GetTimeAt(0)))})
+		suffix := wire.Encode(&pb.ReplicationFrame{ElapsedOffsetUs: new(int64(p.engine.loop.ElapsedClock.PeekTimeAt(0)))})
 		p.engine.loop.Pipeline.AddEffect(func() {
 			for _, frame := range frames {
 				link.Send(lane, append(frame, suffix...))

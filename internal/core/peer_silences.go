@@ -25,7 +25,7 @@ const (
 func (e *Engine) loadOutages() (err error) {
 	e.storedSilences, err = e.options.Store.ReadPeerSilences()
 	silences := e.storedSilences.ByName
-	// The elapsed clock omits the downtime of a reboot.
+	// The elapsed clock can omit the downtime of a reboot.
 	isAgeKnown := e.options.InheritedLeases != nil || e.storedSilences.BootID == e.loop.ElapsedClock.GetBootID()
 	if !isAgeKnown || e.loop.GetElapsedTime().Sub(e.storedSilences.ObservedAt) > maxSilencesAge {
 		silences = nil
@@ -46,9 +46,12 @@ func (e *Engine) advanceSilences() {
 		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.
 		e.nextSilencesWriteAt = e.loop.Now.Add(maxSilencesAge)
 	}
+	if !e.recovery.HasReplayed() {
+		return // A reading would fix the elapsed clock too early.
+	}
 	silences, now := e.outages.ListSilences(silenceResolution, e.loop.Now), e.loop.GetElapsedTime()
 	isDue := len(silences) > 0 && now.Sub(e.storedSilences.ObservedAt) >= silencesRefreshInterval
-	if e.recovery.HasReplayed() && e.loop.Now >= e.nextSilencesWriteAt && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
+	if e.loop.Now >= e.nextSilencesWriteAt && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
 		e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: now, BootID: e.loop.ElapsedClock.GetBootID()}
 		e.loop.GetWrites().PutPeerSilences(e.storedSilences)
 	}

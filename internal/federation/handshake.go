@@ -12,6 +12,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -83,9 +84,14 @@ func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *dir
 	hello.Version, hello.InstanceId, hello.HasOtherNodes = n.options.Version, n.options.InstanceID, n.options.ConfirmLeadership != nil
 	hello.RoomVersion = event.LatestRoomVersion
 	hello.LogEpoch = n.options.GetLogEpoch()
+	boot := n.options.ElapsedSource.GetBoot()
+	hello.BootId, hello.UptimeOffsetUs = boot.ID, boot.UptimeAtEpoch.Microseconds()-int64(clock.Epoch)
 	n.mutex.Lock()
 	if p := n.peers[hello.PeerName]; p != nil {
 		hello.LinkNumber, hello.IsLinkOpen = p.lastLinkNumber, p.getOpenSession() != nil
+		if p.session != nil {
+			hello.PeerBootId, hello.PeerUptimeUs = p.session.boundPeerUptime(n.options.Clock.Now())
+		}
 		if hello.InstanceChange == nil && hello.DuplicateProof == nil && p.duplicate.directoryVersion == current.GetVersion() {
 			hello.InstanceChange, hello.DuplicateProof = p.duplicate.change, p.duplicate.signature
 		}

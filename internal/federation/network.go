@@ -23,6 +23,7 @@ import (
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/platform/admission"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/scrape"
 )
 
@@ -50,6 +51,8 @@ type Options struct {
 	// Clock and Dial default to those of the operating system.
 	Clock clock.Clock
 	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	// ElapsedSource, if set, learns the downtime of a reboot from the peers.
+	ElapsedSource *elapsed.Source
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -97,6 +100,7 @@ func New(options Options) *Network {
 		options.GetLogEpoch = func() uint64 { return 0 }
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.ElapsedSource = cmp.Or(options.ElapsedSource, elapsed.NewSource(elapsed.Boot{}))
 	incarnation := rand.Uint64()
 	options.InstanceID = cmp.Or(options.InstanceID, incarnation)
 	return &Network{

@@ -255,6 +255,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		TakeSocket:        s.takeSocket,
 		AddressOverrides:  s.Config.Federation.AddressOverrides,
 		Handler:           r,
+		ElapsedSource:     s.elapsedSource,
 		InstanceID:        instanceID,
 		GetLogEpoch:       func() uint64 { return 1 + mirror.GetRestoreEpoch(r.mirror.GetDepth()) },
 		ConfirmLeadership: confirmLeadership,
@@ -295,6 +296,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		var hasOwnReplica bool
 		if inheritedLeases, hasOwnReplica = s.findNewestLeases(ctx); hasOwnReplica {
 			getPublishedRoom = s.edge.DescribeRoom
+			r.elapsedClock.MarkContinuous() // This node has followed the previous leader.
 		}
 	}
 	var majorityStartedAt clock.Time

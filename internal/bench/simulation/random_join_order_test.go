@@ -14,16 +14,9 @@ import (
 type joinOrderRun struct {
 	*nodeFixture
 	random *rand.Rand
-	// hasRebooted is set once a machine has missed time, which may refuse a join that followed the decision.
-	hasRebooted bool
-	// decision selects a case of decide. Between two tabs, a change of the machine or boot can leave only the wall clocks, of which one must be right.
-	decision                                                  int
-	mayChangeBoot, areDeviceClocksRight, areServerClocksRight bool
 }
 
-const secondTabDecision = 2
-
-// No error of a clock admits a join that a later decision has overtaken. Without a reboot, none refuses a later join either.
+// No error of a clock admits a join that a later decision has overtaken, or refuses a later join.
 func TestJoinOrderSchedules(t *testing.T) {
 	t.Parallel()
 	const runsPerSeed = 4
@@ -36,10 +29,7 @@ func TestJoinOrderSchedules(t *testing.T) {
 	}
 }
 
-func (r *joinOrderRun) drawClockError(isRight bool) time.Duration {
-	if isRight {
-		return 0
-	}
+func (r *joinOrderRun) drawClockError() time.Duration {
 	scale := []time.Duration{time.Millisecond, 5 * time.Second, 4 * time.Minute}[r.random.IntN(3)]
 	return time.Duration((2*r.random.Float64() - 1) * float64(scale))
 }
@@ -47,8 +37,8 @@ func (r *joinOrderRun) drawClockError(isRight bool) time.Duration {
 func (r *joinOrderRun) stepClocks() {
 	for _, server := range r.Servers {
 		for _, node := range server.Nodes {
-			if r.areServerClocksRight || r.random.IntN(2) == 0 {
-				r.requireNoError(node.SetClockOffset(r.drawClockError(r.areServerClocksRight)))
+			if r.random.IntN(2) == 0 {
+				r.requireNoError(node.SetClockOffset(r.drawClockError()))
 			}
 		}
 	}
@@ -59,21 +49,18 @@ func (r *joinOrderRun) startDelayedDevice(home int, user, id, hostName string) *
 	for _, node := range r.Servers[home].Nodes {
 		r.Network.Cut(hostName, node.Name)
 	}
-	return r.startDevice(deviceOptions{server: home, user: user, id: id, hostName: hostName, wallOffset: r.drawClockError(r.areDeviceClocksRight)})
+	return r.startDevice(deviceOptions{server: home, user: user, id: id, hostName: hostName, wallOffset: r.drawClockError()})
 }
 
 // interruptServer restarts the process or the machine of a server. That of serverA is a failover.
 func (r *joinOrderRun) interruptServer(server int) {
 	target := r.Servers[server]
-	if server == serverA && !r.mayChangeBoot {
-		return
-	}
 	if server == serverA {
 		target = r.findLeaderNode()
 	}
-	isReboot := r.mayChangeBoot && r.random.IntN(3) == 0
+	isReboot := r.random.IntN(3) == 0
 	r.Logf("stop %s, isReboot=%t", target.Name, isReboot)
-	if r.hasRebooted = r.hasRebooted || isReboot; isReboot {
+	if isReboot {
 		target.CutPower()
 	} else {
 		target.Crash()
@@ -89,15 +76,15 @@ func (r *joinOrderRun) decide(home int) (reason pb.LeaveReason) {
 	rooms, userID := r.newRoomClient(serverA, creatorName), r.formatUserID(home, "delayed")
 	removal := &pb.RemoveFromCallRequest{RoomId: r.roomID, UserId: userID}
 	var err error
-	switch reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; r.decision {
+	switch reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL; r.random.IntN(6) {
 	case 0:
 		r.endCall()
 		reason = pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	case 1:
 		_, err = rooms.KickUser(r.Context(), &pb.KickUserRequest{RoomId: r.roomID, UserId: userID})
 		reason = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
-	case secondTabDecision:
-		r.startDevice(deviceOptions{server: home, id: "delayed", hostName: "second-tab", wallOffset: r.drawClockError(r.areDeviceClocksRight)}).waitJoined().hangUp()
+	case 2:
+		r.startDevice(deviceOptions{server: home, id: "delayed", hostName: "second-tab", wallOffset: r.drawClockError()}).waitJoined().hangUp()
 		reason = pb.LeaveReason_LEAVE_REASON_REPLACED
 	case 3:
 		removal.DeviceId = "delayed"
@@ -112,10 +99,6 @@ func (r *joinOrderRun) decide(home int) (reason pb.LeaveReason) {
 
 func (r *joinOrderRun) run() {
 	home := r.random.IntN(len(r.Servers))
-	if r.decision, r.mayChangeBoot = r.random.IntN(6), true; r.decision == secondTabDecision {
-		mode := r.random.IntN(3)
-		r.mayChangeBoot, r.areDeviceClocksRight, r.areServerClocksRight = mode > 0, mode == 1, mode == 2
-	}
 	_, err := r.newRoomClient(home, "delayed").JoinRoom(r.Context(), &pb.JoinRoomRequest{RoomId: r.roomID})
 	r.requireNoError(err)
 	r.stepClocks()
@@ -135,17 +118,11 @@ func (r *joinOrderRun) run() {
 	}
 	r.stepClocks()
 	r.Network.HealAll()
-	if r.hasRebooted {
-		// A removal from a server that has missed time can seem to follow the admission, unless it arrives first.
-		r.Network.Cut("first-tab", r.Servers[home].Name)
-		time.Sleep(10 * time.Second)
-		r.Network.HealAll()
-	}
 	time.Sleep(25 * time.Second)
 	if state := earlier.GetState(); state.Phase != client.Ended || state.Reason != expected {
 		r.Errorf("the earlier join has the state %+v, expected the end reason %v", state, expected)
 	}
-	if state := later.GetState(); state.Phase != client.Joined && (!r.hasRebooted || state.Reason != expected) {
+	if state := later.GetState(); state.Phase != client.Joined {
 		r.Errorf("the later join has the state %+v, expected it to be admitted", state)
 	}
 }

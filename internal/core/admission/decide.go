@@ -124,12 +124,15 @@ func (c check) hasOwnExpiry() bool {
 
 // decideDeviceOrder refuses a request that precedes the device's last admitted one, even if that membership has ended.
 func (c check) decideDeviceOrder() Decision {
-	last := c.Live.Time
+	last, lastID := c.Live.Time, event.MembershipID{}
 	// A rejoin follows the membership that it continues, whatever the clocks say. One without a device time may be the same request.
 	if lastJoin := c.Stored.LastJoin; !c.Live.IsLive && !bytes.Equal(lastJoin.GetMembershipId(), c.PreviousID[:]) && (!c.IsRejoin() || c.Time.DeviceTimeUs != 0) {
 		last = DecodeRequestTime(lastJoin)
+		copy(lastID[:], lastJoin.GetMembershipId())
 	}
-	if c.Time.IsBefore(last) {
+	// An estimate protects only a hang-up or a connected member. Otherwise both requests ask for the device to be in the call, and
+	// the refusal of a restarted application would keep it out.
+	if isBefore, isEstimate := c.Time.IsBefore(last); isBefore && (!isEstimate || c.Live.IsConnected || c.FindLeave(lastID) == pb.LeaveReason_LEAVE_REASON_HANG_UP) {
 		return endMembership(HasLaterJoin, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	return Decision{}

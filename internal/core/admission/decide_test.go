@@ -118,6 +118,14 @@ func (s *scene) setLastJoin(last RequestTime) {
 	s.Stored.LastJoin = (&Request{ID: event.MembershipID{9}, Time: last}).NewJoinRecord(now)
 }
 
+// setEstimatedLastJoin sets a join from before a reboot, whose device clock disagrees with the server's, and its leave.
+func (s *scene) setEstimatedLastJoin(leave pb.LeaveReason) RequestTime {
+	last := newRequestTime(time.Second, time.Hour)
+	s.Time.GapEnd, s.FindLeave = now, func(event.MembershipID) pb.LeaveReason { return leave }
+	s.setLastJoin(last)
+	return last
+}
+
 // loseExpiry leaves only the device's context.
 func (s *scene) loseExpiry() {
 	s.Message.RejoinContext, s.Stored.DeviceExpiry = wire.Encode(s.Stored.DeviceExpiry), nil
@@ -144,6 +152,12 @@ func TestDecideJoin(t *testing.T) {
 		{"first", "later live join", func(s *scene) { s.Live = Membership{IsLive: true, Time: newRequestTime(time.Second, 0)} }, endMembership(HasLaterJoin, replaced)},
 		{"first", "later ended join", func(s *scene) { s.setLastJoin(newRequestTime(time.Second, -time.Hour)) }, endMembership(HasLaterJoin, replaced)},
 		{"first", "earlier ended join", func(s *scene) { s.setLastJoin(newRequestTime(time.Minute, time.Hour)) }, admit},
+		{"first", "estimate against a hang-up", func(s *scene) { s.setEstimatedLastJoin(hangUp) }, endMembership(HasLaterJoin, replaced)},
+		{"first", "estimate against an expiry", func(s *scene) { s.setEstimatedLastJoin(leaseExpired) }, admit},
+		{"first", "estimate against a connected member", func(s *scene) {
+			s.Live = Membership{IsLive: true, IsConnected: true, Time: s.setEstimatedLastJoin(0)}
+		}, endMembership(HasLaterJoin, replaced)},
+		{"first", "estimate against a disconnected member", func(s *scene) { s.Live = Membership{IsLive: true, Time: s.setEstimatedLastJoin(0)} }, admit},
 		{"first", "suspension", func(s *scene) { s.AccessError = errors.New("suspended") }, refuse(AccessDenied)},
 		{"first", "silent device", func(s *scene) { s.Usage.KeepAliveAt = now.Add(-limits.RosterFreshness - time.Millisecond) }, refuse(DeviceIsSilent)},
 		{"first", "user's limit", func(s *scene) { s.Usage.UserDeviceCount = 3 }, refuse(UserIsAtLimit)},
@@ -237,7 +251,7 @@ func TestRequestsOfOneDeviceAreOrdered(t *testing.T) {
 		if test.downtime > 0 {
 			dated.GapEnd = now
 		}
-		if isRefused := dated.IsBefore(map[bool]RequestTime{true: first, false: second}[test.isFirstStored]); isRefused == test.isFirstStored {
+		if isRefused, _ := dated.IsBefore(map[bool]RequestTime{true: first, false: second}[test.isFirstStored]); isRefused == test.isFirstStored {
 			t.Errorf("%s: IsBefore is %t for the request that arrives last", name, isRefused)
 		}
 	}

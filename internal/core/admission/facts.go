@@ -20,6 +20,8 @@ type Facts struct {
 	AccessError error
 	// Usage is nil until the server has a current copy of the room. Admit then only means that it should get one.
 	Usage *Usage
+	// FindLeave returns the reason of a membership's leave event, or UNSPECIFIED.
+	FindLeave func(id event.MembershipID) pb.LeaveReason
 	// FindReportedRemoval returns the reason of a lost leave of a membership of a series that a device has proven, or UNSPECIFIED.
 	FindReportedRemoval func(series *pb.Expiry) pb.LeaveReason
 }
@@ -39,8 +41,8 @@ type Tombstones struct{ Leave, Local pb.LeaveReason }
 
 // Membership is a live membership.
 type Membership struct {
-	IsLive bool
-	Time   RequestTime
+	IsLive, IsConnected bool
+	Time                RequestTime
 	// Series is its Expiry if it ended now. It may be nil if the request is a first join without a leave.
 	Series *pb.Expiry
 }

@@ -108,11 +108,11 @@ func (r *Request) NewJoinRecord(now elapsed.Time) *pb.JoinRecord {
 
 // IsBefore reports whether t precedes other, a request of the same device. No wall clock decides alone, since it can step. That
 // of the device decides if the server's clocks confirm the difference that it states. Equal device times mean the same request,
-// whose bounds can drift apart.
-func (t RequestTime) IsBefore(other RequestTime) bool {
+// whose bounds can drift apart. isEstimate is set if the elapsed clock may lack a downtime, on which the wall clocks disagree.
+func (t RequestTime) IsBefore(other RequestTime) (isBefore, isEstimate bool) {
 	differenceUs := int64(t.Earliest - other.Earliest)
 	if t.DeviceTimeUs == 0 || other.DeviceTimeUs == 0 {
-		return differenceUs < 0
+		return differenceUs < 0, false
 	}
 	const roundingMarginUs = 50_000
 	isConfirmed := func(candidateUs int64) bool {
@@ -120,18 +120,21 @@ func (t RequestTime) IsBefore(other RequestTime) bool {
 	}
 	statedUs, downtimeUs := t.DeviceTimeUs-other.DeviceTimeUs, max(t.WallOffsetUs-other.WallOffsetUs, 0)
 	switch {
-	case statedUs == 0 || isConfirmed(statedUs) || isConfirmed(statedUs-downtimeUs):
-		return statedUs < 0
+	case statedUs == 0 || isConfirmed(statedUs):
+		return statedUs < 0, false
 	case other.Latest > t.GapEnd:
-		return differenceUs < 0
+		return differenceUs < 0, false
+	case isConfirmed(statedUs - downtimeUs):
+		return statedUs < 0, false
 	case statedUs < differenceUs:
-		// The elapsed clock lacks a downtime. That is not negative, so the device's clock has stepped, and the server's measures it.
-		return differenceUs+downtimeUs < 0
+		// A downtime is not negative, so the device's clock has stepped, and the server's measures it.
+		return differenceUs+downtimeUs < 0, true
 	}
-	return min(statedUs, differenceUs+downtimeUs) < 0 // Either may have stepped.
+	return min(statedUs, differenceUs+downtimeUs) < 0, true // Either may have stepped.
 }
 
 // isBeforeOnBothClocks is IsBefore if the device's wall clock agrees, so that no error of one clock makes it true.
 func (t RequestTime) isBeforeOnBothClocks(other RequestTime) bool {
-	return t.DeviceTimeUs != 0 && t.DeviceTimeUs < other.DeviceTimeUs && t.IsBefore(other)
+	isBefore, _ := t.IsBefore(other)
+	return isBefore && t.DeviceTimeUs != 0 && t.DeviceTimeUs < other.DeviceTimeUs
 }

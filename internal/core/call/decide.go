@@ -31,6 +31,7 @@ func (m *Machine) readFacts(r *Room, j *Join) *admission.Facts {
 			stored.Removals[index] = m.host.FindLastRemoval(key)
 		}
 	}
+	facts.FindLeave = func(id event.MembershipID) pb.LeaveReason { return m.readTombstones(r, id).Leave }
 	if r == nil {
 		return facts
 	}
@@ -39,7 +40,7 @@ func (m *Machine) readFacts(r *Room, j *Join) *admission.Facts {
 	facts.Sync.IsIncomplete, facts.Sync.MayLackRoomJoin = r.state.CheckIdle() != nil || r.mayLackBans(), m.mayAttachLostJoin(r)
 	facts.Sync.IsResolving, facts.Sync.Refusal = r.state.IsResolving(), r.state.CheckOperation(roomsync.RefuseJoin, roomsync.Request{})
 	if live := m.findDeviceMembership(r, j.UserID, j.DeviceID); live != nil {
-		facts.Live = admission.Membership{IsLive: true, Time: live.requestTime}
+		facts.Live = admission.Membership{IsLive: true, IsConnected: live.session != nil, Time: live.requestTime}
 		if live.isInSeriesOf(j.ID) || live.isInSeriesOf(j.PreviousID) {
 			facts.Live.Series = m.buildExpiry(live)
 		}

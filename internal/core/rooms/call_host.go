@@ -97,6 +97,9 @@ func (h CallHost) ComputeDepartureProof(prefix uint64, reason pb.LeaveReason) ui
 }
 
 func (h CallHost) GetElapsedTime(at clock.Time) elapsed.Time {
+	if h.CheckReady() != nil { // No join is admitted, and a peer may yet state the downtime.
+		return h.ElapsedClock.PeekTimeAt(at)
+	}
 	return h.ElapsedClock.GetTimeAt(at)
 }
 

@@ -104,7 +104,7 @@ func (m *Mirror) listLongSilences() map[string]int64 {
 	readings, now := map[string]int64{}, m.options.Clock.Now()
 	for _, name := range m.targets {
 		if since, isSilent := m.silentSince[name]; isSilent && now.Sub(since) >= minStoredSilence && m.options.ElapsedClock != nil {
-			readings[name] = int64(m.options.ElapsedClock.GetTimeAt(since))
+			readings[name] = int64(m.options.ElapsedClock.PeekTimeAt(since))
 		}
 	}
 	return readings

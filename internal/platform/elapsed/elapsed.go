@@ -7,6 +7,7 @@
 package elapsed
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -24,29 +25,62 @@ func (t Time) Add(duration time.Duration) Time { return max(0, t+Time(duration/t
 // Sub returns the duration from earlier to t.
 func (t Time) Sub(earlier Time) time.Duration { return time.Duration(t-earlier) * time.Microsecond }
 
-// Clock is the elapsed clock of one run. It has a constant offset from the process's monotonic clock, so it never jumps.
-// It is safe for concurrent use.
+// Clock is the elapsed clock of one run. Its first GetTimeAt fixes its offset from the process's monotonic clock, so no stored
+// reading precedes a jump. Until then, it counts each downtime that its Source learns of. It is safe for concurrent use.
 type Clock struct {
-	source *Source
-	offset int64
-	// firstReading is that of the start of the run.
-	firstReading Time
-	gapEnd       Time
+	source    *Source
+	stored    Checkpoint
+	startedAt clock.Time
+	// fixed is nil until the first GetTimeAt.
+	fixed        atomic.Pointer[origin]
+	isContinuous atomic.Bool
+}
+
+// origin has the reading at the start of a run, and the result of GetGapEnd.
+type origin struct{ reading, gapEnd Time }
+
+func (c *Clock) getOrigin() origin {
+	if fixed := c.fixed.Load(); fixed != nil {
+		return *fixed
+	}
+	age, isExact := c.source.getAge(c.stored, c.startedAt)
+	reading := max(c.stored.reading, Epoch).Add(age)
+	if isExact || c.isContinuous.Load() {
+		return origin{reading, c.stored.gapEnd}
+	}
+	return origin{reading, reading}
 }
 
 // GetTimeAt returns the reading at a time of the process's monotonic clock. at must not precede the start of the run
 // if the result dates an event: the clock may not have counted that time.
-func (c *Clock) GetTimeAt(at clock.Time) Time { return Time(int64(at) + c.offset) }
+func (c *Clock) GetTimeAt(at clock.Time) Time {
+	if c.fixed.Load() == nil {
+		c.fixed.CompareAndSwap(nil, new(c.getOrigin()))
+	}
+	return c.PeekTimeAt(at)
+}
 
-// ToClockTime is the inverse of GetTimeAt. The result may precede clock.Epoch, and may be zero or negative.
-func (c *Clock) ToClockTime(reading Time) clock.Time { return clock.Time(int64(reading) - c.offset) }
+// PeekTimeAt is GetTimeAt without fixing the offset, so its result must not date a stored event.
+func (c *Clock) PeekTimeAt(at clock.Time) Time { return c.getOrigin().reading + Time(at-c.startedAt) }
 
-// GetGapEnd returns the first reading of the last run that continued from another boot, and so may have missed time.
-func (c *Clock) GetGapEnd() Time { return c.gapEnd }
+// ToClockTime is the inverse of PeekTimeAt. The result may precede clock.Epoch, and may be zero or negative.
+func (c *Clock) ToClockTime(reading Time) clock.Time {
+	return c.startedAt + clock.Time(reading-c.getOrigin().reading)
+}
 
-// NewCheckpoint returns the checkpoint to store with the readings up to now.
+// MarkContinuous states that the process has observed the stored checkpoint as it was written. It must precede GetTimeAt.
+func (c *Clock) MarkContinuous() { c.isContinuous.Store(true) }
+
+// GetGapEnd returns the first reading of the last run that may have missed time.
+func (c *Clock) GetGapEnd() Time { return c.getOrigin().gapEnd }
+
+// NewCheckpoint returns the checkpoint to store with the readings up to now. Before the first reading it is unchanged, so that
+// the next run can still count the downtime.
 func (c *Clock) NewCheckpoint(now clock.Time) Checkpoint {
-	return Checkpoint{reading: c.GetTimeAt(now), gapEnd: c.gapEnd, bootID: c.source.boot.ID, uptime: c.source.boot.UptimeAtEpoch + now.Sub(clock.Epoch)}
+	if c.fixed.Load() == nil && c.stored.reading != 0 {
+		return c.stored
+	}
+	return Checkpoint{reading: c.GetTimeAt(now), gapEnd: c.GetGapEnd(), bootID: c.source.boot.ID, uptime: c.source.boot.UptimeAtEpoch + now.Sub(clock.Epoch)}
 }
 
 // Observe is Source.Observe.
@@ -58,6 +92,6 @@ func (c *Clock) ConvertReading(reading Time, checkpoint Checkpoint, now clock.Ti
 	if reading == 0 {
 		return 0
 	}
-	age := max(0, checkpoint.reading.Sub(reading)) + c.source.getAge(checkpoint, now)
-	return max(1, min(c.GetTimeAt(now).Add(-age), c.firstReading))
+	age, _ := c.source.getAge(checkpoint, now)
+	return max(1, min(c.GetTimeAt(now).Add(-age-max(0, checkpoint.reading.Sub(reading))), c.GetTimeAt(c.startedAt)))
 }

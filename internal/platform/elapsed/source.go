@@ -7,19 +7,24 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
+// maxStatedAge bounds the time that a peer can add to the clock in one start, and so by which a hostile one can shorten retention.
+const maxStatedAge = 2 * time.Hour
+
 // Source is what one process knows of the uptimes of boots: its own exactly, and a lower bound for each boot of which it
-// has observed a checkpoint. It outlives runs, and is safe for concurrent use.
+// has observed a checkpoint or a peer's measurement. It outlives runs, and is safe for concurrent use.
 type Source struct {
 	boot Boot
 
-	mutex sync.Mutex // guards uptimesAtEpoch
+	mutex sync.Mutex // guards the fields below
 	// uptimesAtEpoch has the greatest known lower bound of Boot.UptimeAtEpoch for each boot ID.
 	uptimesAtEpoch map[uint64]time.Duration
+	// measured has the last ObservePeer of each peer.
+	measured map[string]Boot
 }
 
 // NewSource returns the Source of a process that runs in boot.
 func NewSource(boot Boot) *Source {
-	return &Source{boot: boot, uptimesAtEpoch: map[uint64]time.Duration{boot.ID: boot.UptimeAtEpoch}}
+	return &Source{boot: boot, uptimesAtEpoch: map[uint64]time.Duration{boot.ID: boot.UptimeAtEpoch}, measured: map[string]Boot{}}
 }
 
 // Observe records that checkpoint was taken before now. That bounds the age of each checkpoint of the same boot, so a
@@ -36,22 +41,45 @@ func (s *Source) Observe(checkpoint Checkpoint, now clock.Time) {
 	}
 }
 
-// getAge returns a lower bound of the time from checkpoint to now.
-func (s *Source) getAge(checkpoint Checkpoint, now clock.Time) time.Duration {
+// ObservePeer records what the server peerName has measured of an earlier boot of this one, whose uptime would be at
+// least uptime at now.
+func (s *Source) ObservePeer(peerName string, bootID uint64, uptime time.Duration, now clock.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	uptimeAtEpoch, isKnown := s.uptimesAtEpoch[checkpoint.bootID]
-	if !isKnown || checkpoint.reading == 0 {
-		return 0
+	if bootID != 0 && bootID != s.boot.ID {
+		s.measured[peerName] = Boot{bootID, uptime - now.Sub(clock.Epoch)}
 	}
-	return max(0, uptimeAtEpoch+now.Sub(clock.Epoch)-checkpoint.uptime)
+}
+
+// GetBoot returns the boot of the process.
+func (s *Source) GetBoot() Boot { return s.boot }
+
+// getAge returns a lower bound of the time from checkpoint to now. isExact means that it lacks at most a network delay.
+func (s *Source) getAge(checkpoint Checkpoint, now clock.Time) (age time.Duration, isExact bool) {
+	if checkpoint.reading == 0 {
+		return 0, false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	computeAge := func(uptimeAtEpoch time.Duration) time.Duration {
+		return max(0, uptimeAtEpoch+now.Sub(clock.Epoch)-checkpoint.uptime)
+	}
+	if uptimeAtEpoch, isKnown := s.uptimesAtEpoch[checkpoint.bootID]; isKnown {
+		age = computeAge(uptimeAtEpoch)
+	}
+	if checkpoint.bootID == s.boot.ID {
+		return age, true
+	}
+	for _, measured := range s.measured {
+		if measured.ID == checkpoint.bootID {
+			stated := computeAge(measured.UptimeAtEpoch)
+			age, isExact = max(age, min(stated, maxStatedAge)), stated <= maxStatedAge
+		}
+	}
+	return age, isExact
 }
 
 // StartClock returns the Clock of a run that continues from stored, the latest checkpoint of its store.
 func (s *Source) StartClock(stored Checkpoint, now clock.Time) *Clock {
-	firstReading := max(stored.reading, Epoch).Add(s.getAge(stored, now))
-	if stored.bootID != s.boot.ID || stored.reading == 0 {
-		stored.gapEnd = firstReading
-	}
-	return &Clock{source: s, offset: int64(firstReading) - int64(now), firstReading: firstReading, gapEnd: stored.gapEnd}
+	return &Clock{source: s, stored: stored, startedAt: now}
 }

@@ -116,6 +116,13 @@ type LinkHello struct {
 	RoomVersion uint32 `protobuf:"varint,30,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// Set by release 0.3 if another node of its server may lack `room_version`, or is down. It is ignored.
 	HasOlderNodes bool `protobuf:"varint,31,opt,name=has_older_nodes,json=hasOlderNodes,proto3" json:"has_older_nodes,omitempty"`
+	// The boot of the writer's machine, and its uptime at time zero of the writer's stamps.
+	BootId         uint64 `protobuf:"fixed64,40,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	UptimeOffsetUs int64  `protobuf:"zigzag64,41,opt,name=uptime_offset_us,json=uptimeOffsetUs,proto3" json:"uptime_offset_us,omitempty"`
+	// The reader's `boot_id` on the writer's previous link with it, and a lower bound of that boot's uptime, had it lasted until now.
+	// A reader that has rebooted counts its downtime from it.
+	PeerBootId    uint64 `protobuf:"fixed64,42,opt,name=peer_boot_id,json=peerBootId,proto3" json:"peer_boot_id,omitempty"`
+	PeerUptimeUs  int64  `protobuf:"zigzag64,43,opt,name=peer_uptime_us,json=peerUptimeUs,proto3" json:"peer_uptime_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +302,34 @@ func (x *LinkHello) GetHasOlderNodes() bool {
 		return x.HasOlderNodes
 	}
 	return false
+}
+
+func (x *LinkHello) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *LinkHello) GetUptimeOffsetUs() int64 {
+	if x != nil {
+		return x.UptimeOffsetUs
+	}
+	return 0
+}
+
+func (x *LinkHello) GetPeerBootId() uint64 {
+	if x != nil {
+		return x.PeerBootId
+	}
+	return 0
+}
+
+func (x *LinkHello) GetPeerUptimeUs() int64 {
+	if x != nil {
+		return x.PeerUptimeUs
+	}
+	return 0
 }
 
 // LinkInstanceChange says that one instance of a server replaced the open link of another.
@@ -703,7 +738,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\x93\x06\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\x9e\a\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -732,7 +767,12 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\fwall_time_ms\x18\x14 \x01(\x03R\n" +
 	"wallTimeMs\x12!\n" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x12&\n" +
-	"\x0fhas_older_nodes\x18\x1f \x01(\bR\rhasOlderNodes\"\x88\x01\n" +
+	"\x0fhas_older_nodes\x18\x1f \x01(\bR\rhasOlderNodes\x12\x17\n" +
+	"\aboot_id\x18( \x01(\x06R\x06bootId\x12(\n" +
+	"\x10uptime_offset_us\x18) \x01(\x12R\x0euptimeOffsetUs\x12 \n" +
+	"\fpeer_boot_id\x18* \x01(\x06R\n" +
+	"peerBootId\x12$\n" +
+	"\x0epeer_uptime_us\x18+ \x01(\x12R\fpeerUptimeUs\"\x88\x01\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
