@@ -52,12 +52,11 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 				if time.Sleep(time.Second); b.isExcluded(roomID, "@target:b") {
 					t.Errorf("%s: the ban applies during the partition", name)
 				}
-				if roomVersion == event.RoomVersion {
-					return // Its resolution selects one of the two events as a whole.
-				}
+				f.setKeepsVersion2(false) // The servers of this release upgrade the room, which has forked under version 2.
 				f.connect("a", "b")
 				// The lower of two concurrent levels of one user wins, so the resolved state itself authorises this ban.
-				expected := name == "smaller promotion"
+				// Version 2 keeps the higher one, and so does its upgrade.
+				expected := name == "smaller promotion" && roomVersion == event.LatestRoomVersion
 				if time.Sleep(5 * time.Second); a.isExcluded(roomID, "@target:b") != expected || b.isExcluded(roomID, "@target:b") != expected {
 					t.Errorf("%s, version %d: after the partition, expected that the ban applies: %t", name, roomVersion, expected)
 				}

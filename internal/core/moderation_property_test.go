@@ -85,7 +85,7 @@ func (f *testFederation) runModerationSchedule(random *rand.Rand, upgradeStep in
 }
 
 func TestRandomModerationSettlesInOneState(t *testing.T) {
-	for name, upgradeStep := range map[string]int{"upgraded at once": 0} {
+	for name, upgradeStep := range map[string]int{"upgraded at once": 0, "upgraded midway": 40, "upgraded at the end": 79} {
 		for seed := range uint64(10) {
 			t.Run(fmt.Sprintf("%s/seed %d", name, seed), func(t *testing.T) {
 				t.Parallel()
