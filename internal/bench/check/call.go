@@ -72,16 +72,17 @@ type user struct {
 	// server is set while the user is known to be in the room.
 	server                            *roomServer
 	banRequestedAt, banAcknowledgedAt time.Duration
-	isBanMirrored                     bool
+	banCopyCount                      int
 }
 
 // receipt is an acknowledged event.
 type receipt struct {
-	at         time.Duration
-	server     int
-	eventID    string
-	isMirrored bool
-	subject    *membership // nil for a control event
+	at      time.Duration
+	server  int
+	eventID string
+	// copyCount is how many mirrors had the event at the receipt.
+	copyCount int
+	subject   *membership // nil for a control event
 	// sightedAt is when a roster first showed the event before the receipt, or never. It is no earlier
 	// than the connection that carried the receipt.
 	sightedAt time.Duration
@@ -106,7 +107,7 @@ func NewCall(options CallOptions) *Call {
 func (c *Call) RecordReceipt(now time.Duration, server int, acknowledgement *pb.Receipt) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.addReceipt(now, server, acknowledgement, acknowledgement.GetIsMirrored(), nil, never)
+	c.addReceipt(now, server, acknowledgement, countStatedCopies(acknowledgement, 1), nil, never)
 }
 
 // RecordBanRequest must precede the request.
@@ -135,8 +136,8 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	banned := c.getUser(userID)
-	banned.isBanMirrored = c.checkMirroring(now, c.options.CreatorServer, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt)
-	c.addReceipt(now, c.options.CreatorServer, acknowledgement, banned.isBanMirrored, nil, never)
+	banned.banCopyCount = c.checkMirroring(now, c.options.CreatorServer, acknowledgement, true, nil, banned.banRequestedAt, banned.banRequestedAt)
+	c.addReceipt(now, c.options.CreatorServer, acknowledgement, banned.banCopyCount, nil, never)
 	banned.banAcknowledgedAt = min(banned.banAcknowledgedAt, now)
 	for _, m := range banned.memberships {
 		if m.leftAt.load() >= banned.banRequestedAt {
@@ -149,7 +150,7 @@ func (c *Call) RecordBanReceipt(now time.Duration, userID string, acknowledgemen
 // been connected to the banning server throughout (P4). It needs c.mutex.
 func (c *Call) mayHaveLostEveryBanCopy(banned *user, now time.Duration) bool {
 	creator, acknowledgedAt := c.options.CreatorServer, banned.banAcknowledgedAt
-	return len(c.timeline.listDiskLosses(creator, acknowledgedAt, now)) > 0 && c.timeline.mayHaveLostEvent(creator, acknowledgedAt, banned.isBanMirrored)
+	return len(c.timeline.listDiskLosses(creator, acknowledgedAt, now)) > 0 && c.timeline.mayHaveLostEvent(creator, acknowledgedAt, banned.banCopyCount)
 }
 
 // ListServers lists the servers that are in the room. Finish needs the FinalState of each.
@@ -170,9 +171,9 @@ func (c *Call) listRoomServers() []int {
 	return numbers
 }
 
-func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, hasCopy bool, subject *membership, sightedAt time.Duration) {
+func (c *Call) addReceipt(now time.Duration, server int, acknowledgement *pb.Receipt, copyCount int, subject *membership, sightedAt time.Duration) {
 	if eventID := acknowledgement.GetEventId(); len(eventID) > 0 {
-		c.receipts = append(c.receipts, receipt{now, server, string(eventID), hasCopy, subject, sightedAt})
+		c.receipts = append(c.receipts, receipt{now, server, string(eventID), copyCount, subject, sightedAt})
 	}
 }
 
@@ -231,7 +232,7 @@ func (c *Call) mayHaveLostBan(m *membership, now time.Duration) bool {
 		view := m.getView(server.slot)
 		return view.isDropped && len(c.timeline.listDiskLosses(server.number, view.changedAt, now)) == 0
 	}
-	return !banned.isBanMirrored || c.mayHaveLostEveryBanCopy(banned, now) && !slices.ContainsFunc(c.servers, hasKeptBan)
+	return banned.banCopyCount == 0 || c.mayHaveLostEveryBanCopy(banned, now) && !slices.ContainsFunc(c.servers, hasKeptBan)
 }
 
 // abortEntry notes the ban of a user whose join is not acknowledged. If that user was to be its first,

@@ -236,8 +236,8 @@ func (d *Device) RecordJoinReceipt(now time.Duration, acknowledgement *pb.Receip
 		m.settlesAt.storeMin(now + decryptabilityLimit)
 		c.invalidateSettledSet()
 		m.isJoinMirrored = m.isJoinMirrored || acknowledgement.GetIsMirrored()
-		hasCopy := c.checkMirroring(now, m.home, acknowledgement, false, m, m.requestedAt, m.requestedAt)
-		c.addReceipt(now, m.home, acknowledgement, hasCopy, m, max(m.firstListedAtHomeAt, d.connectedAt))
+		copyCount := c.checkMirroring(now, m.home, acknowledgement, false, m, m.requestedAt, m.requestedAt)
+		c.addReceipt(now, m.home, acknowledgement, copyCount, m, max(m.firstListedAtHomeAt, d.connectedAt))
 		c.admitUser(m, now)
 	})
 }
@@ -271,8 +271,8 @@ func (d *Device) RecordLeaveReceipt(now time.Duration, acknowledgement *pb.Recei
 	d.updateMembership(func(c *Call, m *membership) {
 		m.leaveAcknowledgedAt, d.isLeaving = min(m.leaveAcknowledgedAt, now), false
 		// The receipt can be that of an earlier leave.
-		hasCopy := c.checkMirroring(now, m.home, acknowledgement, true, m, m.requestedAt, min(m.dismissedAt, now))
-		c.addReceipt(now, m.home, acknowledgement, hasCopy, m, max(m.leftAt.load(), d.connectedAt))
+		copyCount := c.checkMirroring(now, m.home, acknowledgement, true, m, m.requestedAt, min(m.dismissedAt, now))
+		c.addReceipt(now, m.home, acknowledgement, copyCount, m, max(m.leftAt.load(), d.connectedAt))
 		c.recordLeave(now, m, m.home, pb.LeaveReason_LEAVE_REASON_HANG_UP)
 	})
 }

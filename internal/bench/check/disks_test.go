@@ -121,14 +121,16 @@ func TestRollbackMayCostAJoinThatWasRequestedBeforeItsCopyAndCommittedAfter(t *t
 
 func TestReceiptThatADeviceReadLateIsDatedByItsSighting(t *testing.T) {
 	for _, test := range []struct {
-		sightedAt                           float64
-		isInterrupted, isMirrored, expected bool
-	}{{15, true, false, true}, {15, false, false, false}, {15, true, true, false}, {22, true, false, false}} {
+		sightedAt     float64
+		isInterrupted bool
+		copyCount     int
+		expected      bool
+	}{{15, true, 0, true}, {15, false, 0, false}, {15, true, 1, false}, {22, true, 0, false}} {
 		h := newHistory(t, newFault(Partition, 10, 25, 1), newFault(Wipe, 20, 21, 1))
 		if test.isInterrupted {
 			h.bob.RecordInterruption(toDuration(12))
 		}
-		late := receipt{at: toDuration(40), server: 1, isMirrored: test.isMirrored, subject: h.bob.current.Load(), sightedAt: toDuration(test.sightedAt)}
+		late := receipt{at: toDuration(40), server: 1, copyCount: test.copyCount, subject: h.bob.current.Load(), sightedAt: toDuration(test.sightedAt)}
 		if actual := h.isLossExcused(late); actual != test.expected {
 			t.Errorf("isLossExcused is %t for %+v", actual, test)
 		}

@@ -172,8 +172,8 @@ func (c *Call) checkReceipts(now time.Duration, servers []int, states map[int]Fi
 			c.report.Checks[rule.getPromise()]++
 			if !found.contains(server) {
 				c.violations.add(rule, now, r.subject,
-					"server %d lacks event %.4x, which server %d acknowledged at %v (is_mirrored %t)",
-					server, r.eventID, r.server, seconds(r.at), r.isMirrored)
+					"server %d lacks event %.4x, which server %d acknowledged at %v (with %d copies on mirrors)",
+					server, r.eventID, r.server, seconds(r.at), r.copyCount)
 			}
 		}
 	}
@@ -192,5 +192,5 @@ func (c *Call) isLossExcused(r receipt) bool {
 	if r.subject != nil && r.sightedAt < r.at && r.subject.device.wasInterrupted(r.sightedAt, r.at) {
 		writtenAt = min(writtenAt, r.sightedAt)
 	}
-	return c.timeline.mayHaveLostEvent(r.server, writtenAt, r.isMirrored) || c.timeline.mayHaveLostEvent(r.server, r.at, r.isMirrored)
+	return c.timeline.mayHaveLostEvent(r.server, writtenAt, r.copyCount) || c.timeline.mayHaveLostEvent(r.server, r.at, r.copyCount)
 }

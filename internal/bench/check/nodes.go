@@ -16,7 +16,11 @@ type NodeFault struct {
 	NodeCount int
 	// IsFollower is set if the node is known not to lead.
 	IsFollower bool
+	// IsPowerLoss is set if the node's machine stops with its process.
+	IsPowerLoss bool
 }
+
+func (f NodeFault) losesMarker() bool { return f.IsPowerLoss || f.Kind == Wipe || f.Kind == Rollback }
 
 func (f NodeFault) endsProcess() bool { return f.Kind == Kill || f.Kind == Wipe || f.Kind == Rollback }
 
@@ -49,12 +53,12 @@ func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
 func listMajorityLosses(faults []NodeFault) (losses []Fault) {
 	for _, last := range faults {
 		var ends []time.Duration
-		latestEnd, endsProcess := last.End, false
+		latestEnd := last.End
 		for _, other := range faults {
 			if other.Server != last.Server || other.Start > last.Start || other.getRecoveryEnd() < last.Start || other.getRecoveryEnd() == last.Start && other != last {
 				continue
 			}
-			latestEnd, endsProcess = max(latestEnd, other.End), endsProcess || other.endsProcess()
+			latestEnd = max(latestEnd, other.End)
 			if other.Kind == Wipe {
 				ends = append(ends, never) // Only a leader can give it a vote again.
 			} else {
@@ -66,13 +70,21 @@ func listMajorityLosses(faults []NodeFault) (losses []Fault) {
 			continue
 		}
 		slices.Sort(ends)
-		loss := Fault{Kind: Kill, Start: last.Start, End: ends[excessCount-1], Servers: []int{last.Server}, LosesMarker: endsProcess, isUpperBound: true}
+		loss := Fault{Kind: Kill, Start: last.Start, End: ends[excessCount-1], Servers: []int{last.Server}, isUpperBound: true}
 		if loss.End == never {
 			loss.Kind, loss.End = Wipe, latestEnd
 		}
 		losses = append(losses, loss)
 	}
 	return losses
+}
+
+// lacksNodeMarker reports whether a server may return from stop with a node that has no marker, because that node has
+// not voted since it lost its power or its disk.
+func lacksNodeMarker(faults []NodeFault, server int, stop Fault) bool {
+	return stop.Kind != Pause && stop.stopsServer() && slices.ContainsFunc(faults, func(f NodeFault) bool {
+		return f.Server == server && f.losesMarker() && f.Start <= stop.End && stop.Start < f.getRecoveryEnd()
+	})
 }
 
 // nodeLosses is what the loss of nodes means for one call. Only failovers changes after NewCall.

@@ -19,7 +19,7 @@ func newNodeHistory(t *testing.T) *history {
 
 func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 	newLoss := func(kind FaultKind, start, end float64) []Fault {
-		return []Fault{{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: []int{2}, LosesMarker: true, isUpperBound: true}}
+		return []Fault{{Kind: kind, Start: toDuration(start), End: toDuration(end), Servers: []int{2}, isUpperBound: true}}
 	}
 	for name, test := range map[string]struct {
 		faults   []NodeFault
@@ -33,6 +33,29 @@ func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 	} {
 		if actual := listMajorityLosses(test.faults); !reflect.DeepEqual(actual, test.expected) {
 			t.Errorf("%s: the losses are %+v, expected %+v", name, actual, test.expected)
+		}
+	}
+}
+
+func TestCrashOfNodesExcusesNoWaitForMirrors(t *testing.T) {
+	crash, secondCrash, reboot := newNodeFault(Kill, 19, 21), newNodeFault(Kill, 20, 21), newNodeFault(Kill, 19, 21)
+	reboot.IsPowerLoss = true
+	cut, serverCrash := newFault(Partition, 10, 50, 2), newFault(Kill, 20, 21, 2)
+	for name, test := range map[string]struct {
+		faults     []Fault
+		nodeFaults []NodeFault
+		isSettled  bool
+	}{
+		"two crashes":                     {[]Fault{cut}, []NodeFault{crash, secondCrash}, true},
+		"a crash and a reboot":            {[]Fault{cut}, []NodeFault{reboot, secondCrash}, false},
+		"a crash and a rollback":          {[]Fault{cut}, []NodeFault{newNodeFault(Rollback, 19, 21), secondCrash}, false},
+		"a crash of all nodes":            {[]Fault{cut, serverCrash}, []NodeFault{crash}, true},
+		"the same, during a reboot":       {[]Fault{cut, serverCrash}, []NodeFault{reboot}, false},
+		"the same, long after a rollback": {[]Fault{cut, serverCrash}, []NodeFault{newNodeFault(Rollback, 5, 6)}, true},
+	} {
+		timeline := newHistoryWith(t, TimelineOptions{Faults: test.faults, NodeFaults: test.nodeFaults}).timeline
+		if actual := timeline.servers[2].reachableSettled.contains(toDuration(35)); actual != test.isSettled {
+			t.Errorf("%s: server 2 is settled at 35 s: %t, expected %t", name, actual, test.isSettled)
 		}
 	}
 }

@@ -71,18 +71,20 @@ func (t *Timeline) hasLostDiskConcurrently(server, mirror int, writtenAt time.Du
 	})
 }
 
-// mayHaveLostEvent reports whether faults may have destroyed every copy of an event.
-func (t *Timeline) mayHaveLostEvent(server int, writtenAt time.Duration, isMirrored bool) bool {
+// mayHaveLostEvent reports whether faults may have destroyed every copy of an event, which copyCount mirrors had at its receipt.
+func (t *Timeline) mayHaveLostEvent(server int, writtenAt time.Duration, copyCount int) bool {
 	return slices.ContainsFunc(t.listDiskLosses(server, writtenAt, never), func(loss Fault) bool {
 		downtime, _ := t.servers[server].down.findInterval(loss.Start)
-		mayBeLost := !isMirrored
+		lostCount := 0
 		for _, mirror := range t.servers[server].mirrors {
 			if t.hasCaughtUp(server, mirror, writtenAt, downtime) {
 				return false
 			}
-			mayBeLost = mayBeLost || t.hasLostDiskConcurrently(server, mirror, writtenAt, downtime)
+			if t.hasLostDiskConcurrently(server, mirror, writtenAt, downtime) {
+				lostCount++
+			}
 		}
-		return mayBeLost
+		return lostCount >= copyCount
 	})
 }
 

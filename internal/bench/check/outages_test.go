@@ -263,25 +263,28 @@ func TestEventMayBeLostOnlyWithEveryCopy(t *testing.T) {
 	// Servers 1 to 3 are the mirrors of server 0, which acknowledges the event at 10 s.
 	wipe := func(start float64, servers ...int) Fault { return newFault(Wipe, start, start+1, servers...) }
 	for _, test := range []struct {
-		name                 string
-		faults               []Fault
-		isMirrored, expected bool
+		name      string
+		faults    []Fault
+		copyCount int
+		expected  bool
 	}{
-		{"a server that is no mirror loses its disk too", []Fault{wipe(11, 0, 4)}, true, false},
-		{"a mirror loses its disk before the other must have the event", []Fault{wipe(11, 0, 1)}, true, true},
-		{"a mirror loses its disk later", []Fault{wipe(16, 0, 1)}, true, false},
-		{"two mirrors lose their disks", []Fault{wipe(16, 0, 1, 2)}, true, false},
-		{"all mirrors lose their disks", []Fault{wipe(16, 0, 1, 2, 3)}, true, true},
-		{"all are rolled back", []Fault{wipe(16, 0), newFault(Rollback, 16, 17, 1, 2, 3)}, true, true},
-		{"all lose them during a cut", []Fault{wipe(20, 0), wipe(50, 1, 2, 3), newFault(Partition, 19, 60, 0)}, true, true},
-		{"unmirrored, and still cut off", []Fault{newFault(Partition, 5, 25, 0), wipe(20, 0)}, false, true},
-		{"unmirrored, and healed long before", []Fault{newFault(Partition, 5, 25, 0), wipe(40, 0)}, false, false},
+		{"a server that is no mirror loses its disk too", []Fault{wipe(11, 0, 4)}, 1, false},
+		{"a mirror loses its disk before the other must have the event", []Fault{wipe(11, 0, 1)}, 1, true},
+		{"the same, for a write quorum", []Fault{wipe(11, 0, 1)}, 2, false},
+		{"a write quorum loses its disks before the third mirror must have the event", []Fault{wipe(11, 0, 1, 2)}, 2, true},
+		{"a mirror loses its disk later", []Fault{wipe(16, 0, 1)}, 1, false},
+		{"two mirrors lose their disks", []Fault{wipe(16, 0, 1, 2)}, 1, false},
+		{"all mirrors lose their disks", []Fault{wipe(16, 0, 1, 2, 3)}, 1, true},
+		{"all are rolled back", []Fault{wipe(16, 0), newFault(Rollback, 16, 17, 1, 2, 3)}, 1, true},
+		{"all lose them during a cut", []Fault{wipe(20, 0), wipe(50, 1, 2, 3), newFault(Partition, 19, 60, 0)}, 1, true},
+		{"unmirrored, and still cut off", []Fault{newFault(Partition, 5, 25, 0), wipe(20, 0)}, 0, true},
+		{"unmirrored, and healed long before", []Fault{newFault(Partition, 5, 25, 0), wipe(40, 0)}, 0, false},
 	} {
 		timeline, err := NewTimeline(TimelineOptions{ServerCount: 5, Faults: test.faults})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := timeline.mayHaveLostEvent(0, toDuration(10), test.isMirrored); actual != test.expected {
+		if actual := timeline.mayHaveLostEvent(0, toDuration(10), test.copyCount); actual != test.expected {
 			t.Errorf("%s: mayHaveLostEvent is %t, expected %t", test.name, actual, test.expected)
 		}
 	}

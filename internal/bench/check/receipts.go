@@ -10,10 +10,10 @@ import (
 const faultStartDelay = time.Second
 
 // checkMirroring checks is_mirrored of an event that was requested at requestedAt, and written no earlier than
-// writtenAfter. It reports whether a mirror must have the event. It needs c.mutex.
-func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb.Receipt, needsQuorum bool, subject *membership, writtenAfter, requestedAt time.Duration) (hasCopy bool) {
+// writtenAfter. It returns how many mirrors must have the event. It needs c.mutex.
+func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb.Receipt, needsQuorum bool, subject *membership, writtenAfter, requestedAt time.Duration) (copyCount int) {
 	if len(acknowledgement.GetEventId()) == 0 {
-		return acknowledgement.GetIsMirrored()
+		return countStatedCopies(acknowledgement, 1)
 	}
 	c.report.Checks[P1]++
 	home := &c.timeline.servers[server]
@@ -40,5 +40,13 @@ func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb
 			"server %d acknowledged an event with is_mirrored false, although it has been connected to %d mirrors since the request at %v",
 			server, settledCount, seconds(requestedAt))
 	}
-	return acknowledgement.GetIsMirrored() || settledCount > 0
+	return max(countStatedCopies(acknowledgement, neededCount), min(1, settledCount))
+}
+
+// countStatedCopies returns how many mirrors have the event according to a receipt that needs neededCount of them.
+func countStatedCopies(acknowledgement *pb.Receipt, neededCount int) int {
+	if acknowledgement.GetIsMirrored() {
+		return neededCount
+	}
+	return 0
 }

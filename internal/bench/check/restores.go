@@ -58,7 +58,7 @@ func (b *timelineBuilder) addRestores() {
 		server.isServingFrom = map[time.Duration]bool{}
 		var quorumWaits []restore
 		for _, fault := range t.faults {
-			if fault.LosesMarker && slices.Contains(fault.Servers, number) {
+			if slices.Contains(fault.Servers, number) && (fault.LosesMarker || lacksNodeMarker(t.nodeFaults, number, fault)) {
 				quorumWaits = append(quorumWaits, restore{loss: fault, window: interval{fault.Start, t.findQuorumTime(number, fault)}})
 			}
 		}

@@ -147,7 +147,7 @@ func (c *Call) isSecondHand(m *membership, server *roomServer, now time.Duration
 // mayHaveLostLeave reports whether, by now, m's home server may have lost its leave before any mirror had it.
 func (c *Call) mayHaveLostLeave(m *membership, now time.Duration) bool {
 	leftAt := m.leftAt.load()
-	return leftAt < now && c.timeline.mayHaveLostEvent(m.home, leftAt, false) && len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
+	return leftAt < now && c.timeline.mayHaveLostEvent(m.home, leftAt, 0) && len(c.timeline.listDiskLosses(m.home, leftAt, now)) > 0
 }
 
 // isShownElsewhere reports whether m is, or until ghostLimit ago was, on the roster of a third server

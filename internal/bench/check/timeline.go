@@ -32,8 +32,7 @@ type Fault struct {
 	From []int
 	// IsOneWay makes a Partition drop only what Servers send.
 	IsOneWay bool
-	// LosesMarker is set if the next start has nothing in memory to rule out an old disk. That follows a power loss,
-	// and the end of the processes of a majority of nodes.
+	// LosesMarker is set if the next start has nothing in memory that shows whether its disk is old, as after a power loss.
 	LosesMarker bool
 	// Age is how long before Start the copy of a Rollback was taken.
 	Age time.Duration
@@ -84,7 +83,7 @@ type serverTimeline struct {
 	// diskLosses has its wipes and rollbacks, in the order of their starts.
 	diskLosses []Fault
 	mirrors    []int
-	// restores has one element for each of diskLosses, and for each fault with LosesMarker.
+	// restores has one element for each of diskLosses, and for each start without a marker.
 	restores []restore
 	// isServingFrom has the times at which its roster stream opened (true) or broke (false).
 	isServingFrom map[time.Duration]bool

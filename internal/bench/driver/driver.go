@@ -27,6 +27,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/platform/admission"
 )
 
@@ -162,8 +163,9 @@ func (d *Driver) buildTimeline() (*check.Timeline, error) {
 		if f.MegabitsPerSecond > 0 {
 			cappedServers = append(cappedServers, f.Servers...)
 		}
-		// A node that restarts before it has been verified again loses its marker too.
-		losesMarker := f.IsPowerLoss || f.EndsProcess() && slices.ContainsFunc(f.Servers, func(server int) bool { return s.Servers.GetNodeCount(server) > 1 })
+		// The marker of a node can only rule out an old disk, and never proves one.
+		hasNodes := slices.ContainsFunc(f.Servers, func(server int) bool { return s.Servers.GetNodeCount(server) > 1 })
+		losesMarker := f.IsPowerLoss || hasNodes && (f.Kind == scenario.FaultWipe || f.Kind == scenario.FaultRollback)
 		options.Faults = append(options.Faults, check.Fault{
 			Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Servers: f.Servers, From: f.From, LosesMarker: losesMarker,
 			IsOneWay: f.IsOneWay, Age: f.Age.ToDuration(), RoundTrip: f.RoundTrip.ToDuration(), MbitPerSecond: f.MegabitsPerSecond,

@@ -34,7 +34,7 @@ func (d *Driver) listNodeLosses() []*fault.NodeFault {
 func (d *Driver) convertNodeLoss(f *fault.NodeFault) check.NodeFault {
 	return check.NodeFault{
 		Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Server: f.Server,
-		NodeCount: d.Plan.Scenario.Servers.GetNodeCount(f.Server), IsFollower: f.Node == scenario.NodeFollower,
+		NodeCount: d.Plan.Scenario.Servers.GetNodeCount(f.Server), IsFollower: f.Node == scenario.NodeFollower, IsPowerLoss: f.IsPowerLoss,
 	}
 }
 
