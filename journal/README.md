@@ -24,6 +24,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [core-layout](core-layout.md) | The loaded rooms are a package of their own |
 | | [elapsed-clock](elapsed-clock.md) | A durable clock for ages |
 | | [join-order](join-order.md) | The order of joins and removals on the elapsed clock |
+| | [reboot-downtime](reboot-downtime.md) | Peers measure the downtime of a reboot |
 | | [room-sync](room-sync.md) | One state machine decides whether a room is complete enough |
 | | [room-version-2-migration](room-version-2-migration.md) | Migrating rooms of version 2 |
 | | [unconfirmed-dates](unconfirmed-dates.md) | An unconfirmed date deletes and discloses nothing |

@@ -299,7 +299,9 @@ type testLink struct {
 	isDropped func(*pb.ReplicationMessage) bool
 	// extraDelay holds messages back, as a buffer would.
 	extraDelay time.Duration
-	sentSize   int
+	// omitsAges removes the ages of removals, which release 0.3 does not state.
+	omitsAges bool
+	sentSize  int
 	// recording, if it is set, gets a copy of what is sent, dropped or not.
 	recording *bytes.Buffer
 }
@@ -328,6 +330,10 @@ func (l *testLink) Send(lane federation.Lane, payload []byte) bool {
 	}
 	if !l.isDropping {
 		l.sentSize += len(payload)
+		if frame := (&pb.ReplicationFrame{}); l.omitsAges && proto.Unmarshal(payload, frame) == nil {
+			frame.ElapsedOffsetUs = nil
+			payload = must(proto.Marshal(frame))
+		}
 		l.queue <- testMessage{lane: lane, payload: payload, sentAt: l.federation.clock.Now(), delay: linkDelay + l.extraDelay}
 	}
 	return true

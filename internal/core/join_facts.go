@@ -11,6 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -38,6 +39,7 @@ func (p *joinPrefetcher) pinJoins(e *Engine, inputs []*pb.SessionInput) (pins []
 		}
 		request, keys := admission.NewRequest(message, device.UserId, device.DeviceId), admission.ComputeKeys(message.RoomId, device.UserId, device.DeviceId)
 		rows := store.JoinKeys{RoomID: message.RoomId, UserID: device.UserId, Memberships: []event.MembershipID{request.ID}, Expiries: []event.MembershipID{keys.Device, keys.LastJoin}}
+		writeepoch.RecordJoin(device.UserId, message.WriteEpoch, func(digest writeepoch.Digest, _ uint64) uint64 { rows.WriteDigest = digest[:]; return 0 })
 		if request.IsRejoin() {
 			rows.Memberships, rows.Expiries = append(rows.Memberships, request.PreviousID), append(rows.Expiries, request.PreviousID)
 		} else {
@@ -90,6 +92,7 @@ func (e *Engine) addMissingBaseline(roomID string, deviceKey event.MembershipID)
 	})
 	_ = e.stage(func() error {
 		if leave != nil && proto.Equal(rooms.CallHost{Table: e.rooms}.FindExpiry(deviceKey[:]), expiry) {
+			expiry.MayFollowDeviceRemoval = expiry.FirstJoin == nil
 			expiry.ControlParents = append(expiry.ControlParents, leave.Body.ControlParents...)
 			e.loop.GetWrites().PutExpiry(expiry)
 		}

@@ -22,9 +22,13 @@ func (d *testDevice) downgradeExpiry() {
 	time.Sleep(time.Second)
 }
 
-// In a legacyExpiryCase, a removal of the phone precedes the expired membership.
+// In a legacyExpiryCase, a removal of the phone precedes the expired membership, unless omitsEarlierRemoval is set.
 type legacyExpiryCase struct {
+	omitsEarlierRemoval bool
+
 	laterRemoval *pb.RemoveFromCallRequest
+	// isRejoin means that version 0.2 admitted the expired membership as a rejoin, despite the removal.
+	isRejoin bool
 	// hasReload restarts the age of the user's decision.
 	hasReload bool
 	expected  pb.LeaveReason
@@ -33,13 +37,29 @@ type legacyExpiryCase struct {
 func TestExpiryOfVersion02IsOrderedAgainstDeviceRemovals(t *testing.T) {
 	const removed = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	runLegacyExpiryCases(t, map[string]legacyExpiryCase{
+		"removal of the device":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
+		"removal before a reload": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
+		"removal of the user":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
+		"end of the call":         {laterRemoval: &pb.RemoveFromCallRequest{}, expected: pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
+		"ignored removal":         {isRejoin: true, expected: removed},
+	})
+}
+
+// An earlier removal refuses the rejoin by itself, so only these cases show that the later decision is the cause.
+func TestExpiryOfVersion02RefusesARejoinOnlyAfterItsRemoval(t *testing.T) {
+	const removed = pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
+	cases := map[string]legacyExpiryCase{
+		"no later decision":         {},
+		"removal of another device": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "laptop"}},
 		"removal of the device":     {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, expected: removed},
 		"removal before a reload":   {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "phone"}, hasReload: true, expected: removed},
 		"removal of the user":       {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b"}, expected: removed},
-		"end of the call":           {laterRemoval: &pb.RemoveFromCallRequest{}, expected: pb.LeaveReason_LEAVE_REASON_CALL_ENDED},
-		"no later decision":         {},
-		"removal of another device": {laterRemoval: &pb.RemoveFromCallRequest{UserId: "@u:b", DeviceId: "laptop"}},
-	})
+	}
+	for name, testCase := range cases {
+		testCase.omitsEarlierRemoval = true
+		cases[name] = testCase
+	}
+	runLegacyExpiryCases(t, cases)
 }
 
 func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
@@ -47,9 +67,14 @@ func runLegacyExpiryCases(t *testing.T, cases map[string]legacyExpiryCase) {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc[:2], func(f *testFederation) {
 				a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
-				must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
-				time.Sleep(2 * time.Second)
 				decidedAt := time.Now()
+				time.Sleep(2 * time.Second)
+				if !testCase.omitsEarlierRemoval {
+					must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "@u:b", "phone"))
+				}
+				if time.Sleep(2 * time.Second); !testCase.isRejoin {
+					decidedAt = time.Now()
+				}
 				expired := b.join("u", roomID)
 				expired.expireLease()
 				expired.downgradeExpiry()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type JoinKeys struct {
 	RoomID, UserID string
 	// Memberships selects both a LocalTombstone and a Leave.
 	Memberships, Expiries, Removals []event.MembershipID
+	// WriteDigest, which may be nil, is that of the join's write epoch.
+	WriteDigest []byte
 }
 
 // NewRowCache replaces the previous cache of s. No open batch of s may have written a row that it serves.
@@ -92,7 +95,7 @@ func (p *Pin) Release() {
 // recordWrite ignores value with isDeletion.
 func (p *Pin) recordWrite(key, value []byte, isDeletion bool) {
 	isJoinedRoom := key[0] == prefixJoined && !isDeletion
-	if p.cache == nil || !isJoinedRoom && strings.IndexByte(cachedPrefixes, key[0]) < 0 {
+	if p.cache == nil || !isJoinedRoom && strings.IndexByte(cachedPrefixes, key[0]) < 0 && !bytes.HasPrefix(key, []byte(writeValuePrefix)) {
 		return
 	}
 	p.cache.mutex.Lock()
@@ -121,6 +124,9 @@ func (c *RowCache) PinJoin(keys JoinKeys) *Pin {
 		}
 		for _, key := range keys.Removals {
 			pin.loadRow(encodeIDKey(prefixLastRemoval, key[:]))
+		}
+		if keys.WriteDigest != nil {
+			pin.loadRow(append([]byte(writeValuePrefix), keys.WriteDigest...))
 		}
 		pin.loadRoomCount(keys.UserID)
 		return nil

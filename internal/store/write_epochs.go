@@ -46,6 +46,12 @@ func (s *Store) ReadWriteValue(digest []byte) (uint64, error) {
 	return value, err
 }
 
+// FindWriteValue is ReadWriteValue if a Pin has digest, and otherwise returns 0.
+func (c *RowCache) FindWriteValue(digest []byte) uint64 {
+	value, _ := binary.Uvarint(c.findRow(append([]byte(writeValuePrefix), digest...)).value)
+	return value
+}
+
 // readNumberPair decodes a row of up to two varints. An absent one is 0.
 func (s *Store) readNumberPair(key []byte) (first, second uint64, err error) {
 	row, err := s.getRow(key)

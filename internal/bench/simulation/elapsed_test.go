@@ -32,7 +32,7 @@ func (f *fixture) requireUncountedTime(expected time.Duration, node func() *Serv
 	}
 }
 
-func TestElapsedClockMissesOnlyTheDowntimeOfAReboot(t *testing.T) {
+func TestElapsedClockWithoutPeersMissesOnlyAReboot(t *testing.T) {
 	simulateRoom(t, 1, func(f *fixture) {
 		server := f.Servers[serverA]
 		for expected, stop := range map[time.Duration]func(){0: server.Crash, time.Minute: server.CutPower} {
@@ -43,6 +43,21 @@ func TestElapsedClockMissesOnlyTheDowntimeOfAReboot(t *testing.T) {
 				f.requireNoError(server.WaitUntilReady(time.Minute))
 			})
 		}
+	})
+}
+
+func TestElapsedClockCountsTheDowntimeThatAPeerHasMeasured(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		server := f.Servers[serverA]
+		f.requireUncountedTime(0, func() *Server { return server }, func() {
+			f.Network.Cut(server.Name, f.Servers[serverB].Name)
+			f.restartServer(serverA, func(*Server) error { time.Sleep(time.Minute); return nil })
+			time.Sleep(10 * time.Second)
+			server.Crash()
+			f.requireNoError(server.Start())
+			f.Network.HealAll()
+			f.requireNoError(server.WaitUntilReady(time.Minute))
+		})
 	})
 }
 

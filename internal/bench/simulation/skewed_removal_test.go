@@ -159,3 +159,17 @@ func TestJoinThatAnEdgeHeldUndoesNoCallEnd(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinDuringARebootFollowsAnEarlierCallEnd(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		f.endCall()
+		var waiting *device
+		f.restartServer(serverA, func(*Server) error {
+			time.Sleep(time.Second)
+			waiting = f.startDevice(deviceOptions{server: serverA, id: "waiting"})
+			time.Sleep(time.Minute)
+			return nil
+		})
+		f.waitUntil(15*time.Second, f.verifyCall(waiting))
+	})
+}

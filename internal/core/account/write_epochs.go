@@ -74,6 +74,9 @@ func (t *Table) ReplayWriteValues(values []*pb.WriteValue) {
 }
 
 func (t *Table) storeWriteValue(digest writeepoch.Digest, value uint64) uint64 {
+	if cached := t.options.Store.GetRowCache().FindWriteValue(digest[:]); cached > 0 && cached >= value {
+		return cached
+	}
 	previous, err := t.options.GetStore().RaiseWriteValue(t.options.Pipeline.GetWrites, digest, value)
 	t.options.CheckStore(err)
 	return previous

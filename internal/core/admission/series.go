@@ -117,6 +117,7 @@ func (r *Room) FindRemovalSince(userID, deviceID string, series *pb.Expiry) pb.L
 		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
 	// A removal that applies by its proof is not in the graph yet, and so counts as later.
 	case removalCount > max(series.UserRemovalCount, r.countMarkers(userID, r.Graph.GetRemovalReason)),
+		series.MayFollowDeviceRemoval && r.Graph.HasUserRemovalAfter(userID, targets[:1], nil, nil),
 		r.Graph.HasUserRemovalAfter(userID, targets, r.ListCountMarkers(userID, removalCount), baselineIDs):
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL
 	case r.Graph.HasReplacedExitAfter(userID, baselineIDs):

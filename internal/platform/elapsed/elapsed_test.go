@@ -26,8 +26,9 @@ type testMachine struct {
 
 // testWorld is a server of several machines, of which one runs the clock.
 type testWorld struct {
-	now       time.Duration
-	bootCount uint64
+	now time.Duration
+	// bootTimes has the start of each boot, at its ID minus one.
+	bootTimes []time.Duration
 	machines  [3]testMachine
 	leader    *testMachine
 	clock     *Clock
@@ -53,8 +54,8 @@ func (w *testWorld) getClockTime(m *testMachine) clock.Time {
 
 func (w *testWorld) restart(m *testMachine, isReboot bool) {
 	if isReboot {
-		w.bootCount++
-		m.bootID, m.bootedAt = w.bootCount, w.now
+		w.bootTimes = append(w.bootTimes, w.now)
+		m.bootID, m.bootedAt = uint64(len(w.bootTimes)), w.now
 	}
 	m.startedAt, m.source = w.now, NewSource(Boot{ID: m.bootID, UptimeAtEpoch: w.now - m.bootedAt})
 	if m == w.leader {
@@ -88,8 +89,13 @@ func (w *testWorld) replay(records ...testDisk) {
 	}
 }
 
+// observePeer reports the uptime of a boot to the leader, too high by excess.
+func (w *testWorld) observePeer(bootID uint64, excess time.Duration) {
+	w.leader.source.ObservePeer("peer", bootID, w.now-w.bootTimes[bootID-1]+excess, w.getClockTime(w.leader))
+}
+
 func (w *testWorld) getAge(eventAt time.Duration) time.Duration {
-	return w.clock.GetTimeAt(w.getClockTime(w.leader)).Sub(w.disk.readings[eventAt])
+	return w.clock.PeekTimeAt(w.getClockTime(w.leader)).Sub(w.disk.readings[eventAt])
 }
 
 func TestAgeNeverExceedsRealTime(t *testing.T) {
@@ -105,6 +111,9 @@ func TestAgeNeverExceedsRealTime(t *testing.T) {
 			"event":    func(*rapid.T) { w.recordEvent() },
 			"restart":  func(t *rapid.T) { w.restart(drawMachine(t), rapid.Bool().Draw(t, "isReboot")) },
 			"observe":  func(t *rapid.T) { m := drawMachine(t); m.source.Observe(drawDisk(t).checkpoint, w.getClockTime(m)) },
+			"peek":     func(*rapid.T) { w.clock.PeekTimeAt(w.getClockTime(w.leader)) },
+			"write":    func(*rapid.T) { w.disk.checkpoint = w.clock.NewCheckpoint(w.getClockTime(w.leader)) },
+			"peer":     func(t *rapid.T) { w.observePeer(uint64(rapid.IntRange(1, len(w.bootTimes)).Draw(t, "boot")), 0) },
 			"failover": func(t *rapid.T) { w.startRun(drawMachine(t)) },
 			"restore":  func(t *rapid.T) { w.disk = drawDisk(t); w.startRun(drawMachine(t)) },
 			"wipe":     func(t *rapid.T) { w.disk = testDisk{readings: map[time.Duration]Time{}}; w.startRun(drawMachine(t)) },
@@ -131,12 +140,15 @@ func TestCountedTime(t *testing.T) {
 		fault       func(*testWorld)
 		expectedAge time.Duration
 	}{
-		"crash":             {func(w *testWorld) { w.restart(w.leader, false) }, time.Hour},
-		"reboot":            {func(w *testWorld) { w.restart(w.leader, true) }, time.Minute},
-		"failover":          {func(w *testWorld) { w.startRun(&w.machines[1]) }, time.Hour},
-		"failover_to_a_new": {func(w *testWorld) { w.startRun(&w.machines[2]) }, time.Minute},
-		"wipe":              {func(w *testWorld) { wipe(w, false) }, time.Hour},
-		"wipe_and_reboot":   {func(w *testWorld) { wipe(w, true) }, time.Minute},
+		"crash":                {func(w *testWorld) { w.restart(w.leader, false) }, time.Hour},
+		"reboot":               {func(w *testWorld) { w.restart(w.leader, true) }, time.Minute},
+		"reboot_with_a_peer":   {func(w *testWorld) { w.restart(w.leader, true); w.observePeer(1, 0) }, time.Hour},
+		"peer_after_a_reading": {func(w *testWorld) { w.restart(w.leader, true); w.recordEvent(); w.observePeer(1, 0) }, time.Minute},
+		"hostile_peer":         {func(w *testWorld) { w.restart(w.leader, true); w.observePeer(1, 1000*time.Hour) }, time.Minute + maxStatedAge},
+		"failover":             {func(w *testWorld) { w.startRun(&w.machines[1]) }, time.Hour},
+		"failover_to_a_new":    {func(w *testWorld) { w.startRun(&w.machines[2]) }, time.Minute},
+		"wipe":                 {func(w *testWorld) { wipe(w, false) }, time.Hour},
+		"wipe_and_reboot":      {func(w *testWorld) { wipe(w, true) }, time.Minute},
 	} {
 		w := newTestWorld()
 		w.recordEvent()

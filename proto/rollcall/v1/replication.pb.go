@@ -2399,9 +2399,11 @@ type Expiry struct {
 	// is then the membership ID for the public key "last join".
 	LastJoin *JoinRecord `protobuf:"bytes,11,opt,name=last_join,json=lastJoin,proto3" json:"last_join,omitempty"`
 	// Set if the user has ended the series from another device.
-	IsHungUp      bool `protobuf:"varint,12,opt,name=is_hung_up,json=isHungUp,proto3" json:"is_hung_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsHungUp bool `protobuf:"varint,12,opt,name=is_hung_up,json=isHungUp,proto3" json:"is_hung_up,omitempty"`
+	// Set if release 0.2 wrote the record. That release admitted rejoins despite a removal of the device, so none is in the baseline.
+	MayFollowDeviceRemoval bool `protobuf:"varint,30,opt,name=may_follow_device_removal,json=mayFollowDeviceRemoval,proto3" json:"may_follow_device_removal,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
@@ -2500,6 +2502,13 @@ func (x *Expiry) GetLastJoin() *JoinRecord {
 func (x *Expiry) GetIsHungUp() bool {
 	if x != nil {
 		return x.IsHungUp
+	}
+	return false
+}
+
+func (x *Expiry) GetMayFollowDeviceRemoval() bool {
+	if x != nil {
+		return x.MayFollowDeviceRemoval
 	}
 	return false
 }
@@ -3240,7 +3249,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xd2\x03\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x8d\x04\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
@@ -3255,7 +3264,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	" \x03(\fR\robservedHeads\x124\n" +
 	"\tlast_join\x18\v \x01(\v2\x17.rollcall.v1.JoinRecordR\blastJoin\x12\x1c\n" +
 	"\n" +
-	"is_hung_up\x18\f \x01(\bR\bisHungUpJ\x04\b\x03\x10\x04J\x04\b\b\x10\tR\x0fcall_end_digest\"\x87\x01\n" +
+	"is_hung_up\x18\f \x01(\bR\bisHungUp\x129\n" +
+	"\x19may_follow_device_removal\x18\x1e \x01(\bR\x16mayFollowDeviceRemovalJ\x04\b\x03\x10\x04J\x04\b\b\x10\tR\x0fcall_end_digest\"\x87\x01\n" +
 	"\tFirstJoin\x12.\n" +
 	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIdsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\aR\rdecided_at_msR\x13admitted_at_unix_usR\bdelay_us\"\xe2\x02\n" +
 	"\n" +
