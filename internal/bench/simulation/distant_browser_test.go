@@ -134,3 +134,20 @@ func TestThrottledBrowserKeepsItsMembershipThroughALongOutage(t *testing.T) {
 		}
 	})
 }
+
+// P3: the last full renewal is older than the TTL, but partial renewals have kept the entry on the peer's roster.
+func TestWaitForAThrottledBrowserKeepsNoEntryThatAPeerShows(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		home, absent, resumed, b := f.Servers[serverA], f.join(serverA, "absent"), f.join(serverA, "resumed"), f.join(serverB, "b")
+		home.CutPower()
+		absent.Close()
+		time.Sleep(limits.EntryTTL + 5*time.Second)
+		f.requireNoError(home.Start())
+		time.Sleep(limits.ResumeGrace + time.Second)
+		f.requireNoError(resumed.verifyResumed())
+		home.Crash()
+		resumed.Close()
+		f.requireNoError(home.Start())
+		f.waitUntil(limits.ConvergenceTimeout, func() error { return f.verifyRosters(b) })
+	})
+}

@@ -36,6 +36,8 @@ type RoomState interface {
 	GetAudience(roster.Absence) roster.Audience
 	// IsOmittedByPeers reports whether the other servers are known not to show a membership of an earlier run.
 	IsOmittedByPeers(event.MembershipID) bool
+	// WasShownByPeer reports whether another server has shown such a membership since this run's start.
+	WasShownByPeer(event.MembershipID) bool
 	// DescribeOrigins returns what a new edge is told of the room's servers.
 	DescribeOrigins() []*pb.RoomOrigin
 }

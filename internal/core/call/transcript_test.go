@@ -89,6 +89,7 @@ func (*transcript) MayJoin(string) bool                                     { re
 func (s *transcript) CheckIdle() error                                      { return s.busyError }
 func (*transcript) IsResolving() bool                                       { return false }
 func (*transcript) GetExpectedRemoteCount() int                             { return 0 }
+func (*transcript) WasShownByPeer(event.MembershipID) bool                  { return false }
 func (*transcript) IsOmittedByPeers(event.MembershipID) bool                { return false }
 func (*transcript) GetAudience(roster.Absence) (audience roster.Audience)   { return audience }
 func (*transcript) DescribeOrigins() []*pb.RoomOrigin                       { return nil }

@@ -30,6 +30,11 @@ func (m *Machine) IsOmittedByPeers(r *Room, prefix uint64) bool {
 		!slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] && m.isShowingEarlierRun(remote) })
 }
 
+// WasShownByPeer reports whether another server of r has shown that membership since this run's start.
+func (r *Room) WasShownByPeer(prefix uint64) bool {
+	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool { return remote.shownPrefixes[prefix] })
+}
+
 // HasPeerReplica reports whether another server of r still has this server's entries from before the outage.
 func (m *Machine) HasPeerReplica(r *Room) bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), m.isShowingEarlierRun)

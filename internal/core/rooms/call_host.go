@@ -147,6 +147,10 @@ func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
 	return r.table.Recovery.GetAudience(r.table.Now, absence, absence == roster.Unresumed && r.table.canListUnresumed(r.Room.Room))
 }
 
+func (r roomState) WasShownByPeer(id event.MembershipID) bool {
+	return r.Room.Room.WasShownByPeer(id.GetPrefix())
+}
+
 func (r roomState) IsOmittedByPeers(id event.MembershipID) bool {
 	return r.table.Replication.IsOmittedByPeers(r.Room.Room, id.GetPrefix())
 }
