@@ -77,16 +77,18 @@ func (m *Machine) canForward(o *Origin) bool {
 	return o.Peer.ledger.Latest != nil && o.Entries.CountShown() > 0
 }
 
-// listForwardedRenewals returns the renewals that the recipient lacks in a room.
+// listForwardedRenewals returns the renewals that the recipient lacks in a room. A starting server names none until it
+// renews, which can take 9 s, so it gets those of the servers that this one does not hear either (P3).
 func (m *Machine) listForwardedRenewals(recipient *Origin) (renewals []*pb.ForwardedRenewal) {
-	if len(recipient.Peer.unreachableOrigins) == 0 {
+	mayBeStarting := recipient.IsParticipant && m.lacksRenewals(recipient.Peer)
+	if len(recipient.Peer.unreachableOrigins) == 0 && !mayBeStarting {
 		return nil
 	}
 	for _, o := range recipient.Room.ListRemoteOrigins() {
-		if !recipient.Peer.unreachableOrigins[o.Peer.Name] || !m.canForward(o) {
-			continue
+		isLacking := recipient.Peer.unreachableOrigins[o.Peer.Name] || mayBeStarting && o != recipient && m.lacksRenewals(o.Peer)
+		if isLacking && m.canForward(o) {
+			renewals = append(renewals, o.newForwardedRenewal())
 		}
-		renewals = append(renewals, o.newForwardedRenewal())
 	}
 	return renewals
 }
