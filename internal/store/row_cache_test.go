@@ -68,3 +68,22 @@ func TestRowCacheIsNeverStale(t *testing.T) {
 		}
 	})
 }
+
+func TestRowCacheFollowsAPinnedWriteValue(t *testing.T) {
+	s, err := Open(Options{Directory: "/store", FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	cache, digest := s.NewRowCache(), [32]byte{1}
+	for value := uint64(1); value <= 2; value++ {
+		batch := s.NewBatch()
+		if _, err := s.RaiseWriteValue(func() *Batch { return batch }, digest, value); err != nil || s.Apply(batch) != nil {
+			t.Fatalf("the write of %d failed: %v", value, err)
+		}
+		defer cache.PinJoin(JoinKeys{WriteDigest: digest[:]}).Release()
+		if actual := cache.FindWriteValue(digest[:]); actual != value {
+			t.Errorf("the cache has the value %d, expected %d", actual, value)
+		}
+	}
+}
