@@ -101,6 +101,13 @@ linters:
             - pkg: github.com/rollcall/rollcall/internal/retention
             - pkg: github.com/rollcall/rollcall/internal/room
             - pkg: github.com/rollcall/rollcall/internal/store
+        # Their state belongs to the event loop, so they have no lock, socket or file of their own.
+        loop-only:
+          files: ["!$test", "${base-path}/internal/core/{rooms,account,resync,loopstate}/**"]
+          deny:
+            - pkg: net
+            - pkg: os
+            - pkg: sync
         # The core and the edge share only their messages, in proto.
         core-without-edge:
           files: ["!$test", "${base-path}/internal/core/**"]
