@@ -102,6 +102,11 @@ func TestRestoreEndsWithNoMirrorThatWasDownOrFull(t *testing.T) {
 // P1: the late mirror's segment takes several chunks, and the compaction has superseded all of it but its last records.
 func TestLateMirrorWithALongSegmentIsReplayedAfterACompaction(t *testing.T) {
 	slow.SkipIfShort(t)
+	t.Run("while the server runs", func(t *testing.T) { verifyReplayAfterACompaction(t, false) })
+	t.Run("at its start", func(t *testing.T) { verifyReplayAfterACompaction(t, true) })
+}
+
+func verifyReplayAfterACompaction(t *testing.T, isRestarted bool) {
 	simulateRoom(t, 3, func(f *fixture) {
 		f.join(serverA, "former").hangUp()
 		f.growLog(7)
@@ -116,7 +121,9 @@ func TestLateMirrorWithALongSegmentIsReplayedAfterACompaction(t *testing.T) {
 		f.startCompaction()
 		time.Sleep(time.Minute)
 
-		f.bootServers(serverB)
+		if f.bootServers(serverB); isRestarted {
+			f.restartServer(serverA, nil)
+		}
 		f.waitUntil(30*time.Second, f.verifyBan(serverA, creatorName, f.formatUserID(serverA, "banned")))
 		f.requireRecords()
 		f.restartServer(serverA, nil)
@@ -131,11 +138,11 @@ func TestCompactionReleasesNoLastCopy(t *testing.T) {
 		f.setMirrorQuota(serverC, 1_400_000)
 		f.join(serverA, "former").hangUp()
 		f.growLog(1)
-		f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 20_000})
+		f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 100_000})
 		f.stopServers(serverB)
 		f.writeRecords(false)
 		f.startCompaction()
-		time.Sleep(20 * time.Second)
+		time.Sleep(8 * time.Second)
 		status, err := f.newOperatorClient(serverA).GetStatus(f.Context(), &pb.GetStatusRequest{})
 		if checks := fmt.Sprint(status.GetChecks()); !strings.Contains(checks, "the only linked mirror") {
 			f.Errorf("GetStatus returned the checks %s and the error %v, expected a compaction that waits for quota", checks, err)
