@@ -63,10 +63,13 @@ type Options struct {
 	StartedAt clock.Time
 	// MajorityStartedAt is that of recovery.Options.
 	MajorityStartedAt clock.Time
-	GetSigningKey     func() ed25519.PrivateKey
-	Directory         *directory.Holder
-	Store             *store.Store
-	Mirror            Mirror
+	// IsAwaitingNode, which may be nil, prolongs the first catch-up while another node may return writes that the store lacks.
+	// It must be true before StartedAt.
+	IsAwaitingNode func(now clock.Time) bool
+	GetSigningKey  func() ed25519.PrivateKey
+	Directory      *directory.Holder
+	Store          *store.Store
+	Mirror         Mirror
 	// GetLogDepth is nil, or mirror.Mirror.GetDepth.
 	GetLogDepth func() uint64
 	// HasOtherNodes is set if another node takes over when this one stalls.

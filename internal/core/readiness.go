@@ -97,8 +97,9 @@ func (e *Engine) isAwaitingLeaves() bool {
 
 // advanceRecovery runs at each tick.
 func (e *Engine) advanceRecovery() {
-	// The first catch-up of a run also delays its leases and renewals, so it is never prolonged.
-	if e.recovery.GetPhase() == recovery.CatchingUp && (!e.recovery.HasCaughtUp() || !e.isAwaitingLeaves()) {
+	// The first catch-up of a run also delays its leases and renewals, so no peer prolongs it.
+	isAwaitingNode := !e.recovery.HasCaughtUp() && e.options.IsAwaitingNode != nil && e.options.IsAwaitingNode(e.loop.Now)
+	if e.recovery.GetPhase() == recovery.CatchingUp && !isAwaitingNode && (!e.recovery.HasCaughtUp() || !e.isAwaitingLeaves()) {
 		if e.recovery.CheckCatchUp(e.loop.Now, e.isAwaitingPeer()) {
 			e.rooms.MarkAllDirty()
 		}

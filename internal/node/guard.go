@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,7 +25,12 @@ import (
 // and a leader elected with it replays the mirrors first. That leader may lack committed entries, so a node that
 // has such an entry keeps its records for a replay (orphans.go), and starts again from a copy of the leader's
 // store. A node with a new ID has forgotten nothing, and starts at step 3.
+//
+// Only a leader has links to other servers. So a node of a server with peers votes before that timeout, and its leader does
+// not serve until the timeout, nor before it has the records of a node that has returned by then with a longer log.
 type guard struct {
+	// endsAt is that timeout if the node has voted early, and otherwise zero.
+	endsAt clock.Time
 	// floor is the last entry of the longest log in those reports.
 	floor *pb.LogPosition
 	// lastLeaderContactAt is the last message from a leader, or the node's start until hasHeardLeader is set.
@@ -52,16 +58,71 @@ const (
 
 func (n *Node) hasGuardTimedOut() bool { return n.now.Sub(n.guard.lastLeaderContactAt) >= guardTimeout }
 
-// hasRestartTimedOut reports whether restartGuardTimeout has passed, and no node that this one has heard of has had a
+// getGuardEndTime returns the timeout of a starting node. It is shorter if no node that this one has heard of has had a
 // leader since its start.
-func (n *Node) hasRestartTimedOut() bool {
+func (n *Node) getGuardEndTime() clock.Time {
+	hasHeardLeader := n.guard.hasHeardLeader
 	for _, p := range n.peers {
-		if p.report.GetHasHeardLeader() {
+		hasHeardLeader = hasHeardLeader || p.report.GetHasHeardLeader()
+	}
+	if hasHeardLeader {
+		return n.guard.lastLeaderContactAt.Add(guardTimeout)
+	}
+	return n.guard.lastLeaderContactAt.Add(restartGuardTimeout)
+}
+
+// mayVoteEarly reports whether the node may skip step 1. A present leader may be deposed, and one of release 0.3 would serve at once.
+func (n *Node) mayVoteEarly() bool {
+	for _, p := range n.peers {
+		if n.isReachable(p) && (p.report.HasLeader || p.isOutdated()) {
 			return false
 		}
 	}
-	return !n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) >= restartGuardTimeout
+	reportCount, majority := n.countReports(n.options.Addresses)
+	return reportCount+1 >= majority && n.now.Sub(n.guard.lastLeaderContactAt) >= earlyVoteDelay && len(n.options.Directory.Get().ListServers()) > 1
 }
+
+// getRemainingGuard returns how long this node would still wait for silent nodes, had it not voted early.
+func (n *Node) getRemainingGuard() time.Duration { return max(0, n.guard.endsAt.Sub(n.now)) }
+
+// startHold keeps an unverified leader from serving until the guard of each of its voters has timed out.
+func (l *Leadership) startHold() {
+	n := l.node
+	remaining := n.getRemainingGuard()
+	for _, p := range n.peers {
+		if n.isReachable(p) {
+			remaining = max(remaining, time.Duration(p.report.RemainingGuardMs)*time.Millisecond)
+		}
+	}
+	if remaining > 0 && !l.IsIntact {
+		l.inheritedEntry = &pb.LogPosition{Index: n.log.state.TermStarts[len(n.log.state.TermStarts)-1].Index - 1}
+		l.inheritedEntry.Term, _ = n.log.Term(l.inheritedEntry.Index) // Zero, for a compacted entry, only prolongs the hold.
+		l.GuardEndsAt = n.options.Clock.Now().Add(remaining)
+		l.holdEndsAt.Store(int64(l.GuardEndsAt))
+	}
+}
+
+// extendHold prolongs the hold while a node that has returned with a longer log catches up.
+func (l *Leadership) extendHold() {
+	n, now := l.node, l.node.options.Clock.Now()
+	if !l.IsHeld(now) {
+		return
+	}
+	for _, p := range n.peers {
+		if !n.isReachable(p) || p.report.LastEntry.GetTerm() >= l.term {
+			continue
+		}
+		if n.isInGroup(p) && comparePositions(p.report.LastEntry, l.inheritedEntry) > 0 {
+			p.divergedTerm = l.term
+		}
+		if p.divergedTerm == l.term && p.report.Problem == "" {
+			l.holdEndsAt.Store(max(l.holdEndsAt.Load(), int64(now.Add(orphanDelay))))
+		}
+	}
+}
+
+// IsHeld reports whether the user of Store must not serve yet, because a silent node may have writes that it lacks.
+func (l *Leadership) IsHeld(now clock.Time) bool { return int64(now) < l.holdEndsAt.Load() }
 
 // countReports returns how many of the nodes at addresses are reachable, other than this one, and the size of their majority.
 func (n *Node) countReports(addresses []string) (reportCount, majority int) {
@@ -77,7 +138,7 @@ func (n *Node) countReports(addresses []string) (reportCount, majority int) {
 // back too, so it also needs a majority of the configured addresses.
 func (n *Node) hasEnoughReports() bool {
 	reportCount, majority := n.countReports(n.options.Addresses)
-	if n.hasGuardTimedOut() || n.hasRestartTimedOut() {
+	if n.now >= n.getGuardEndTime() {
 		return reportCount+1 >= majority
 	}
 	return n.hearsMajorityOfOthers() && (!n.mayLackLatestTerm() || reportCount == len(n.options.Addresses)-1)
@@ -147,7 +208,8 @@ func (n *Node) advanceGuard() error {
 		g.floor, g.isVerified, g.isFloorVerified = nil, g.isVerified || g.isFloorVerified, false
 	}
 	if l := n.leadership; l != nil {
-		g.isVerified = l.isVerified.Load()
+		l.extendHold()
+		g.isVerified = l.isVerified.Load() && !l.IsHeld(n.options.Clock.Now())
 	} else if leader := n.findLeaderPeer(); leader != nil && leader.isVerified && !g.isVerified && g.verifiedIndex == 0 {
 		g.verifiedIndex = leader.report.AppliedIndex
 	}

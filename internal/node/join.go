@@ -97,6 +97,10 @@ func (n *Node) advanceJoin() error {
 	switch {
 	case n.hasGroupState() && n.hasEnoughReports():
 		return n.rejoinGroup()
+	case n.hasGroupState() && n.mayVoteEarly():
+		n.guard.endsAt = n.getGuardEndTime()
+		n.sendReports() // They precede the vote.
+		return n.rejoinGroup()
 	case n.hasGroupState():
 		n.setWaitReason("it is waiting for " + n.describeMissingNodes())
 	case leader != nil && !n.hasOwnDatabase:

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -29,7 +30,12 @@ type Leadership struct {
 	IsIntact bool
 	// GroupID is random, and the same for every leader of these nodes.
 	GroupID uint64
+	// GuardEndsAt is zero unless a node has voted early. The server then starts at that time, and not at the election.
+	GuardEndsAt clock.Time
 
+	// holdEndsAt is the clock.Time of IsHeld. inheritedEntry precedes the term, and is set with GuardEndsAt.
+	holdEndsAt     atomic.Int64
+	inheritedEntry *pb.LogPosition
 	// hasContinuousMajority is the result of coversContinuousMajority at the start of the term.
 	hasContinuousMajority bool
 
@@ -58,6 +64,7 @@ func (n *Node) startLeadership() {
 	l := &Leadership{IsIntact: n.guard.isVerified, GroupID: n.log.state.GroupId, node: n, term: n.group.Applied.Term}
 	l.hasContinuousMajority = n.coversContinuousMajority()
 	l.isVerified.Store(l.IsIntact)
+	l.startHold()
 	l.SetUnreadyReason("its leader is loading the store")
 	l.Store, l.overlay = n.options.Store.NewOverlay(l)
 	l.ctx, l.cancel = context.WithCancelCause(n.ctx)

@@ -42,9 +42,12 @@ const (
 	silenceTimeout = electionTimeout
 	// guardTimeout ends the wait of a starting node for nodes that may know more than its disk.
 	guardTimeout = 8 * time.Second
-	// restartGuardTimeout replaces it at a start of the whole server. P3, P5: the waits for a silent mirror and a silent
-	// peer follow, and 5 s + 2 s + 2 s < 10 s.
+	// restartGuardTimeout replaces it at a start of the whole server.
 	restartGuardTimeout = 5 * time.Second
+	// earlyVoteDelay is when such a node votes already, so that the leader's wait for its mirrors overlaps the rest (P3, P5).
+	earlyVoteDelay = 2500 * time.Millisecond
+	// orphanDelay is how long a node that has caught up needs to begin sending its orphaned records.
+	orphanDelay = time.Second
 
 	// defaultRetainedEntryCount covers an outage of 6 minutes at the highest rate of commits.
 	defaultRetainedEntryCount = 100_000

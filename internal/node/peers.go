@@ -52,6 +52,8 @@ type peer struct {
 
 	// lostTerm is the term in which the peer lacked an entry that it had acknowledged.
 	lostTerm uint64
+	// divergedTerm is the term in which the peer had a longer log than the one with which this node was elected.
+	divergedTerm uint64
 	// catchUpIndex is what the leader had applied one tick ago.
 	catchUpIndex uint64
 	// refusedNodeID is the last node at this address that logRefusal has logged.
@@ -190,7 +192,7 @@ func (n *Node) sendReports() {
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
 		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL,
-		RoomVersion: event.LatestRoomVersion, StoreFormat: storeFormat, IsContinuous: n.guard.isContinuous,
+		RoomVersion: event.LatestRoomVersion, StoreFormat: storeFormat, IsContinuous: n.guard.isContinuous, RemainingGuardMs: uint32(n.getRemainingGuard().Milliseconds()),
 		Problem: n.getReportedProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
 	}
 	if l := n.leadership; l != nil {

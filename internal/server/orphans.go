@@ -127,9 +127,14 @@ func (s *server) receiveOrphans(ctx context.Context, r *run) {
 
 // takeOrphans calls acknowledge once orphans are durable, and before the run ends to replay them.
 func (s *server) takeOrphans(ctx context.Context, r *run, orphans orphanedRuns, acknowledge func() error) error {
+	r.transferCount.Add(1)
+	defer r.transferCount.Add(-1)
 	return r.changeLostRecords(ctx, func() (hasStaged bool, err error) {
 		if hasStaged, err = r.mirror.StageOrphans(orphans); err != nil {
 			return false, err
+		}
+		if hasStaged {
+			r.transferCount.Add(1)
 		}
 		s.Logger.Warn("took the records of a node that was absent at the election", "needs_replay", hasStaged)
 		return hasStaged, acknowledge()
@@ -144,9 +149,6 @@ type lostRecordChange struct {
 
 // changeLostRecords has runLostRecordChanges call change, and returns its error.
 func (r *run) changeLostRecords(ctx context.Context, change func() (hasStaged bool, _ error)) error {
-	if err := r.engine.CheckReady(); err != nil {
-		return err
-	}
 	result := make(chan error, 1)
 	select {
 	case r.lostRecordChanges <- lostRecordChange{change, result}:

@@ -125,6 +125,9 @@ func (s adminService) ResolveQuarantine(ctx context.Context, request *pb.Resolve
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "action is %v, expected QUARANTINE_ACTION_APPLY or QUARANTINE_ACTION_DISCARD", request.Action)
 	}
 	current, err := s.getRun()
+	if err == nil {
+		err = current.engine.CheckReady()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -55,6 +55,8 @@ type run struct {
 	quarantine        atomic.Pointer[pb.GetQuarantineResponse]
 	lostRecordChanges chan lostRecordChange
 	ended             <-chan struct{}
+	// transferCount counts the nodes whose orphaned records are arriving, or are staged for the next run.
+	transferCount atomic.Int32
 }
 
 // startError is a failure to start a run.
@@ -235,6 +237,11 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 // isFailover reports whether the store is known to have every write of the earlier runs.
 func (r *run) isFailover() bool { return r.leadership != nil && r.leadership.IsIntact }
 
+// isAwaitingNode is that of core.Options.
+func (r *run) isAwaitingNode(now clock.Time) bool {
+	return r.leadership != nil && (r.leadership.IsHeld(now) || r.transferCount.Load() > 0)
+}
+
 // createNetwork also creates the mirror.
 func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error) {
 	r.registry, r.loaded = prometheus.NewRegistry(), make(chan struct{})
@@ -302,6 +309,9 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 	var majorityStartedAt clock.Time
 	if r.leadership != nil {
 		majorityStartedAt = s.nodes.majority.getStartTime(s.Clock.Now())
+		if !r.isFailover() {
+			startedAt = max(startedAt, r.leadership.GuardEndsAt)
+		}
 	}
 	bounds := s.Config.Limits
 	r.engine, err = core.New(core.Options{
@@ -317,6 +327,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		GetLogDepth:       r.mirror.GetDepth,
 		GraphTuning:       s.GraphTuning,
 		HasOtherNodes:     r.leadership != nil,
+		IsAwaitingNode:    r.isAwaitingNode,
 		InheritedLeases:   inheritedLeases,
 		GetPublishedRoom:  getPublishedRoom,
 		Preloaded:         r.preloaded,

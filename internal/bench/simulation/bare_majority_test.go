@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // P2 for the silent device. P6 for the distant one, which can reach the nodes only 5 s after their return.
@@ -61,6 +63,57 @@ func TestSilentMemberDelaysNoCallBeyondTheAllowanceOfABareMajority(t *testing.T)
 					{"at_s": 0, "action": "join"}, {"at_s": 10, "action": "vanish", "count": 1, "servers": [0]}]}],
 				"faults": [{"at_s": 12, "kind": "kill", "servers": [0], "node": "follower", "for_s": 50},
 					{"at_s": 12.5, "kind": "kill", "servers": [0], "node": "leader", "for_s": 20}]}`, serverCount))
+		})
+	}
+}
+
+// P3, P5: one of the two nodes has kept running, so they wait 8 s for the third. The waits for a mirror and a peer overlap that.
+func TestBareMajorityWithARunningNodeServesWithinTheAllowance(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*Server) error{"dead mirror": func(s *Server) error { s.CutPower(); return nil }, "paused mirror": (*Server).Pause} {
+		t.Run(name, func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				f.requireNoError(stop(f.Servers[serverB]))
+				f.nodes[0].CutPower()
+				f.nodes[2].CutPower()
+				time.Sleep(16 * time.Second)
+				f.requireNoError(f.nodes[2].Start())
+				f.requireNoError(f.nodes[1].WaitUntilReady(10 * time.Second))
+			})
+		})
+	}
+}
+
+// P1: the early election precedes the return of the node that has the only copy of a ban.
+func TestBareMajorityServesNothingWithoutTheBanOfANodeThatReturnsInTime(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{2600 * time.Millisecond, 6 * time.Second, 7700 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			simulateNodes(t, func(f *nodeFixture) {
+				holder, rolledBack, lagging, userID := f.nodes[0], f.nodes[1], f.nodes[2], f.formatUserID(serverA, "banned")
+				cutNode := func(node *Server, others ...*Server) {
+					for _, other := range others {
+						f.Network.Cut(node.Name, other.Name)
+					}
+				}
+				cutNode(lagging, holder, rolledBack)
+				for _, node := range f.nodes {
+					cutNode(node, f.Servers[serverB:]...)
+				}
+				time.Sleep(10 * time.Second)
+				f.requireNoError(rolledBack.CopyData(0))
+				_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
+				f.requireNoError(err)
+				time.Sleep(time.Second)
+				holder.CutPower()
+				rolledBack.CutPower()
+				f.Network.HealAll()
+				f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start()))
+				time.AfterFunc(delay, func() { f.requireNoError(holder.Start()) })
+				f.requireNoError(lagging.WaitUntilReady(15 * time.Second))
+				time.Sleep(pollInterval)
+				f.requireNoError(f.verifyBan(serverA, creatorName, userID)())
+			})
 		})
 	}
 }

@@ -9,18 +9,6 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
-// P3, P5: TestBareMajorityServesWithinTheAllowanceWithoutAPeer, where one of the two nodes has kept running.
-func TestBareMajorityWithARunningNodeServesWithinTheAllowance(t *testing.T) {
-	simulateNodes(t, func(f *nodeFixture) {
-		for _, stopped := range []*Server{f.Servers[serverB], f.nodes[0], f.nodes[2]} {
-			stopped.CutPower()
-		}
-		time.Sleep(16 * time.Second)
-		f.requireNoError(f.nodes[2].Start())
-		f.requireNoError(f.nodes[1].WaitUntilReady(10 * time.Second))
-	})
-}
-
 // P5, P8: the senders of a large call rotate 4 to 9 s after a leave. Slow fsyncs stand for the takeover of a large server.
 func TestKeysThatAreDrawnDuringASlowFailoverArriveInTime(t *testing.T) {
 	s, err := scenario.Parse([]byte(`{"seed": 1, "duration_s": 48, "measure_from_s": 25,

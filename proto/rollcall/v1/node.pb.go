@@ -325,9 +325,11 @@ type NodeReport struct {
 	// The latest store format that the node's release reads. Release 0.3 sends zero.
 	StoreFormat uint32 `protobuf:"varint,51,opt,name=store_format,json=storeFormat,proto3" json:"store_format,omitempty"`
 	// The node has lost no entry since it was last verified.
-	IsContinuous  bool `protobuf:"varint,60,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsContinuous bool `protobuf:"varint,60,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
+	// The rest of the node's wait for silent nodes, if it votes before the end of that wait.
+	RemainingGuardMs uint32 `protobuf:"varint,61,opt,name=remaining_guard_ms,json=remainingGuardMs,proto3" json:"remaining_guard_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -505,6 +507,13 @@ func (x *NodeReport) GetIsContinuous() bool {
 		return x.IsContinuous
 	}
 	return false
+}
+
+func (x *NodeReport) GetRemainingGuardMs() uint32 {
+	if x != nil {
+		return x.RemainingGuardMs
+	}
+	return 0
 }
 
 // NodeState is what a node stores of itself.
@@ -1043,7 +1052,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xb9\x06\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe7\x06\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -1072,7 +1081,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x14served_purge_request\x18( \x01(\fR\x12servedPurgeRequest\x12;\n" +
 	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\x12!\n" +
 	"\fstore_format\x183 \x01(\rR\vstoreFormat\x12#\n" +
-	"\ris_continuous\x18< \x01(\bR\fisContinuousJ\x04\b2\x103\"\xfe\x03\n" +
+	"\ris_continuous\x18< \x01(\bR\fisContinuous\x12,\n" +
+	"\x12remaining_guard_ms\x18= \x01(\rR\x10remainingGuardMsJ\x04\b2\x103\"\xfe\x03\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
