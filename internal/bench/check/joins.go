@@ -43,7 +43,11 @@ func newJoinProgress(scheduledAt time.Duration, peers []*membership) *joinProgre
 // completePair needs p.mutex.
 func (p *joinProgress) completePair(direction *joinDirection, joiner, peer *membership, at time.Duration) {
 	direction.completedAt = max(direction.completedAt, at)
-	p.owedCompletedAt = max(p.owedCompletedAt, min(joiner.device.findLastOwedTime(at), peer.device.findLastOwedTime(at)))
+	// A pair is late only if its servers were settled at some time since its deadline.
+	settled := &joiner.device.call.timeline.getPath(joiner.home, peer.home).settled
+	if _, isOwed := settled.findFirst(joiner.device.startedAt+decryptabilityLimit, at+1); isOwed {
+		p.owedCompletedAt = max(p.owedCompletedAt, min(joiner.device.findLastOwedTime(at), peer.device.findLastOwedTime(at)))
+	}
 }
 
 // isPeer reports whether m was present at the joiner's request.

@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -32,20 +31,30 @@ func (f NodeFault) getRecoveryEnd() time.Duration {
 	return f.End
 }
 
-// lacksMajority reports whether the faults that are in effect at a time hit so many nodes of server that no majority can vote.
+// lacksMajority reports whether the faults that are in effect at a time must hit so many nodes of server that no majority can vote.
+// A fault may hit none if the others leave no node, or if it needs a follower and they leave only the leader. faults are in the order of their starts.
 func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
-	var ends []time.Duration
-	nodeCount := 1
-	for _, f := range slices.SortedStableFunc(slices.Values(faults), func(a, b NodeFault) int { return cmp.Compare(a.Start, b.Start) }) {
-		if f.Server != server || f.Start > at {
+	hitCount := 0
+	for index, f := range faults {
+		if f.Server != server || at < f.Start || at >= f.End {
 			continue
 		}
-		nodeCount, ends = f.NodeCount, slices.DeleteFunc(ends, func(end time.Duration) bool { return end <= f.Start })
-		if len(ends) < nodeCount {
-			ends = append(ends, f.End)
+		takenCount := 0
+		if f.IsFollower {
+			takenCount++
+		}
+		for _, earlier := range faults[:index] {
+			if earlier.Server == server && f.Start < earlier.End {
+				takenCount++
+			}
+		}
+		if takenCount < f.NodeCount {
+			if hitCount++; hitCount > (f.NodeCount-1)/2 {
+				return true
+			}
 		}
 	}
-	return len(slices.DeleteFunc(ends, func(end time.Duration) bool { return end <= at })) > (nodeCount-1)/2
+	return false
 }
 
 // listMajorityLosses returns the times at which a server may lack a majority of voting nodes, as faults of whole servers. No other
@@ -101,7 +110,7 @@ type failover struct {
 }
 
 func newNodeLosses(timeline *Timeline, servers []int) (losses nodeLosses) {
-	for _, fault := range slices.SortedFunc(slices.Values(timeline.nodeFaults), func(a, b NodeFault) int { return cmp.Compare(a.Start, b.Start) }) {
+	for _, fault := range timeline.nodeFaults {
 		if !slices.Contains(servers, fault.Server) {
 			continue
 		}

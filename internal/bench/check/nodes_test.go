@@ -69,6 +69,7 @@ func TestServerIsCutOffOnlyWhileFaultsHitAMajority(t *testing.T) {
 		"two nodes":                   {[]NodeFault{first, second}, 100},
 		"a wiped node may vote again": {[]NodeFault{newNodeFault(Wipe, 10, 15), first, second}, 100},
 		"three nodes":                 {[]NodeFault{first, second, newNodeFault(Pause, 30, 110)}, 110},
+		"a fault finds no follower":   {[]NodeFault{first, second, {Kind: Kill, Start: toDuration(22), End: toDuration(110), Server: 2, NodeCount: 3, IsFollower: true}}, 100},
 		"a fault finds no node":       {[]NodeFault{first, second, newNodeFault(Pause, 30, 110), newNodeFault(Kill, 40, 130)}, 110},
 	} {
 		path := newHistoryWith(t, TimelineOptions{NodeFaults: test.faults}).timeline.getPath(2, 0)
@@ -200,6 +201,28 @@ func TestJoinWaitsOnlyForAPeerThatLosesItsNodeMeanwhile(t *testing.T) {
 		exchangeKeys(test.carolAt, h.carol)
 		if report := h.finish(); (report.ViolationsByRule[RuleJoinLate] == 1) != test.isLate {
 			t.Errorf("%+v: the violations are %v", test, report.ViolationsByRule)
+		}
+	}
+}
+
+// The join begins at 20 s, and the allowance of bob's server at 23 s.
+func TestJoinDuringANodeLossAwaitsAPeerOnlyUntilItsServerIsSettled(t *testing.T) {
+	for completedAt, isLate := range map[float64]bool{32.999: false, 33: true} {
+		h := newHistoryWith(t, TimelineOptions{NodeFaults: []NodeFault{newNodeFault(Kill, 20, 50)}, Faults: []Fault{newFault(Pause, 18, 23, 1)}})
+		h.advanceTo(20)
+		dave := h.connect("dave", 2)
+		h.advanceTo(23)
+		h.requestJoin(dave)
+		h.changeRosters(dave, added)
+		for _, peer := range []*participant{h.alice, h.carol, h.bob} {
+			if peer == h.bob {
+				h.advanceTo(completedAt)
+			}
+			h.shareKey(dave, newKeyIndex(1, 0), peer)
+			h.shareKey(peer, newKeyIndex(1, 0), dave)
+		}
+		if report := h.finish(); (report.ViolationsByRule[RuleJoinLate] == 1) != isLate {
+			t.Errorf("completion at %v s: the violations are %v", completedAt, report.ViolationsByRule)
 		}
 	}
 }

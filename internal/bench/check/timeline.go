@@ -108,6 +108,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 		return nil, err
 	}
 	count := options.ServerCount
+	options.NodeFaults = slices.SortedStableFunc(slices.Values(options.NodeFaults), func(a, b NodeFault) int { return cmp.Compare(a.Start, b.Start) })
 	options.Faults = slices.Concat(options.Faults, listMajorityLosses(options.NodeFaults))
 	for index, fault := range options.Faults {
 		// A process that restarts at once has still lost its connections and its memory.
