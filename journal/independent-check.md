@@ -1,0 +1,81 @@
+# The independent check
+
+A model that wrote none of the product recorded what clients sent and got back from real server processes under faults, and checked the record against
+the promises. Its driver uses the public Go SDK and API, shares no code with `rollcall-bench`, and is not in this repository.
+
+## What was checked
+
+| Source | Rule |
+| --- | --- |
+| P1 | An acknowledged join or leave is on every connected server in 5 s, and each acknowledged event is in every final history. `is_mirrored` needs as many reachable mirrors as the manual says. |
+| P2 | A silent device is gone in 30 s or 60 s, from servers and devices. So are a cut-off server's members in 60 s. |
+| P3 | Streams, reads and devices agree in 10 s. A leave is final, no ghost is added, no update is undone, and the final rosters, states and heads are equal. |
+| P4 | No key that was encrypted for a leaver is used 15 s after its leave or ban. Leavers also try their keys on later frames. |
+| P5, P7 | Settled pairs decrypt every frame to its plaintext. A joiner gets no key for frames of 2 s before its request. |
+| P6, P8 | Each removal has a cause, and a device whose lease fired rejoins. A lost minority of nodes excuses only its own devices, and a join completes in 10 s. |
+| Starts | After a reboot or a disk loss, no answer precedes a read quorum. Each list and each join shows the last mirrored ban, unban, suspension or reinstatement. |
+| Failed requests | A write that a cut-off leader took never applies. No other failed write applies after a read that lacked it. |
+| Order | A removal ends a join that it overtook, and a join after its receipt stays, under any wall clock. No rejoin undoes a removal. |
+| Timeouts | A permitted request gets no final refusal. A join on a server that has just returned obeys another server's current bans, and never an intermediate state. |
+| Permissions | A member of level 0 cannot invite, ban, lock, promote or end the call. |
+
+## Method
+
+A run lasts about 140 s, in its own network namespace, with a proxy on each path. It has 14 calls of about 80 devices in all and about 400 memberships, with hang-ups, silent devices,
+outages, updates, moderation and rejoins. Probes toggle bans and suspensions, also in rooms that no other server has, and query a starting node every 200 ms.
+The seed fixes the faults, but not the load. Five runs shared three cores. The driver's timer was at most 140 ms late, except in one overloaded batch (377 ms).
+
+A *reboot* removes the marker and changes the boot's identity. A *snapshot* keeps the birth time that would show a copy. An overlay of `time.Now`, the only difference from a release
+build, steps each node's wall clock by up to 50 minutes every few seconds, except beside release 0.3.
+
+| Profile | Servers | Faults |
+| --- | --- | --- |
+| restarts, links, long-cut | 2 to 5 | Kills, reboots, pauses, crash loops; one-way cuts; a cut of 90 s with frames 4 s late |
+| disks2, disks3, disks5, node-disks | 2 to 6 | Snapshots, copies and wipes, with one mirror behind and some or all down |
+| recovery-crashes, double-loss | 3 to 5 | Crashes during a restore; two disks lost together |
+| failovers, majority, five-nodes, mixed | 2 to 5 | Lost, paused, wiped and half-connected nodes, alone and with the faults of servers |
+| quarantine | 2 or 3 | A cut-off leader's disk returns, by `node detach` or after the others' rollback |
+| beside-old, upgrade, upgrade-faults | 3 to 5 | Real servers of 0.3; rolling upgrades, with kills and a return to the old disk |
+
+**The checker can fail.** It finds each of 38 errors seeded in a record. On release 0.3 it reported 37 and 19 answers without a mirrored write, 4 and 1 overtaken joins that stayed, and every invite by a plain member.
+
+## Runs
+
+| Commit | Runs (profile and seed) | Result |
+| --- | --- | --- |
+| 4145cdbe | disks2 1, disks3 1 | Only checker errors |
+| cccd23b1 | no fault, failovers 1, beside-old 1, disks5 1, restarts 1, upgrade 1 | Finding 1 in the last three |
+| bab17215 | Seed 2 of disks2, disks3, disks5, node-disks, majority, links, mixed, restarts, failovers, beside-old | Finding 2 in node-disks |
+| bab17215, 6440abd8 | The reproductions of findings 1 and 2 | Both fail |
+| 07e4167e | Seed 3 of those ten, upgrade 2, quarantine 1 to 3, reproduction 1 | Finding 4 in quarantine 1. Quarantine 2 and 3 were void, by an error of the driver. |
+| cce29a98 | Seed 11 of those twelve, both reproductions | Finding 4 in quarantine |
+| 672830e4 | recovery-crashes 1 to 3, double-loss 1 to 3, upgrade-faults 1 and 2, long-cut 1, five-nodes 1 | Finding 3 in double-loss 1 and 2 |
+| da10712f | Seed 12 of upgrade, mixed, links, quarantine, majority; the rest was cancelled to fix finding 3 | Finding 4 in quarantine |
+
+## Findings
+
+1. **A join just after a removal's receipt was ended** if its server was down. The receipt waited only for linked servers. Fixed: it waits for all that it concerns.
+2. **An overtaken join was admitted across a failover.** The time for which an edge held the join dated it late. Fixed: the edge states its arrival.
+3. **Mirrored bans were missing** when a server and one mirror both rebooted onto snapshots, while the other mirror was down. Each counted the other as its read quorum.
+   Fixed: a rebooted mirror counts only once it has recovered.
+4. **Rosters are refused for 14.4 to 15.1 s** when two of three nodes start from old disks and a device is absent. The wait for the third node and the grace period add up. No answer was wrong.
+
+The other alerts were stated limits or errors of the checker.
+
+| Limit | Seen |
+| --- | --- |
+| A join that waits through a reboot or a restore is refused once for an earlier removal | Up to 10 times in a run, and in most runs with a disk loss |
+| A removal that release 0.3 sent or passed on counts from its arrival | 3 times. In two, the path through 0.3 is inferred and was not observed. |
+| Devices rejoin after a disk loss with a long outage, or while offline | A few times |
+
+The checker's errors were these. It took its own probes for ghosts, and an SDK's timeout for a final refusal. It did not know that a stream expires a room's members when
+the server leaves it, or that they can expire 5 s after their server's crash. A healed proxy delivered a dead leader's entries, which then committed legitimately.
+
+## Not covered
+
+- Power loss: a kill loses no unsynced write. Full, slow or damaged disks.
+- Overload, storms, calls of over about 20 devices, packet loss and thin links.
+- The TypeScript SDK, browsers, the SDKs of 0.3, and load balancers.
+- Changes of the directory, revocation, erasure, retention, OIDC and hostile servers.
+- Locks and demotions under faults, and forked rooms of version 2.
+- That no server holds a media key (P7), which clients cannot observe.
