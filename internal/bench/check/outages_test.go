@@ -18,6 +18,27 @@ func TestMirrorsFollowTheOrderOfNames(t *testing.T) {
 	}
 }
 
+func TestRebootedMirrorCountsOnceItHasItsOwnQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		rebooted, dead []int
+		settledAt      float64
+	}{
+		"the mirror has a quorum":     {[]int{0, 1}, []int{3}, 31},
+		"the mirror lacks one":        {[]int{0, 1}, []int{3, 4}, 60},
+		"the mirror has not rebooted": {[]int{0}, []int{3, 4}, 31},
+		"all servers reboot":          {[]int{0, 1, 2, 4, 5}, []int{3}, 31},
+	} {
+		faults := []Fault{newPowerLoss(Kill, 20, 21, test.rebooted...), newFault(Kill, 10, 50, test.dead...)}
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 6, Faults: faults})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if at, _ := timeline.getPath(0, 5).settled.load().findFirst(toDuration(20), never); at != toDuration(test.settledAt) {
+			t.Errorf("%s: server 0 is settled at %v, expected %v s", name, at, test.settledAt)
+		}
+	}
+}
+
 func TestAllowanceAfterAKnownDiskLossBeginsWhenAllMirrorsAreConnected(t *testing.T) {
 	for _, test := range []struct {
 		name      string

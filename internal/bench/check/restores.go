@@ -53,15 +53,9 @@ func (s *excusableSet) findFirst(start, end time.Duration) (time.Duration, bool)
 
 func (b *timelineBuilder) addRestores() {
 	t := b.timeline
-	for number := range t.servers {
+	for number, quorumWaits := range t.listQuorumWaits() {
 		server := &t.servers[number]
 		server.isServingFrom = map[time.Duration]bool{}
-		var quorumWaits []restore
-		for _, fault := range t.faults {
-			if slices.Contains(fault.Servers, number) && (fault.LosesMarker || lacksNodeMarker(t.nodeFaults, number, fault)) {
-				quorumWaits = append(quorumWaits, restore{loss: fault, window: interval{fault.Start, t.findQuorumTime(number, fault)}})
-			}
-		}
 		for _, loss := range server.diskLosses {
 			downtime, _ := server.down.findInterval(loss.Start)
 			hasMarker := !slices.ContainsFunc(quorumWaits, func(r restore) bool { return r.window.start < downtime.end && loss.Start < r.window.end })
@@ -76,15 +70,45 @@ func (b *timelineBuilder) addRestores() {
 	}
 }
 
+// listQuorumWaits returns each server's waits for a read quorum. The end of one can end others, so it shortens them from their
+// upper bounds until none changes.
+func (t *Timeline) listQuorumWaits() [][]restore {
+	waits := make([][]restore, len(t.servers))
+	for number := range t.servers {
+		for _, fault := range t.faults {
+			if slices.Contains(fault.Servers, number) && (fault.LosesMarker || lacksNodeMarker(t.nodeFaults, number, fault)) {
+				waits[number] = append(waits[number], restore{loss: fault, window: interval{fault.Start, t.findAllHeardTime(number, fault)}})
+			}
+		}
+	}
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for number := range waits {
+			for index, wait := range waits[number] {
+				if end := t.findQuorumTime(number, wait.loss, waits); end < wait.window.end {
+					waits[number][index].window.end, hasChanged = end, true
+				}
+			}
+		}
+	}
+	return waits
+}
+
 // findQuorumTime returns when, after stop, the server has had its allowance with mirrors that must include one with each mirrored
-// ban and leave. A mirror that has lost its disk counts only once it has been refilled, or together with all the others.
-func (t *Timeline) findQuorumTime(number int, stop Fault) time.Duration {
+// ban and leave. A mirror that has lost its disk counts only once it has been refilled, and one that has rebooted once its
+// own element of waits has ended. Until then each counts only together with all the others.
+func (t *Timeline) findQuorumTime(number int, stop Fault, waits [][]restore) time.Duration {
 	server, allHeardAt := &t.servers[number], stop.End
 	var heardTimes []time.Duration
 	for _, mirror := range server.mirrors {
 		path := t.getPath(number, mirror)
 		heardAt := path.connected.findSpanEnd(stop.End, catchUpAllowance)
 		allHeardAt = max(allHeardAt, heardAt)
+		for _, wait := range waits[mirror] {
+			if wait.window.start < heardAt {
+				heardAt = max(heardAt, wait.window.end)
+			}
+		}
 		if !slices.ContainsFunc(t.servers[mirror].diskLosses, func(loss Fault) bool {
 			restoredAt := t.findAllHeardTime(mirror, loss)
 			return loss.Start < heardAt && (restoredAt >= stop.Start || path.connected.findSpanEnd(restoredAt-catchUpAllowance, catchUpAllowance) > stop.Start)
@@ -94,7 +118,7 @@ func (t *Timeline) findQuorumTime(number int, stop Fault) time.Duration {
 	}
 	slices.Sort(heardTimes)
 	if index := len(server.mirrors) - server.getWriteQuorum(); index < len(heardTimes) {
-		return heardTimes[index]
+		return min(heardTimes[index], allHeardAt)
 	}
 	return allHeardAt
 }

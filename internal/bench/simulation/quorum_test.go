@@ -81,7 +81,7 @@ func TestRebootWithoutMirrorsEndsNoMembership(t *testing.T) {
 			simulateRoom(t, 3, func(f *fixture) {
 				a, b := f.join(serverA, "a"), f.join(serverA, "b")
 				f.Servers[serverB].CutPower()
-				f.Servers[serverC].CutPower()
+				f.Servers[serverC].Crash()
 				f.restartServer(serverA, nil)
 				f.waitUntil(3*time.Second, f.verifyWaitForMirror(serverB))
 				f.requireThroughout(2*time.Minute, f.verifyWaitForMirror(serverB))

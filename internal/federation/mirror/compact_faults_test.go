@@ -150,6 +150,7 @@ func TestInterruptedCompactionsDoNotAccumulate(t *testing.T) {
 func TestLateMirrorIsReplayedAfterACompaction(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		runFederation(t, 3, func(f *testFederation) {
+			f.keepMarker("c")
 			f.commitMirrored("a", append(makePayloads("expired", 12, fetchChunkSize/5), "kept")...)
 			oldDisk := f.copyDisk("a")
 			time.Sleep(time.Second)

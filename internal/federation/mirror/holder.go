@@ -227,7 +227,7 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 			state.wasComplete, state.wasConfirmed = held.isComplete, held.isConfirmed
 		}
 		flags := copyFlags{isComplete: state.wasConfirmed || state.wasComplete && m.hasCheckedDisk()}
-		flags.mayBeOld = held != nil && !flags.isComplete && (m.needsRestore || !state.wasComplete)
+		flags.mayBeOld = held != nil && !flags.isComplete && (m.needsRestore || !state.wasComplete || !m.isDiskVerified)
 		if state.announced == nil || *state.announced != flags || state.isInventoryStale {
 			state.announced, state.isInventoryStale = &flags, false
 			inventory := &pb.MirrorInventory{IsComplete: flags.isComplete, MayBeOld: flags.mayBeOld, ConfirmsPurges: true}

@@ -27,6 +27,13 @@ func (f *testFederation) restartWithoutQuorum(name string) time.Duration {
 	return f.waitRecovered(name)
 }
 
+// keepMarker makes the later starts of name restarts of its process, instead of reboots.
+func (f *testFederation) keepMarker(name string) {
+	f.servers[name].marker = &marker.Marker{}
+	f.restart(name)
+	f.commitMirrored(name, "1")
+}
+
 // fillMirrors gives every running mirror of a its log.
 func (f *testFederation) fillMirrors() {
 	f.commitMirrored("a", "1")
@@ -48,6 +55,7 @@ func TestQuorumSizes(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(test.serverCount, test.dead), func(t *testing.T) {
 			runFederation(t, test.serverCount, func(f *testFederation) {
+				f.keepMarker("b")
 				f.fillMirrors()
 				f.crash(test.dead...)
 				if hasJoin, hasQuorum := f.commit("a", "join"), f.commitWith("a", true, "ban"); hasJoin != test.hasJoin || hasQuorum != test.hasQuorum {
@@ -66,11 +74,9 @@ func TestQuorumSizes(t *testing.T) {
 }
 
 func TestStartCountsNoMirrorThatLostItsDisk(t *testing.T) {
-	for _, fault := range []string{"wipe", "rollback"} {
+	for _, fault := range []string{"wipe", "rollback", "reboot"} {
 		runFederation(t, 3, func(f *testFederation) {
-			f.servers["b"].marker = &marker.Marker{}
-			f.restart("b")
-			f.commitMirrored("b", "1")
+			f.keepMarker("b")
 			f.fillMirrors()
 			oldDisks := []*vfs.MemFS{f.copyDisk("a"), f.copyDisk("b")}
 			f.commitMirrored("b", "from b")
@@ -80,6 +86,8 @@ func TestStartCountsNoMirrorThatLostItsDisk(t *testing.T) {
 			f.replaceDisk("b", oldDisks[1])
 			if fault == "wipe" {
 				f.wipe("b")
+			} else if fault == "reboot" {
+				f.servers["b"].marker = &marker.Marker{} // Only c can show that the disk of b is old.
 			}
 			f.start("b", "a")
 			f.requireWait("a", "`rollcall accept-loss c`")
@@ -88,6 +96,19 @@ func TestStartCountsNoMirrorThatLostItsDisk(t *testing.T) {
 			f.requireReplayed("a", "ban")
 		})
 	}
+}
+
+func TestStartCountsARebootedMirrorOnceItHasRecovered(t *testing.T) {
+	runFederation(t, 6, func(f *testFederation) {
+		f.commitMirrored("b", "1")
+		f.fillMirrors()
+		f.crash("a", "b", "d", "e")
+		f.start("a", "b")
+		f.requireWait("a", "`rollcall accept-loss d`")
+		f.start("e")
+		f.waitRecovered("b")
+		requireDuration(t, "the wait", f.waitRecovered("a"), 0, limits.RecoveryTimeout)
+	})
 }
 
 // Release 0.3 stored no mirror set, and its receipts needed one of the first two mirrors.

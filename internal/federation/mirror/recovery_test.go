@@ -64,6 +64,7 @@ func TestRollbackReplaysTailAndLaterIncarnations(t *testing.T) {
 
 func TestLateMirrorIsReplayedAndForkIsKept(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
+		f.keepMarker("c")
 		f.commitMirrored("a", "1")
 		old := f.copyDisk("a")
 		f.crash("c")
@@ -90,6 +91,7 @@ func TestLateMirrorIsReplayedAndForkIsKept(t *testing.T) {
 
 func TestRestoreMergesTheBranchesOfTwoMirrors(t *testing.T) {
 	runFederation(t, 3, func(f *testFederation) {
+		f.keepMarker("b")
 		f.commitMirrored("a", "1")
 		time.Sleep(time.Second)
 		old := f.copyDisk("a")

@@ -439,7 +439,7 @@ type MirrorInventory struct {
 	DirectoryVersion uint64 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// Always true. Release 0.3 sends a `purge_query` only if it is set.
 	ConfirmsPurges bool `protobuf:"varint,4,opt,name=confirms_purges,json=confirmsPurges,proto3" json:"confirms_purges,omitempty"`
-	// The writer has evidence that its own disk is old, so the copy may lack records that it has acknowledged.
+	// The writer has not ruled out that its own disk is old, so the copy may lack records that it has acknowledged.
 	MayBeOld      bool `protobuf:"varint,5,opt,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
