@@ -38,7 +38,7 @@ Everything here is model-reviewed. A refutation without a test name is reasoning
 | `second-pause-misses-a-join` | Fixed | Same test: `TestCallEndAfterASecondPauseEndsAnEarlierRemoteJoin` |
 | `standing-delay-adds-a-leaver` | Fixed | `TestStandingDelayHoldsOnlyAdditions`, `late-frames.test.ts` |
 | `failover-after-a-peers-crash-loop` | Fixed | `TestHandoverKeepsTheExpiryOfEachMember` |
-| `long-failover-series` | Fixed once a leader lasts; otherwise a limit | `TestSeriesOfFailoversDelaysALeaveOnlyUntilItEnds` |
+| `long-failover-series` | Fixed once a leader lasts; otherwise open, by the second review | `TestSeriesOfFailoversDelaysALeaveOnlyUntilItEnds` |
 | `own-probes-keep-a-silent-device` | The rule: P2 allows 60 s after a restart | `TestProbesKeepNoSilentDevice` |
 | `backdated-stay-expires-early` | Fixed for stays that arrive under format 6 | `TestUnconfirmedStayLastsOnePeriodFromItsArrival` |
 | `exit-without-a-read-limit` | The disclosure is fixed; the failed export is a limit | `TestNoClockDisclosesAStayToAFormerServer` |
@@ -73,6 +73,22 @@ Everything here is model-reviewed. A refutation without a test name is reasoning
 | `wipe-before-the-first-copy` | Serve nothing before the first copy | Upheld. The loss of every copy looks the same |
 
 `throttled-browser-dials-late` had no argument. It is now [fixed after an outage that expires the entry](chromium-redials-rarely-after-refusals.md), and otherwise open.
+
+## Second review
+
+Another model, which wrote none of the product, read the arguments that the first had written or not seen. Its verdicts prevail. Each refutation is reasoning, and its fix is not built, so the case is an open issue.
+
+| Limit | Refutation tried | Verdict |
+| --- | --- | --- |
+| `browser-behind-one-name` | Give each node a port of its own under the one name | **Refuted.** The certificate covers that URL, and the other nodes refuse the port, hung or not |
+| `long-failover-series` | Let every node tell the peers to hide the entry | **Refuted.** The argument holds only beside release 0.3, and the trigger needs no such peer |
+| `removal-misses-a-join-in-transit` | Hold the removal for 1 s before its commit | **Refuted.** The second run's join is then concurrent with the removal, so ending both is right. It costs 1 s for each removal |
+| `thief-fills-the-key-archive` | Index the archive on disk | **Refuted.** It has a bound of 16 GiB, and only loading all of it slows a start |
+| `paused-write-adds-a-leaver` | A watchdog process closes the socket | Upheld. A pause of the machine stops it too, and a network can delay the bytes |
+| `previous-release-states-no-age` | Correct the date by the wall clock in the hello, as release 0.3 does | Upheld, with another argument. A clock that is still behind shows in the hello, but one that was corrected before it does not |
+| `reboot-refuses-a-waiting-join` | A device that was connected before the reboot measures it, or returns the removal that it saw | Upheld. Neither exists for a new application on an idle server. The trigger lacked a peer that stays up, but was cut off throughout the previous boot |
+| `reboot-spares-an-overtaken-join` | End every join that was pending within the removal's possible times | Upheld. Those span the whole downtime, and so the next meeting |
+| `repeated-ban-ends-a-call` | Refuse a reversal while a server of 0.3 lacks the room's upgrade | Upheld. A moderator on another server of 0.3 can still make it |
 
 ## Limits that only the journal or the manual states
 
