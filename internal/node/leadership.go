@@ -63,6 +63,8 @@ type waiter struct {
 func (n *Node) startLeadership() {
 	l := &Leadership{IsIntact: n.guard.isVerified, GroupID: n.log.state.GroupId, node: n, term: n.group.Applied.Term}
 	l.hasContinuousMajority = n.coversContinuousMajority()
+	n.guard.isContinuous = n.guard.isContinuous && l.hasContinuousMajority
+	n.updateMarker()
 	l.isVerified.Store(l.IsIntact)
 	l.startHold()
 	l.SetUnreadyReason("its leader is loading the store")

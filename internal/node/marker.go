@@ -10,9 +10,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A node's log is continuous if the node was verified earlier in this boot, and has since neither lost an entry nor taken a
-// write while it was unverified. Options.Marker has the end of such a log, so a restart of the process keeps that property.
-// A majority of continuous logs has every committed entry, even if too few nodes run for the guard to verify one.
+// A node's log is continuous if the node was verified earlier in this boot, and has since lost entries and taken writes only
+// from leaders with every committed entry. Options.Marker has the end of such a log, so a restart of the process keeps that property.
+// A majority of continuous logs has every committed entry, even if too few nodes run for the guard to verify one. A leader's own log
+// stays continuous only if it covers such a majority or is verified, so its report tells the followers whether it has every entry.
 
 // loadMarker sets guard.isContinuous at the start.
 func (n *Node) loadMarker() {
@@ -23,8 +24,10 @@ func (n *Node) loadMarker() {
 
 // recordEntries follows the sync of entries, and precedes their acknowledgement.
 func (n *Node) recordEntries(entries []*raftpb.Entry, replacesEntries bool) {
-	if replacesEntries || slices.ContainsFunc(entries, hasWrites) {
-		n.guard.isContinuous = false
+	isLeader := n.leadership != nil && n.leadership.term == n.log.state.Term
+	if !isLeader && (replacesEntries || slices.ContainsFunc(entries, hasWrites)) {
+		leader := n.findLeaderPeer()
+		n.guard.isContinuous = n.guard.isContinuous && leader != nil && leader.report.IsContinuous
 	}
 	n.updateMarker()
 }
