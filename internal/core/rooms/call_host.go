@@ -148,7 +148,7 @@ func (r roomState) GetAudience(absence roster.Absence) roster.Audience {
 }
 
 func (r roomState) WasShownByPeer(id event.MembershipID) bool {
-	return r.Room.Room.WasShownByPeer(id.GetPrefix())
+	return r.Room.WasShownByPeer(id.GetPrefix())
 }
 
 func (r roomState) IsOmittedByPeers(id event.MembershipID) bool {
