@@ -58,8 +58,7 @@ const (
 	maxModerationJitter = 2 * time.Second
 
 	// replacementSpacing is the least lifetime of a pending generation. A superseded generation stays in use for
-	// at most limits.KeyValidity, so it has at most 7 successors meanwhile. That fits receivers of version 0.1,
-	// which hold 8 generations.
+	// at most limits.KeyValidity, so it has at most 7 successors meanwhile.
 	replacementSpacing = 2 * time.Second
 
 	// rotationStep is the ratchet step that freezes a generation. At most one step a second follows

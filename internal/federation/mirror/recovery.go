@@ -17,7 +17,7 @@ const (
 	// asked, and before a server that has no other evidence of a loss stops waiting for it.
 	fetchTimeout = 10 * time.Second
 	// chunkTimeout is how long such a peer may take before the operator is told that it is silent. A full chunk takes
-	// 134 s at 0.25 Mbit/s, and the two mirrors may share that link.
+	// 134 s at 0.25 Mbit/s, and the mirrors may share that link.
 	chunkTimeout = 5 * time.Minute
 )
 

@@ -530,7 +530,7 @@ type LinkControl struct {
 	RelayOffers  []*LinkRelayOffer `protobuf:"bytes,3,rep,name=relay_offers,json=relayOffers,proto3" json:"relay_offers,omitempty"`
 	// Why the writer closes the link.
 	CloseReason string `protobuf:"bytes,4,opt,name=close_reason,json=closeReason,proto3" json:"close_reason,omitempty"`
-	// Asks for `relay_refusals` in answer to `relay_queries`. Release 0.2 sends none.
+	// Asks for `relay_refusals` in answer to `relay_queries`.
 	NeedsRelayRefusals bool `protobuf:"varint,5,opt,name=needs_relay_refusals,json=needsRelayRefusals,proto3" json:"needs_relay_refusals,omitempty"`
 	// The queried servers to which the writer has no direct path with a round trip under 1 s. An offer may still follow.
 	RelayRefusals []string `protobuf:"bytes,6,rep,name=relay_refusals,json=relayRefusals,proto3" json:"relay_refusals,omitempty"`

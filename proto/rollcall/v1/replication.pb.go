@@ -431,8 +431,7 @@ type ReplicationMessage_RelayAcknowledgement struct {
 }
 
 type ReplicationMessage_PartialRenewal struct {
-	// A renewal that excepts the memberships in each room's Absences. It restarts the TTL of the other entries. In a
-	// room of version 2 it only keeps them while it is fresh. Release 0.2 neither sets nor reads its `signed_renewal`.
+	// A renewal that excepts the memberships in each room's Absences. It restarts the TTL of the other entries.
 	PartialRenewal *Renewal `protobuf:"bytes,18,opt,name=partial_renewal,json=partialRenewal,proto3,oneof"`
 }
 
