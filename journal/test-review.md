@@ -1,5 +1,7 @@
 # Review of the tests that changed since version 0.2
 
+The changes since release 0.3 are [at the end](#since-release-03).
+
 A model that had written none of them read each modified or deleted test, checker rule and model from f104dce to 1f10c72, and compared it with the promises. No scenario file has changed.
 Another model [reviewed its own changes](#review-of-these-corrections).
 
@@ -131,3 +133,52 @@ Model testers reviewed the later edits, except the move of two helpers out of `w
 - `runNodeRecipes` no longer kills all three nodes before a detach. `TestDetachedSurvivorWaitsForItsMirrorAndEnforcesAMissedBan` covers that with a ban instead of a private room.
 - During an overlap of faults of nodes, the two excuses apply to every server, where P8 exempts only the one without a majority. A violation names its server only in its text.
 - `TestReplayOfAMirrorLeavesSlowEventsWaitingAndAttachesOwnEventsBeforeAnyRead` runs only in version 2, since its events are not slow in version 3.
+
+## Since release 0.3
+
+Model-reviewed: a model that had written none of them read each changed or deleted test, checker rule and promise since 5db3917. No scenario file has changed. The corrections are its own.
+
+### The checker and the promises
+
+| Change | Verdict |
+| --- | --- |
+| A wait for a read quorum after any restart of most nodes | **Too wide, and corrected.** It now needs a node that lost its power or its disk. The excuse had hidden a regression: a node dropped its marker with the first write of a leader that was still asking its mirrors. After a second crash within about 2 s, a server without a reachable mirror waited for ever. `TestCrashLoopOfNodesBehindACutWaitsForNoMirror` failed in 3 of 12 cases before the fix |
+| A mirrored ban or leave may be lost with the disks of its server and of one mirror | **Too wide, and corrected.** That receipt now stands for a write quorum, so the excuse needs as many lost disks |
+| The wait after a power loss, and for a mirror that has rebooted or lost its disk too | As promised: until then the heard mirrors need not have each mirrored write. It holds only while the server is unready. A crash of a single process excuses nothing |
+| A rollback without a reboot is known at the start | As promised, since the marker proves it. Such a server may not become unready again |
+| `not_mirrored` and `falsely_mirrored` count a write quorum | Right. An unmirrored ban with one settled mirror must still survive. They would misjudge the receipts of a 0.3 server whose mirror is down |
+| `cut_off_member_kept` counts a server as down only while faults must hit most of its nodes | Right: P2 does not apply to a server that may be up. The simulation's excuse for `falsely_mirrored` is gone with it |
+| `join_late` judges a pair only once its servers are settled | As promised. The loss of a minority of nodes still begins no allowance |
+| Windows of latencies, a delay between nodes, the draw of power losses before the run | No rule is affected. Two of three kills are still power losses |
+| `docs/promises.md` | **Corrected.** It lacked P2's 60 s on a restarted or paused home server, a changed path, the lease of a returning member, and P5's listener and hostile moderator |
+
+### The tests
+
+| Change | Verdict |
+| --- | --- |
+| After a wipe, the missing-device test allows 9.5 s instead of 3 s | **Looser, and required.** The old bound listed a member whose leave only an absent device had (`TestServerListsNoLeaverBeforeItsWitnessResumes`). It is within P3's 10 s, no frame may be withheld, and the pause and the restart keep 3 s |
+| `TestStalePowerLevelsAuthorizeNoBan` skipped the heal in version 2 | **Weaker, and corrected.** The forked room is now upgraded, and none of the five bans may apply |
+| `TestRandomModerationSettlesInOneState` had lost its forks under version 2 | **Weaker, and corrected.** It upgrades midway and at the end too |
+| `TestRecommitLogsNoErasedEvent` is deleted | **Weaker, and partly corrected.** A late record enters the log as it is. `TestLateRecordWithAnErasedStayRequestsACompaction` requires that the stay is not stored, and that a compaction is requested |
+| The expected failure of a failover after a peer's crash loop was deleted with its fix | **Corrected.** It is a regular test again, unchanged |
+| `TestReportWithoutAProofRepairsALostLeave` and the tests of rejoins without a context are deleted | They need an SDK of 0.2, and the tests with a proof or a context remain. A server cannot recognise that SDK, so it still joins, without those guarantees |
+| Tests that have a crash for a power loss, one more server, an accepted loss or an unmirrored receipt | As strict. Each old setup is one in which the promises now require a wait, which `TestRebootWithoutMirrorsEndsNoMembership` and `TestQuorumSizes` assert. The random restores check more states than before |
+| `TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule` no longer reads the log | As strict with `TestReinstatementThatOutlastedAReplayOutlastsADiskLoss`, which checks the effect of that record |
+| The tests of late replays, a detach and an entry beyond the commit index | They assert the new rules: a replay only at a start, and a quarantine |
+| The SDKs' tests of late frames | Stricter on additions. A standing delay of over 5 s now holds them, as P3 requires |
+| The tests of backdated stays and of arrivals | One seeded test has their bounds, with crashes, reboots and a first peer |
+| An export lacks a stay that a revoked server relayed | Looser: it fails by name, where it relied on a date |
+| The random test of suspects promotes no sender of a waiting ban | The test was wrong, since such a ban is authorised |
+| The tests of repetitions, the negotiation of versions, and peers and nodes of 0.1 and 0.2 | Deleted with that code. The migration's tests have their forks |
+
+### The testers' scripts
+
+Six scripts of bugs in 0.2 can no longer run. The changes that stop them are required.
+
+| Script | Why it cannot run | Its port |
+| --- | --- | --- |
+| A restore from a stale mirror | It needs a mirrored ban with one of two mirrors down | `TestRestoreEndsWithNoMirrorThatWasDownOrFull`, with three and with four servers |
+| A late mirror after a compaction | The same | `TestLateMirrorWithALongSegmentIsReplayedAfterACompaction`. Its case at a start fails with the old bug put back |
+| A compaction that releases the last copy | The same | `TestCompactionReleasesNoLastCopy`. With both guards removed only its check of the status fails, so the loss itself rests on the mirror package's test |
+| An erasure after a rollback | It federates with 0.1 | `TestRollbackByRestoreUndoesNoErasureOfAPeer`, with 0.3 |
+| `EndCall` after an entry, and a comparison in an idle room | With three mirrors, every pair of six servers has a link | `TestEndCallJustAfterAnEntryEndsEveryMembership` and `TestComparisonInAnIdleRoomWaitsForItsLinks`. Both scripts also pass with eight servers |
