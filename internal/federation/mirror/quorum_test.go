@@ -84,9 +84,10 @@ func TestStartCountsNoMirrorThatLostItsDisk(t *testing.T) {
 			f.crash("c")
 			f.replaceDisk("a", oldDisks[0])
 			f.replaceDisk("b", oldDisks[1])
-			if fault == "wipe" {
+			switch fault {
+			case "wipe":
 				f.wipe("b")
-			} else if fault == "reboot" {
+			case "reboot":
 				f.servers["b"].marker = &marker.Marker{} // Only c can show that the disk of b is old.
 			}
 			f.start("b", "a")
