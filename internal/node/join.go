@@ -164,9 +164,13 @@ func (n *Node) describeMissingNodes() string {
 }
 
 func (n *Node) setWaitReason(reason string) {
-	if reason != n.waitReason && n.tickCount > int(silenceTimeout/tickInterval) {
+	if reason == n.waitReason || n.tickCount <= int(silenceTimeout/tickInterval) {
+		return
+	}
+	// The text of a dial's error can change with each attempt.
+	if n.waitReason = reason; n.now >= n.nextWaitWarningAt {
 		n.options.Logger.Warn("the node cannot take part yet", "reason", reason)
-		n.waitReason = reason
+		n.nextWaitWarningAt = n.now.Add(guardTimeout)
 	}
 }
 

@@ -126,8 +126,9 @@ type Node struct {
 	// isStopping is set by HandOver.
 	isStopping bool
 	// waitReason says why raft is nil.
-	waitReason string
-	tickCount  int
+	waitReason        string
+	nextWaitWarningAt clock.Time
+	tickCount         int
 	// extensionEndsAt is pauseMemory after the last short pause of a leader.
 	extensionEndsAt clock.Time
 	// now advances only with the ticks, as Raft's time does, so a node that was stalled does not conclude that the

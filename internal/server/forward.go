@@ -89,11 +89,11 @@ func (s gatewayNodes) Dial(ctx context.Context, address string) (net.Conn, error
 func (s gatewayNodes) RouteRequest(request *http.Request) *gateway.Leader {
 	ctx, cancel := context.WithTimeout(request.Context(), failoverTimeout)
 	defer cancel()
-	switch request.URL.Path {
-	case rollcallv1connect.AdminServiceListNodesProcedure:
+	switch {
+	case request.URL.Path == rollcallv1connect.AdminServiceListNodesProcedure:
 		return nil
-	case rollcallv1connect.AdminServiceGetStatusProcedure:
-		cancel() // Without a leader, the node says so at once.
+	case request.URL.Path == rollcallv1connect.AdminServiceGetStatusProcedure, s.nodes.majority.getStartTime(s.Clock.Now()) == 0:
+		cancel() // Without a leader, the node says so at once. One that hears no majority expects no election.
 	}
 	for {
 		leader := s.nodes.awaitLeader(ctx)

@@ -1,14 +1,19 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 // P2 for the silent device. P6 for the distant one, which can reach the nodes only 5 s after their return.
@@ -109,11 +114,76 @@ func TestBareMajorityServesNothingWithoutTheBanOfANodeThatReturnsInTime(t *testi
 				rolledBack.CutPower()
 				f.Network.HealAll()
 				f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start()))
-				time.AfterFunc(delay, func() { f.requireNoError(holder.Start()) })
-				f.requireNoError(lagging.WaitUntilReady(15 * time.Second))
-				time.Sleep(pollInterval)
+				if rolledBack.WaitUntilReady(delay-pollInterval) == nil || lagging.WaitUntilReady(pollInterval) == nil {
+					f.Fatal("the server is ready before the node's return")
+				}
+				f.requireNoError(holder.Start())
+				f.requireNoError(lagging.WaitUntilReady(limits.ConvergenceTimeout - delay))
 				f.requireNoError(f.verifyBan(serverA, creatorName, userID)())
 			})
 		})
 	}
+}
+
+// P5: the devices have had no lease for 20 s, so their resumes need the evidence of the markers or of a mirror.
+func TestBareMajorityResumesDevicesWithinTheAllowance(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		stop        func(*Server)
+		deadMirrors []int
+	}{"crash": {(*Server).Crash, []int{serverB, serverC}}, "power loss": {(*Server).CutPower, []int{serverB}}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, Options{ServerCount: 4, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+				f.createRoom()
+				verify := verifyDevices(f.join(serverA, "a"), f.join(serverA, "b"))
+				time.Sleep(limits.ResumeGrace)
+				nodes := f.Servers[serverA].Nodes
+				for _, mirror := range test.deadMirrors {
+					f.Servers[mirror].CutPower()
+				}
+				for _, node := range nodes {
+					test.stop(node)
+				}
+				time.Sleep(limits.LeaseDelay)
+				f.requireNoError(errors.Join(nodes[1].Start(), nodes[2].Start()))
+				time.Sleep(limits.ConvergenceTimeout)
+				f.requireNoError(verify())
+			})
+		})
+	}
+}
+
+// P3: after a known loss, no roster is served until the silent member has its leave.
+func TestRolledBackBareMajorityServesRostersWithinTheAllowance(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		silent := f.join(serverA, "silent")
+		time.Sleep(time.Second)
+		f.requireNoError(errors.Join(f.nodes[0].CopyData(0), f.nodes[1].CopyData(0)))
+		f.join(serverA, "leaver").hangUp()
+		silent.host.PowerOff()
+		for _, node := range f.nodes {
+			node.CutPower()
+		}
+		f.requireNoError(errors.Join(restoreFirstCopy(f.nodes[0]), restoreFirstCopy(f.nodes[1]), f.nodes[0].Start(), f.nodes[1].Start()))
+		time.Sleep(limits.ConvergenceTimeout)
+		ctx, cancel := context.WithTimeout(f.Context(), time.Second)
+		defer cancel()
+		_, err := f.newRoomClient(serverA, creatorName).GetRoster(ctx, &pb.GetRosterRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+	})
+}
+
+// P3, P8: a client that tries this node must not lose the time in which it would wait for an election.
+func TestNodeOfAMinorityRefusesARequestAtOnce(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.nodes[0].CutPower()
+		f.nodes[1].CutPower()
+		time.Sleep(limits.ConvergenceTimeout)
+		startedAt := time.Now()
+		admin := rollcallv1connect.NewAdminServiceClient(cluster.BearerClient{Client: f.nodes[2].httpClient, Token: f.nodes[2].identity.Secrets.AdminToken}, f.nodes[2].URL)
+		_, err := admin.ListRooms(f.Context(), &pb.ListRoomsRequest{})
+		if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(startedAt) > time.Second {
+			f.Errorf("the request returned %v after %v, expected UNAVAILABLE within 1s", err, time.Since(startedAt))
+		}
+	})
 }

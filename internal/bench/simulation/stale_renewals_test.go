@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -60,26 +59,5 @@ func TestServersThatRestartTogetherHideNoMemberOnAThird(t *testing.T) {
 		if count := c.countChanges(client.MemberRemoved, "a"); count != 0 {
 			f.Errorf("c removed device a %d times, expected 0", count)
 		}
-	})
-}
-
-// P3: server A waits 7 s for a mirror and 2 s for a peer that is linked but unready. It renews nothing until then.
-func TestSlowStartRefusesAStaleRenewalWithinTheAllowance(t *testing.T) {
-	const mirror, origin = 1, 4
-	simulate(t, Options{ServerCount: 6, RoundTrip: 800 * time.Millisecond}, func(f *fixture) {
-		f.createRoom()
-		a, c, stale := f.join(serverA, "a"), f.join(serverC, "c"), f.join(origin, "stale")
-		f.waitUntil(10*time.Second, f.verifyCall(a, c, stale))
-		f.Servers[serverA].CutPower()
-		time.Sleep(10 * time.Second)
-		f.Servers[origin].CutPower()
-		f.requireNoError(f.Servers[origin].WipeData())
-		f.requireNoError(f.Servers[mirror].Pause())
-		f.requireNoError(errors.Join(f.Servers[serverA].Start(), f.Servers[origin].Start()))
-		time.Sleep(limits.ConvergenceTimeout)
-		if slices.Contains(c.listRoster(), stale.id) {
-			f.Error("device c lists a member that server A refuses")
-		}
-		f.requireNoError(f.verifyRosters(a, c))
 	})
 }

@@ -102,6 +102,10 @@ func (m *Machine) GetStartTime() clock.Time { return m.startedAt }
 // MarkLoaded reports that the active rooms are in memory.
 func (m *Machine) MarkLoaded(now clock.Time) {
 	m.phase, m.loadedAt = Replaying, now
+	if now < m.startedAt {
+		// A leader that was elected before the server's start takes resumes and probes from now on.
+		m.graceEndsAt = m.getResumeDeadline(m.startedAt, limits.GracePeriod)
+	}
 	// Devices get no answer during a slow load.
 	if !m.isInherited {
 		m.graceEndsAt = max(m.graceEndsAt, now.Add(limits.ResumeGrace))
