@@ -1,8 +1,12 @@
 package simulation
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/rollcall/rollcall/internal/limits"
 )
 
 // revealRollbackLate lets server A learn of its rollback while it serves, so that it starts a new run to wait for the
@@ -41,5 +45,30 @@ func TestLateEvidenceOfARollbackExtendsNoLease(t *testing.T) {
 		expiredID := offline.GetMembershipID()
 		time.Sleep(9 * time.Second) // The lease has 8 s left.
 		f.healAndRequireRejoin(offline, expiredID, f.join(serverA, "other"))
+	})
+}
+
+// P3, P4: only mirror C has the join. Server A refuses its resume, and gets the record from C later.
+func TestLateRecordsReviveNoMembershipWhoseResumeWasRefused(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a := f.join(serverA, "a")
+		time.Sleep(time.Second)
+		f.requireNoError(f.Servers[serverA].CopyData(0))
+		f.cutServer(serverB)
+		lost := f.join(serverA, "lost")
+		lostID := lost.GetMembershipID()
+		f.restartServer(serverA, func(s *Server) error { f.Network.HealAll(); f.cutServer(serverC); return restoreFirstCopy(s) })
+		time.Sleep(20 * time.Second)
+		if lost.GetMembershipID() == lostID {
+			f.Fatal("the device has not rejoined")
+		}
+		f.Network.HealAll()
+		f.requireThroughout(limits.ConvergenceTimeout, func() error {
+			if roster := a.listRoster(); !slices.Equal(roster, []string{"a", "lost"}) {
+				return fmt.Errorf("the roster of device a is %v, expected one membership of each device", roster)
+			}
+			return nil
+		})
+		f.requireNoError(f.verifyCall(a, lost)())
 	})
 }

@@ -50,7 +50,11 @@ func (m *Machine) readFacts(r *Room, j *Join) *admission.Facts {
 
 func (m *Machine) readTombstones(r *Room, id event.MembershipID) admission.Tombstones {
 	leave, _ := r.findLeave(id)
-	return admission.Tombstones{Leave: leave, Local: m.host.FindLocalTombstone(id).GetReason()}
+	tombstones := admission.Tombstones{Leave: leave}
+	if local := m.host.FindLocalTombstone(id).GetReason(); local != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED { // That one allows a rejoin.
+		tombstones.Local = local
+	}
+	return tombstones
 }
 
 func (m *Machine) measureUsage(r *Room, s *session) *admission.Usage {
@@ -80,6 +84,10 @@ func (m *Machine) decideJoin(r *Room, j *Join, facts *admission.Facts) bool {
 	case decision.Err != nil:
 		m.failJoin(j, decision.Err)
 	case decision.Outcome == admission.Refuse:
+		// The join of this resume was lost, and a late mirror or node may return it. The refusal is its leave (P3, P4).
+		if j.Message.IsResume && facts.Stored.Own == (admission.Tombstones{}) && m.admitUnjoinedLeave(j.session) == nil {
+			m.recordTombstone(j.ID[:], pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
+		}
 		m.reportMembershipEnded(j.session, r, j.Message.PublicKey, decision.LeaveReason)
 		m.setState(j, joinEnded)
 	}

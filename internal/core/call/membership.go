@@ -200,6 +200,9 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 		reason = admission.OmitRoomRemoval(member.room.state.GetModeration(member.entry.UserID, member.entry.ID))
 	}
 	reason = cmp.Or(reason, member.lateRemovalReason)
+	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.isUnresumed && m.recovery.HasLostEvents() && member.entry.ID != m.committedID {
+		reason = m.host.FindLocalTombstone(member.entry.ID).GetReason()
+	}
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.predecessor != nil {
 		reason = m.findRejoinExclusion(member)
 	}
