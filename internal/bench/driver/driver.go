@@ -25,10 +25,10 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/limiter"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/internal/platform/admission"
 )
 
 const (
@@ -76,7 +76,7 @@ type Options struct {
 	PreviousFraction float64
 	// JoinLimiter, if set, keeps new devices from taking the CPU of running ones, which in a deployment have
 	// their own. A wait at it counts as schedule lag and as join latency.
-	JoinLimiter *admission.Limiter
+	JoinLimiter *limiter.Limiter
 	// Split, if set, applies to the only element of Calls.
 	Split *Split
 }

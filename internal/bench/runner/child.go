@@ -17,9 +17,9 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/fault"
+	"github.com/rollcall/rollcall/internal/bench/limiter"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/internal/platform/admission"
 )
 
 // A child speaks JSON on its standard input and output. It reads an assignment, prepares, writes a
@@ -78,7 +78,7 @@ type parentConnection struct {
 	// started is closed once clock has its start.
 	started chan struct{}
 	// joinLimiter is set before the message with IsReady, and is nil in a proxy.
-	joinLimiter atomic.Pointer[admission.Limiter]
+	joinLimiter atomic.Pointer[limiter.Limiter]
 
 	mutex   sync.Mutex // guards encoder
 	encoder *json.Encoder

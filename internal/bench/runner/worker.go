@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/limiter"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	"github.com/rollcall/rollcall/internal/platform/admission"
@@ -15,7 +16,7 @@ import (
 )
 
 // joinPolicy starts no device while a worker stays behind with its running ones.
-var joinPolicy = admission.Policy{MaxGroupSize: 8, TargetBacklog: 20 * time.Millisecond}
+var joinPolicy = limiter.Policy{MaxGroupSize: 8, TargetBacklog: 20 * time.Millisecond}
 
 // runWorker drives the assigned calls. Their devices stay connected until the process exits.
 func runWorker(ctx context.Context, task *assignment, parent *parentConnection) error {
@@ -32,7 +33,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 		return err
 	}
 	options := driver.Options{
-		JoinLimiter: admission.NewLimiter(joinPolicy, func() { <-monitor.Start() }),
+		JoinLimiter: limiter.New(joinPolicy, func() { <-monitor.Start() }),
 		Plan:        wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
 		Schedule: parent.schedule, ExternalSchedule: parent.externalSchedule, PreviousSDK: PreviousSDK, PreviousFraction: task.PreviousFraction,
 	}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/driver"
+	"github.com/rollcall/rollcall/internal/bench/limiter"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
-	"github.com/rollcall/rollcall/internal/platform/admission"
 )
 
 const gatedJoinCount = 3
@@ -20,9 +20,9 @@ func (f *fixture) playLimiterdJoins(openAt time.Duration) *driver.Result {
 	f.requireNoError(err)
 	planned, err := plan.New(s)
 	f.requireNoError(err)
-	limiter := admission.NewLimiter(admission.Policy{MaxGroupSize: 1}, func() {})
-	defer time.AfterFunc(openAt, limiter.Suspend()).Stop()
-	calls, err := driver.New(driver.Options{Plan: planned, Calls: planned.Calls, Environment: f.Federation, Clock: &f.Clock, JoinLimiter: limiter})
+	joinLimiter := limiter.New(limiter.Policy{MaxGroupSize: 1}, func() {})
+	defer time.AfterFunc(openAt, joinLimiter.Suspend()).Stop()
+	calls, err := driver.New(driver.Options{Plan: planned, Calls: planned.Calls, Environment: f.Federation, Clock: &f.Clock, JoinLimiter: joinLimiter})
 	f.requireNoError(err)
 	defer calls.Close()
 	f.Clock.SetStart(time.Now())

@@ -1,14 +1,11 @@
 package admission
 
 import (
-	"context"
-	"errors"
 	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 )
 
 func newTestBacklogMonitor(t *testing.T) *BacklogMonitor {
@@ -53,25 +50,5 @@ func TestInputThatHasArrivedGoesFirst(t *testing.T) {
 	}
 	if <-monitor.Start(); readCount.Load() < readerCount-pollSize {
 		t.Errorf("the pass ended after %d of %d reads", readCount.Load(), readerCount)
-	}
-}
-
-func TestNoSecondGroupIsAdmittedWhileTheProcessIsBehind(t *testing.T) {
-	monitor := newTestBacklogMonitor(t)
-	limiter := NewLimiter(Policy{MaxGroupSize: 1, TargetBacklog: 2 * time.Millisecond}, func() { <-monitor.Start() })
-	busyContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	go func() {
-		for busyContext.Err() == nil {
-		}
-	}()
-	if err := limiter.Wait(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	if err := limiter.Wait(busyContext); busyContext.Err() == nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("Wait returned %v while the only thread was busy", err)
-	}
-	if err := limiter.Wait(t.Context()); err != nil {
-		t.Errorf("Wait returned %v in an idle process", err)
 	}
 }

@@ -1,9 +1,5 @@
-// Package admission gives new work a lower priority than the input of open connections.
-//
-// Goroutines have no priorities, and a busy Go process polls its sockets only about 100 times a second,
-// for at most 128 of them each time. New work that keeps the threads busy therefore starves every
-// connection. See journal/overload.md.
-package admission
+// Package limiter delays the new work of a load generator while that process is behind with the input of its open connections.
+package limiter
 
 import (
 	"container/list"
@@ -40,8 +36,8 @@ type Limiter struct {
 	isMeasuring, isSuspended bool
 }
 
-// NewLimiter returns a Limiter whose backlog is the duration of waitForBacklog.
-func NewLimiter(policy Policy, waitForBacklog func()) *Limiter {
+// New returns a Limiter whose backlog is the duration of waitForBacklog.
+func New(policy Policy, waitForBacklog func()) *Limiter {
 	return &Limiter{policy: policy, waitForBacklog: waitForBacklog, groupSize: policy.MaxGroupSize, freeCount: policy.MaxGroupSize}
 }
 

@@ -1,6 +1,10 @@
-package admission
+package limiter
 
 import (
+	"runtime"
+
+	"github.com/rollcall/rollcall/internal/platform/admission"
+
 	"context"
 	"errors"
 	"slices"
@@ -16,7 +20,7 @@ const targetBacklog = 10 * time.Millisecond
 func listGroupSizes(t *testing.T, policy Policy, backlogs ...time.Duration) (sizes []int) {
 	synctest.Test(t, func(t *testing.T) {
 		passes := make(chan struct{})
-		limiter := NewLimiter(policy, func() { <-passes })
+		limiter := New(policy, func() { <-passes })
 		var admittedCount atomic.Int32
 		for range 1000 {
 			go func() {
@@ -53,7 +57,7 @@ func TestGroupSizeFollowsTheBacklog(t *testing.T) {
 
 func TestSuspendedLimiterAdmitsNobodyUntilItResumes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewLimiter(Policy{MaxGroupSize: 1}, func() { <-t.Context().Done() })
+		limiter := New(Policy{MaxGroupSize: 1}, func() { <-t.Context().Done() })
 		resume := limiter.Suspend()
 		waitBriefly := func() error {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -74,7 +78,7 @@ func TestOldestWaitersFillHalfOfWhatAPartialGroupAdmitted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		passes := make(chan struct{})
 		defer close(passes)
-		limiter := NewLimiter(Policy{MaxGroupSize: 16, TargetBacklog: targetBacklog}, func() { <-passes })
+		limiter := New(Policy{MaxGroupSize: 16, TargetBacklog: targetBacklog}, func() { <-passes })
 		const callerCount, firstGroupCount = 20, 4
 		var isAdmitted [callerCount]atomic.Bool
 		var resume func()
@@ -96,4 +100,29 @@ func TestOldestWaitersFillHalfOfWhatAPartialGroupAdmitted(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoSecondGroupIsAdmittedWhileTheProcessIsBehind(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	monitor, err := admission.NewBacklogMonitor()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer monitor.Close()
+	limiter := New(Policy{MaxGroupSize: 1, TargetBacklog: 2 * time.Millisecond}, func() { <-monitor.Start() })
+	busyContext, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	go func() {
+		for busyContext.Err() == nil {
+		}
+	}()
+	if err := limiter.Wait(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if err := limiter.Wait(busyContext); busyContext.Err() == nil || err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Wait returned %v while the only thread was busy", err)
+	}
+	if err := limiter.Wait(t.Context()); err != nil {
+		t.Errorf("Wait returned %v in an idle process", err)
+	}
 }
