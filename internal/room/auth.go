@@ -142,7 +142,7 @@ func (s *authState) checkModeration(sender, target string, membership pb.RoomMem
 		case membershipBan:
 			return newForbiddenError("%s is banned from the room", target)
 		default:
-			return s.checkLevel(sender, "invite", s.getInviteLevel())
+			return s.checkLevel(sender, "invite", s.content.GetInvite())
 		}
 	case membershipLeave:
 		if s.targetMembership == membershipBan {

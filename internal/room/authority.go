@@ -104,7 +104,7 @@ func (g *Graph) readCurrentLevels(checked *action) powerLevels {
 	if g.isVersion3(g.current) {
 		return g.combineLevels(g.findLevelEvent(g.current, sender), sender, g.findLevelEvent(g.current, subject), subject)
 	}
-	return powerLevels{creator: g.creator, content: g.readPartialLevels(g.keys.At(powerLevelsKey).current, sender, subject, checked.keyName)}
+	return powerLevels{creator: g.creator, content: g.readPartialLevels(g.keys.At(powerLevelsKey).current, sender, subject)}
 }
 
 func (g *Graph) overlayState(checked *action, authority Authority) *authState {

@@ -1,11 +1,15 @@
 package room
 
 import (
-	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
 	"sort"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/wire"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -15,17 +19,16 @@ import (
 //	string        the length, the bytes
 //	join rule     the value
 //	call removal  the number of prefixes, the prefixes, the user ID as a string
-//	power levels  the numbers of users and of event types, a mask of the scalar levels that are set, those
-//	              five levels, a row for each user and then for each event type, the rows' names as strings
-//	row           the level, the offset of the name in Graph.contents
+//	power levels  the number of users, a row for each user, the protobuf encoding of the other fields as a string, the
+//	              user IDs as strings
+//	row           the level, the offset of the user ID in Graph.contents
 //
-// Both lists of rows are sorted by name, so an auth check reads a level without decoding the others.
+// The rows are sorted by user ID, so an auth check reads a level without decoding the others. checkLevelIntent keeps the other
+// fields empty.
 
 const (
-	integerSize      = 8
-	scalarLevelCount = 5
-	levelsHeaderSize = (3 + scalarLevelCount) * integerSize
-	levelRowSize     = 2 * integerSize
+	integerSize  = 8
+	levelRowSize = 2 * integerSize
 )
 
 // storeContent appends content, a value of action.content, to Graph.contents, and returns the value for
@@ -48,27 +51,16 @@ func (g *Graph) storeContent(content any) int64 {
 }
 
 func encodePowerLevels(content *pb.PowerLevels, offset int64) []byte {
-	var mask int
-	var scalars [scalarLevelCount]int64
-	for i, field := range listScalarLevels(content) {
-		if *field != nil {
-			mask, scalars[i] = mask|1<<i, **field
-		}
+	otherFields := wire.Encode(&pb.PowerLevels{
+		UsersDefault: content.UsersDefault, StateDefault: content.StateDefault, Invite: content.Invite, Kick: content.Kick, Ban: content.Ban, Events: content.Events,
+	})
+	stringsStart := integerSize + len(content.Users)*levelRowSize
+	encoded, encodedStrings := appendIntegers(make([]byte, 0, stringsStart), len(content.Users)), appendString(nil, string(otherFields))
+	for _, userID := range slices.Sorted(maps.Keys(content.Users)) {
+		encoded = appendIntegers(encoded, content.Users[userID], offset+int64(stringsStart+len(encodedStrings)))
+		encodedStrings = appendString(encodedStrings, userID)
 	}
-	namesStart := levelsHeaderSize + (len(content.Users)+len(content.Events))*levelRowSize
-	encoded := appendIntegers(appendIntegers(make([]byte, 0, namesStart), len(content.Users), len(content.Events), mask), scalars[:]...)
-	var names []byte
-	for _, levels := range [...]map[string]int64{content.Users, content.Events} {
-		for _, name := range slices.Sorted(maps.Keys(levels)) {
-			encoded = appendIntegers(encoded, levels[name], offset+int64(namesStart+len(names)))
-			names = appendString(names, name)
-		}
-	}
-	return append(encoded, names...)
-}
-
-func listScalarLevels(content *pb.PowerLevels) [scalarLevelCount]**int64 {
-	return [...]**int64{&content.UsersDefault, &content.StateDefault, &content.Invite, &content.Kick, &content.Ban}
+	return append(encoded, encodedStrings...)
 }
 
 func appendIntegers[Integer int | int64 | uint64](encoded []byte, values ...Integer) []byte {
@@ -140,43 +132,43 @@ func (g *Graph) readRemovedPrefixes(index nodeIndex) []uint64 {
 	return prefixes
 }
 
-// levelRows locates one sorted list of rows in Graph.contents.
+// levelRows locates the rows of one event in Graph.contents.
 type levelRows struct {
 	offset   int64
 	rowCount int
 }
 
-// readScalarLevels returns power levels without their maps, or nil for noNode.
-func (g *Graph) readScalarLevels(index nodeIndex) (content *pb.PowerLevels, users, events levelRows) {
+// readOtherLevels returns power levels without Users, or nil for noNode.
+func (g *Graph) readOtherLevels(index nodeIndex) (content *pb.PowerLevels, users levelRows) {
 	offset, isPresent := g.findContent(index)
 	if !isPresent {
-		return nil, users, events
+		return nil, users
 	}
-	content, mask := &pb.PowerLevels{}, g.readInteger(offset, 2)
-	for i, field := range listScalarLevels(content) {
-		if mask>>i&1 != 0 {
-			level := g.readInteger(offset, 3+i)
-			*field = &level
-		}
-	}
-	users = levelRows{offset + levelsHeaderSize, int(g.readInteger(offset, 0))}
-	return content, users, levelRows{users.offset + int64(users.rowCount)*levelRowSize, int(g.readInteger(offset, 1))}
+	content, users = &pb.PowerLevels{}, levelRows{offset + integerSize, int(g.readInteger(offset, 0))}
+	_ = proto.Unmarshal([]byte(g.readString(users.offset+int64(users.rowCount)*levelRowSize)), content) // Pages have checksums.
+	return content, users
 }
 
 // readPowerLevels returns the power levels in an event, or nil for noNode.
 func (g *Graph) readPowerLevels(index nodeIndex) *pb.PowerLevels {
-	content, users, events := g.readScalarLevels(index)
+	content, users := g.readOtherLevels(index)
 	if content != nil {
-		content.Users, content.Events = g.readAllRows(users), g.readAllRows(events)
+		content.Users = make(map[string]int64, users.rowCount)
+	}
+	for i := range users.rowCount {
+		content.Users[g.readRowUser(users, i)] = g.readRowLevel(users, i)
 	}
 	return content
 }
 
-// readPartialLevels is readPowerLevels, but the maps have only the user IDs and event types in names.
-func (g *Graph) readPartialLevels(index nodeIndex, names ...string) *pb.PowerLevels {
-	content, users, events := g.readScalarLevels(index)
-	if content != nil {
-		content.Users, content.Events = g.findRows(users, names), g.findRows(events, names)
+// readPartialLevels is readPowerLevels, but Users has only the elements of userIDs.
+func (g *Graph) readPartialLevels(index nodeIndex, userIDs ...string) *pb.PowerLevels {
+	content, users := g.readOtherLevels(index)
+	levels := powerLevels{content: content}
+	for _, userID := range userIDs {
+		if i, isPresent := sort.Find(users.rowCount, func(i int) int { return strings.Compare(userID, g.readRowUser(users, i)) }); isPresent {
+			levels.setUserLevel(userID, g.readRowLevel(users, i))
+		}
 	}
 	return content
 }
@@ -186,39 +178,10 @@ func (g *Graph) readUserLevel(index nodeIndex, userID string) int64 {
 	return powerLevels{creator: g.creator, content: g.readPartialLevels(index, userID)}.getUserLevel(userID)
 }
 
-func (g *Graph) readAllRows(rows levelRows) map[string]int64 {
-	levels := make(map[string]int64, rows.rowCount)
-	for i := range rows.rowCount {
-		levels[g.readString(g.readRowNameOffset(rows, i))] = g.readRowLevel(rows, i)
-	}
-	return levels
-}
-
-func (g *Graph) findRows(rows levelRows, names []string) (levels map[string]int64) {
-	for _, name := range names {
-		if i, isPresent := sort.Find(rows.rowCount, func(i int) int { return g.compareRowName(name, rows, i) }); isPresent {
-			if levels == nil {
-				levels = make(map[string]int64)
-			}
-			levels[name] = g.readRowLevel(rows, i)
-		}
-	}
-	return levels
-}
-
 func (g *Graph) readRowLevel(rows levelRows, index int) int64 {
 	return g.readInteger(rows.offset, 2*index)
 }
 
-func (g *Graph) readRowNameOffset(rows levelRows, index int) int64 {
-	return g.readInteger(rows.offset, 2*index+1)
-}
-
-// compareRowName compares name with the name of the row at index. It reads at most one byte more than name has,
-// because a row's name can be as large as an event.
-func (g *Graph) compareRowName(name string, rows levelRows, index int) int {
-	offset := g.readRowNameOffset(rows, index)
-	prefix := make([]byte, min(g.readInteger(offset, 0), int64(len(name)+1)))
-	g.contents.CopyTo(prefix, offset+integerSize)
-	return bytes.Compare([]byte(name), prefix)
+func (g *Graph) readRowUser(rows levelRows, index int) string {
+	return g.readString(g.readInteger(rows.offset, 2*index+1))
 }

@@ -28,7 +28,6 @@ func checkStoredPowerLevels(t *rapid.T) {
 		selected := names.Draw(t, "selected")
 		isOther := func(name string, _ int64) bool { return name != selected }
 		maps.DeleteFunc(expected.Users, isOther)
-		maps.DeleteFunc(expected.Events, isOther)
 		if actual := graph.readPartialLevels(index, selected); !proto.Equal(actual, expected) {
 			t.Fatalf("readPartialLevels(%q) = %v, expected %v", selected, actual, expected)
 		}
@@ -43,4 +42,10 @@ func TestEncodingCoversEveryFieldOfPowerLevels(t *testing.T) {
 	if fieldCount := new(pb.PowerLevels).ProtoReflect().Descriptor().Fields().Len(); fieldCount != scalarLevelCount+2 {
 		t.Errorf("PowerLevels has %d fields, expected the %d of encodePowerLevels", fieldCount, scalarLevelCount+2)
 	}
+}
+
+const scalarLevelCount = 5
+
+func listScalarLevels(content *pb.PowerLevels) [scalarLevelCount]**int64 {
+	return [...]**int64{&content.UsersDefault, &content.StateDefault, &content.Invite, &content.Kick, &content.Ban}
 }

@@ -2,6 +2,7 @@ package room
 
 import (
 	"cmp"
+	"container/heap"
 	"math"
 	"slices"
 )
@@ -101,7 +102,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 	// masks has a bit for each state whose auth chain is known to hold the event.
 	masks := map[nodeIndex]uint64{}
 	fullMask := uint64(math.MaxUint64) >> (maxBatchSize - len(states))
-	queue := newPriorityQueue(func(a, b nodeIndex) int { return cmp.Compare(b, a) })
+	queue := &priorityQueue[nodeIndex]{compare: func(a, b nodeIndex) int { return cmp.Compare(b, a) }}
 	partialCount := 0 // The queued events whose mask is not full.
 	mark := func(index nodeIndex, mask uint64) {
 		if index == noNode {
@@ -109,7 +110,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 		}
 		previous, isQueued := masks[index]
 		if !isQueued {
-			queue.push(index)
+			heap.Push(queue, index)
 			partialCount++
 		}
 		masks[index] = previous | mask
@@ -144,7 +145,7 @@ func (g *Graph) listAuthDifference(states []stateSet) []nodeIndex {
 	var candidates []nodeIndex
 	for partialCount > 0 {
 		g.countStep()
-		index := queue.pop()
+		index := heap.Pop(queue).(nodeIndex)
 		mask := masks[index]
 		if mask != fullMask {
 			partialCount--

@@ -39,7 +39,7 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 		rankedEvent
 	}
 	vertices := make([]vertex, len(events))
-	ready := newPriorityQueue(func(a, b *vertex) int { return g.compareRanked(a.rankedEvent, b.rankedEvent) })
+	ready := &priorityQueue[*vertex]{compare: func(a, b *vertex) int { return g.compareRanked(a.rankedEvent, b.rankedEvent) }}
 	// Consecutive events often share their sender and power levels, and so their rank.
 	var ranked *node
 	var rank int64
@@ -61,17 +61,17 @@ func (g *Graph) orderByPower(events []nodeIndex) (powerEvents, otherEvents []nod
 			}
 		}
 		if selected.pendingCount == 0 {
-			ready.push(selected)
+			heap.Push(ready, selected)
 		}
 	}
 	for ready.Len() > 0 {
 		g.countStep()
-		next := ready.pop()
+		next := heap.Pop(ready).(*vertex)
 		powerEvents = append(powerEvents, next.index)
 		for _, position := range next.dependents {
 			vertices[position].pendingCount--
 			if vertices[position].pendingCount == 0 {
-				ready.push(&vertices[position])
+				heap.Push(ready, &vertices[position])
 			}
 		}
 	}
@@ -129,28 +129,11 @@ func (g *Graph) orderByMainline(events []nodeIndex, powerLevels nodeIndex) []nod
 	return events
 }
 
-// priorityQueue pops the least element first.
+// priorityQueue implements heap.Interface, and pops the least element first.
 type priorityQueue[Element any] struct {
 	elements []Element
 	compare  func(a, b Element) int
 }
-
-func newPriorityQueue[Element any](compare func(a, b Element) int) *priorityQueue[Element] {
-	return &priorityQueue[Element]{compare: compare}
-}
-
-func (q *priorityQueue[Element]) push(element Element) {
-	q.elements = append(q.elements, element)
-	heap.Fix(q, len(q.elements)-1)
-}
-
-func (q *priorityQueue[Element]) pop() Element {
-	least := q.elements[0]
-	heap.Pop(q)
-	return least
-}
-
-// The methods of heap.Interface. The typed push and pop move the elements, to avoid boxing them.
 
 func (q *priorityQueue[Element]) Len() int { return len(q.elements) }
 func (q *priorityQueue[Element]) Less(i, j int) bool {
@@ -164,6 +147,7 @@ func (q *priorityQueue[Element]) Push(element any) {
 }
 
 func (q *priorityQueue[Element]) Pop() any {
+	last := q.elements[len(q.elements)-1]
 	q.elements = q.elements[:len(q.elements)-1]
-	return nil
+	return last
 }

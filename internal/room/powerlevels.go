@@ -87,8 +87,6 @@ func (p powerLevels) getEventLevel(eventType string) int64 {
 	return *p.content.StateDefault
 }
 
-func (p powerLevels) getInviteLevel() int64 { return p.content.GetInvite() }
-
 func (p powerLevels) getKickLevel() int64 {
 	if p.content == nil || p.content.Kick == nil {
 		return defaultModeratorLevel

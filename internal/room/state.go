@@ -205,13 +205,10 @@ func (l *changeList) addChange(change Change) {
 // invalidates pointers into pages.
 func (g *Graph) countEvent(index nodeIndex, delta int) {
 	if counted := g.nodes.At(index); counted.getMembership() == membershipJoin {
-		addCount(g.joinedCounts, event.GetServerName(g.copyKeyName(counted.key)), delta)
-	}
-}
-
-func addCount(counts map[string]int, key string, delta int) {
-	counts[key] += delta
-	if counts[key] == 0 {
-		delete(counts, key)
+		serverName := event.GetServerName(g.copyKeyName(counted.key))
+		g.joinedCounts[serverName] += delta
+		if g.joinedCounts[serverName] == 0 {
+			delete(g.joinedCounts, serverName)
+		}
 	}
 }
