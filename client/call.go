@@ -131,7 +131,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	}
 	call := c.takeCall()
 	defer call.mutex.Unlock()
-	now := call.readClock()
+	now := call.clock.Now()
 	call.roomID, call.entry, call.startedAt, call.decidedAtUs = roomID, entry, now, call.clock.WallTime().UnixMicro()
 	call.writeEpoch = writeepoch.ProcessCounter.GetJoinEpoch(c.options.ServerURL)
 	if options.Observer != nil {
@@ -193,7 +193,7 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 	}
 	update := &operation{entry: entry}
 	c.update = update
-	c.advance(c.readClock())
+	c.advance(c.clock.Now())
 	// Encrypt checks the own roster entry, and the Reply can arrive before the delta that updates it. Wait for
 	// both.
 	if err := c.waitUntil(ctx, func() bool {
@@ -243,7 +243,7 @@ func (c *Call) startLeave() {
 		c.leave.isDone = true
 		c.endCall(ErrLeft)
 	}
-	now := c.readClock()
+	now := c.clock.Now()
 	c.connector.cancelRetryHint(now)
 	c.advance(now)
 }
@@ -276,7 +276,7 @@ func (c *Call) GetMembershipID() MembershipID {
 func (c *Call) GetState() State {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.computeState(c.readClock())
+	return c.computeState(c.clock.Now())
 }
 
 // WatchState yields the state now and after each change, and stops after Ended or when ctx ends. A
@@ -286,8 +286,8 @@ func (c *Call) WatchState(ctx context.Context) iter.Seq[State] {
 		last := c.GetState()
 		for yield(last) && last.Phase != Ended {
 			c.mutex.Lock()
-			err := c.waitUntil(ctx, func() bool { return !c.computeState(c.readClock()).isEqual(last) })
-			last = c.computeState(c.readClock())
+			err := c.waitUntil(ctx, func() bool { return !c.computeState(c.clock.Now()).isEqual(last) })
+			last = c.computeState(c.clock.Now())
 			c.mutex.Unlock()
 			if err != nil {
 				return
@@ -328,7 +328,7 @@ func (c *Call) waitUntil(ctx context.Context, isSatisfied func() bool) error {
 			return c.endErr
 		}
 		if err := context.Cause(ctx); err != nil {
-			if last := c.computeState(c.readClock()).Err; last != nil {
+			if last := c.computeState(c.clock.Now()).Err; last != nil {
 				return fmt.Errorf("%w; last failure: %w", err, last)
 			}
 			return err
@@ -367,8 +367,6 @@ func (c *Call) endCall(cause error) {
 	defer c.client.mutex.Unlock()
 	c.client.calls = removeElement(c.client.calls, c)
 }
-
-func (c *Call) readClock() clock.Time { return c.clock.Now() }
 
 // removeElement returns a copy of list without element.
 func removeElement[T comparable](list []T, element T) []T {

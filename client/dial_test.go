@@ -40,7 +40,7 @@ func TestDialsCarryTheLastMarkThatTheServerSent(t *testing.T) {
 			}
 			// A long retry hint says nothing about the mark.
 			call.membership.hasSnapshot = false
-			_ = call.applyError(&ServerError{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: time.Minute}, call.readClock())
+			_ = call.applyError(&ServerError{Code: pb.ErrorCode_ERROR_CODE_UNAVAILABLE, RetryAfter: time.Minute}, call.clock.Now())
 			go func() { _ = (&connection{owner: &call.connector, ctx: t.Context(), serverURL: serverURL}).dial() }()
 			firstInput := make([]byte, 2048)
 			_, err := accepted.Read(firstInput)

@@ -82,7 +82,7 @@ func (c *Client) getPin(userID, deviceID string) ed25519.PublicKey {
 func (c *Call) handlePin(name deviceName) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := c.readClock()
+	now := c.clock.Now()
 	for _, member := range c.listMembers() {
 		if (deviceName{member.UserID, member.DeviceID}) == name {
 			c.deferPin(member, now)
@@ -218,7 +218,7 @@ func (c *Call) FetchIdentityKey(ctx context.Context, id MembershipID) (ed25519.P
 		_, isPresent = c.findEntry(id)
 		if isPresent {
 			key, isResolved = c.membership.resolveIdentity(id)
-			c.advance(c.readClock())
+			c.advance(c.clock.Now())
 		}
 		return !isPresent || isResolved
 	})

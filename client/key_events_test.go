@@ -51,7 +51,7 @@ func TestEngineIsToldWhenTheValidityOfItsKeyFalls(t *testing.T) {
 		joined := newDelta(2, 1)
 		joined.GetDelta().Members[0].PublicKey[0] = 9
 		joined.GetDelta().Confirmations = []*pb.Confirmation{{Origin: 2, ConfirmedAtUs: int64(clock.Epoch.Add(-2 * time.Second))}}
-		call.handleFrame(call.connection, &pb.ServerFrame{Messages: []*pb.ServerMessage{joined}}, clock.Dating{WrittenAt: call.readClock(), PeerSentAt: clock.Epoch})
+		call.handleFrame(call.connection, &pb.ServerFrame{Messages: []*pb.ServerMessage{joined}}, clock.Dating{WrittenAt: call.clock.Now(), PeerSentAt: clock.Epoch})
 		index, validUntil := call.membership.ring.GetSenderIndex()
 		if index != exported.Index || validUntil >= exported.ValidUntil {
 			t.Fatalf("key %d is valid until %d, expected key %d with a validity below %d", index, validUntil, exported.Index, exported.ValidUntil)

@@ -64,7 +64,7 @@ func TestStandingDelayHoldsOnlyAdditions(t *testing.T) {
 	call := newOfflineCall(t)
 	deliverDelta := func(age time.Duration, delta *pb.RosterDelta) {
 		call.handleFrame(call.connection, &pb.ServerFrame{Messages: []*pb.ServerMessage{{Body: &pb.ServerMessage_Delta{Delta: delta}}}},
-			clock.Dating{WrittenAt: call.readClock().Add(-age), PeerSentAt: 1})
+			clock.Dating{WrittenAt: call.clock.Now().Add(-age), PeerSentAt: 1})
 	}
 	checkRoster := func(expected ...string) {
 		t.Helper()

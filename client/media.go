@@ -65,7 +65,7 @@ func (c *Call) EncryptTrack(track Track, plaintext []byte) (Frame, error) {
 	if err := c.checkSender(); err != nil {
 		return Frame{}, err
 	}
-	data, err := c.membership.ring.EncryptTrack(c.readClock(), track, plaintext)
+	data, err := c.membership.ring.EncryptTrack(c.clock.Now(), track, plaintext)
 	c.observeSenderKey()
 	if err != nil {
 		return Frame{}, err
@@ -93,14 +93,14 @@ func (c *Call) ExportTrackKey(track Track) (key Key, firstCounter uint64, err er
 		return Key{}, 0, err
 	}
 	defer c.observeSenderKey()
-	key, firstCounter, err = c.membership.ring.ExportSenderKey(c.readClock(), track)
+	key, firstCounter, err = c.membership.ring.ExportSenderKey(c.clock.Now(), track)
 	c.membership.exportedUntil = max(c.membership.exportedUntil, key.ValidUntil)
 	return key, firstCounter, err
 }
 
 // GetRemainingValidity returns the time until key.ValidUntil, for a key from ExportSenderKey. It does not wait for
 // the call, so an engine can check it for each frame.
-func (c *Call) GetRemainingValidity(key Key) time.Duration { return key.ValidUntil.Sub(c.readClock()) }
+func (c *Call) GetRemainingValidity(key Key) time.Duration { return key.ValidUntil.Sub(c.clock.Now()) }
 
 func (c *Call) checkSender() error {
 	switch {
@@ -125,7 +125,7 @@ func (c *Call) Decrypt(frame Frame) ([]byte, error) {
 	if c.membership == nil {
 		return nil, ErrUnknownSender
 	}
-	now := c.readClock()
+	now := c.clock.Now()
 	plaintext, err := c.membership.ring.Decrypt(now, frame.Sender, frame.Data)
 	if errors.Is(err, ErrMissingKey) {
 		c.advance(now)
@@ -140,7 +140,7 @@ func (c *Call) ExportReceiverKeys() []Key {
 	if c.membership == nil {
 		return nil
 	}
-	return c.membership.ring.ExportReceiverKeys(c.readClock())
+	return c.membership.ring.ExportReceiverKeys(c.clock.Now())
 }
 
 // pollKeys carries out the ring's effects, and returns when to poll it again.

@@ -68,7 +68,7 @@ func TestRedialSkipsAHungNodeThatAnotherCallHasMovedToTheFront(t *testing.T) {
 func TestOutageBetweenTwoTokenRefusalsEndsNoCall(t *testing.T) {
 	call := newOfflineCall(t)
 	defer call.Close()
-	refusal, now := &ServerError{Code: pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED}, call.readClock()
+	refusal, now := &ServerError{Code: pb.ErrorCode_ERROR_CODE_TOKEN_EXPIRED}, call.clock.Now()
 	call.mutex.Lock()
 	defer call.mutex.Unlock()
 	_ = call.applyError(refusal, now)

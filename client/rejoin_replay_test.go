@@ -16,7 +16,7 @@ func TestRejoinKeepsTheReplayWindows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		call := newOfflineCall(t)
 		defer call.Close()
-		now, privateKey := call.readClock(), [32]byte{1}
+		now, privateKey := call.clock.Now(), [32]byte{1}
 		publicKey := keyring.ComputePublicKey(privateKey)
 		frame := Frame{Sender: event.ComputeMembershipID(call.roomID, "@peer:b.test", "device", publicKey[:])}
 		sender := keyring.New(keyring.Options{RoomID: call.roomID, ID: frame.Sender, PrivateKey: privateKey, FillRandom: func([]byte) {}})

@@ -100,7 +100,7 @@ func TestBanCountsFromItsArrivalAtTheServer(t *testing.T) {
 		call := newVersionedCall(t)
 		defer call.Close()
 		const delay = 3 * time.Second
-		now, sentAt := call.readClock(), clock.Epoch
+		now, sentAt := call.clock.Now(), clock.Epoch
 		removal := &pb.Removal{Handle: 2, Reason: pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM, ArrivedAtUs: int64(sentAt.Add(-delay))}
 		if err := call.applyDelta(&pb.RosterDelta{Removals: []*pb.Removal{removal}}, now, clock.Dating{WrittenAt: now, PeerSentAt: sentAt}); err != nil {
 			t.Fatal(err)

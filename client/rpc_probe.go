@@ -93,7 +93,7 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 		return nil, err
 	}
 	if isStream(response) && !hasDeadline {
-		response.Body = probedBody{ReadCloser: response.Body, ctx: ctx, startProbes: func() (stopProbes func()) {
+		response.Body = guardedBody{ReadCloser: response.Body, ctx: ctx, startTimer: func() (stopProbes func()) {
 			_, stopProbes = a.startProbes(cancel, pool, serverURL, 0)
 			return stopProbes
 		}}
@@ -102,21 +102,26 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 	return response, nil
 }
 
-// probedBody is the body of a stream. It probes only during Read, so a slow reader does not end the stream.
-type probedBody struct {
+// guardedBody detects a silent server only during Read, so a slow reader or a large response does not end a stream.
+type guardedBody struct {
 	io.ReadCloser
-	// ctx is the context of the request, which the probes cancel.
-	ctx         context.Context
-	startProbes func() (stopProbes func())
+	// ctx is the context of the request, which the timer of startTimer cancels.
+	ctx        context.Context
+	startTimer func() (stopTimer func())
 }
 
-func (b probedBody) Read(buffer []byte) (int, error) {
-	defer b.startProbes()()
+func (b guardedBody) Read(buffer []byte) (int, error) {
+	defer b.startTimer()()
 	count, err := b.ReadCloser.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) && errors.Is(context.Cause(b.ctx), errSilentNode) {
-		err = connect.NewError(connect.CodeUnavailable, errSilentNode)
+	return count, convertSilence(b.ctx, err)
+}
+
+// convertSilence keeps a silence timeout of ctx from being reported as a cancellation by the caller.
+func convertSilence(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); err != nil && !errors.Is(err, io.EOF) && (errors.Is(cause, errSilentNode) || errors.Is(cause, errSilentWatch)) {
+		return connect.NewError(connect.CodeUnavailable, cause)
 	}
-	return count, err
+	return err
 }
 
 // progressBody calls handleProgress before each Read, so after the headers and after each chunk.

@@ -3,12 +3,9 @@ package client
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"net/http/httptrace"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/rollcall/rollcall/internal/limits"
 )
@@ -27,46 +24,20 @@ var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters
 // openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent.
 func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
-	body := &watchBody{ctx: ctx, cancel: cancel, timer: startSilenceTimer(watchFailoverTimeout, func() { cancel(errSilentWatch) })}
+	timer := startSilenceTimer(watchFailoverTimeout, func() { cancel(errSilentWatch) })
 	if len(a.options.FallbackURLs) == 0 {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { body.timer.Reset(watchStartTimeout) }})
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(watchStartTimeout) }})
 	}
 	response, err := pool.RoundTrip(request.WithContext(ctx))
-	body.timer.Stop()
+	timer.Stop()
 	if err != nil {
 		defer cancel(nil)
-		return nil, body.convertError(err)
+		return nil, convertSilence(ctx, err)
 	}
-	body.source = response.Body
-	response.Body = body
+	response.Body = guardedBody{ReadCloser: response.Body, ctx: ctx, startTimer: func() (stopTimer func()) {
+		timer.Reset(limits.WatchTimeout)
+		return timer.Stop
+	}}
+	response.Body = observedBody{response.Body, func() { cancel(nil) }}
 	return response, nil
-}
-
-// watchBody counts only the time in Read as silence, so a slow reader or a large response does not end the stream.
-type watchBody struct {
-	source io.ReadCloser
-	// timer cancels ctx, the context of the request.
-	timer  *silenceTimer
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-}
-
-func (b *watchBody) Read(buffer []byte) (int, error) {
-	b.timer.Reset(limits.WatchTimeout)
-	defer b.timer.Stop()
-	count, err := b.source.Read(buffer)
-	return count, b.convertError(err)
-}
-
-func (b *watchBody) Close() error {
-	defer b.cancel(nil)
-	return b.source.Close()
-}
-
-// convertError keeps the timeout from being reported as a cancellation by the caller.
-func (b *watchBody) convertError(err error) error {
-	if err != nil && errors.Is(context.Cause(b.ctx), errSilentWatch) {
-		return connect.NewError(connect.CodeUnavailable, errSilentWatch)
-	}
-	return err
 }

@@ -129,7 +129,7 @@ func (c *Call) handleConnect(opened *connection) {
 		return // A later connection replaced opened while this goroutine waited for the lock.
 	}
 	c.connection, c.isSynchronized, c.keyCount, c.request = opened, false, 0, request{id: c.request.id}
-	now := c.readClock()
+	now := c.clock.Now()
 	// opened may have been dialled before the server sent a retry hint. That hint must not delay a resume (P6).
 	c.connector.cancelRetryHint(now)
 	c.advance(now)
@@ -154,7 +154,7 @@ func (c *Call) hasJoined() bool {
 func (c *Call) handleTimer() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.advance(c.readClock())
+	c.advance(c.clock.Now())
 }
 
 func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clock.Dating) {
@@ -163,7 +163,7 @@ func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clo
 	if source != c.connection || c.endErr != nil {
 		return
 	}
-	now := c.readClock()
+	now := c.clock.Now()
 	if err := c.applyFrame(frame, now, dating); err != nil {
 		if _, isRefusal := errors.AsType[*ServerError](err); !isRefusal {
 			c.membership.forgetVersion()

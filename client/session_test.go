@@ -45,7 +45,7 @@ func newOfflineCall(t testing.TB) *Call {
 // deliverFrame returns why the frame closed the connection, or nil.
 func deliverFrame(call *Call, frame *pb.ServerFrame) error {
 	source := call.connection
-	call.handleFrame(source, frame, clock.Dating{WrittenAt: call.readClock(), PeerSentAt: 1})
+	call.handleFrame(source, frame, clock.Dating{WrittenAt: call.clock.Now(), PeerSentAt: 1})
 	return context.Cause(source.ctx)
 }
 

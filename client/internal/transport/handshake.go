@@ -90,10 +90,7 @@ func (d Dialer) sendHandshake(ctx context.Context, request *http.Request, protoc
 		}
 	}
 	target := request.URL
-	port := target.Port()
-	if port == "" {
-		port = map[string]string{"http": "80", "https": "443"}[target.Scheme]
-	}
+	port := cmp.Or(target.Port(), map[string]string{"http": "80", "https": "443"}[target.Scheme])
 	stream, err := d.Dial(ctx, "tcp", net.JoinHostPort(target.Hostname(), port))
 	if err != nil {
 		return nil, nil, err
@@ -156,13 +153,8 @@ func IsOverloadNotice(err error) bool {
 
 // prepareTLSConfig returns a copy of config that names the server and offers only protocols.
 func prepareTLSConfig(config *tls.Config, hostname string, protocols []string) *tls.Config {
-	config = config.Clone()
-	if config == nil {
-		config = new(tls.Config)
-	}
+	config = cmp.Or(config.Clone(), new(tls.Config))
 	config.NextProtos = protocols
-	if config.ServerName == "" {
-		config.ServerName = hostname
-	}
+	config.ServerName = cmp.Or(config.ServerName, hostname)
 	return config
 }
