@@ -79,8 +79,8 @@ func (e requestHost) RunWithRosters(ctx context.Context, isSelected func(roomID 
 		err := e.updateWhenIdle(ctx, controlLane, func() error {
 			request.ArrivedAt = cmp.Or(request.ArrivedAt, e.loop.Now)
 			isComplete := e.recovery.IsServing()
-			for roomID := range e.calls.ListAbsentRooms {
-				isComplete = isComplete && (!isSelected(roomID) || e.rooms.Loaded[roomID].RequireRoster() == nil)
+			for r := range e.calls.ListAbsentRooms() {
+				isComplete = isComplete && (!isSelected(r.ID) || e.rooms.Loaded[r.ID].RequireRoster(false) == nil)
 			}
 			if !isComplete {
 				changed = e.rooms.ReadinessChanged

@@ -194,22 +194,12 @@ func (s Set) FindPredecessor(stream event.Stream) []byte {
 
 // IsComplete reports whether no history is missing below a checkpoint.
 func (s Set) IsComplete() bool {
-	for _, position := range s {
-		if position.Complete < position.Applied {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(s, func(position *Position) bool { return position.Complete < position.Applied })
 }
 
 // HasApplied reports whether the roster reflects every event up to watermarks.
 func (s Set) HasApplied(watermarks []Watermark) bool {
-	for _, watermark := range watermarks {
-		if s.GetWatermark(watermark.Stream).Applied < watermark.Applied {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(watermarks, func(watermark Watermark) bool { return s.GetWatermark(watermark.Stream).Applied < watermark.Applied })
 }
 
 // IsCoveredBy reports whether a renewal from the origin applies to the entries in the set. current is the origin's

@@ -2,6 +2,8 @@ package call
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -220,14 +222,8 @@ func (m *Machine) HasUnlistedMember(r *Room) bool {
 	return false
 }
 
-// ListAbsentRooms returns the IDs of the rooms that have absences.
-func (m *Machine) ListAbsentRooms(yield func(roomID string) bool) {
-	for r := range m.absences {
-		if !yield(r.ID) {
-			return
-		}
-	}
-}
+// ListAbsentRooms returns the rooms that have absences.
+func (m *Machine) ListAbsentRooms() iter.Seq[*Room] { return maps.Keys(m.absences) }
 
 // CountAbsentMemberships returns how many leases are overdue.
 func (m *Machine) CountAbsentMemberships() (count int) {

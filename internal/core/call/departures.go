@@ -48,10 +48,7 @@ func validateDepartures(join *pb.Join) error {
 func listDepartureReports(userID string, join *pb.Join) []departureReport {
 	reports := make([]departureReport, len(join.DepartedPrefixes))
 	for index, prefix := range join.DepartedPrefixes {
-		reports[index] = departureReport{userID: userID, prefix: prefix}
-		if len(join.DepartureProofs) > 0 {
-			reports[index].proof = join.DepartureProofs[index]
-		}
+		reports[index] = departureReport{userID, prefix, join.DepartureProofs[index]}
 	}
 	return reports
 }
@@ -60,7 +57,7 @@ func listDepartureReports(userID string, join *pb.Join) []departureReport {
 // publishes any roster.
 func (m *Machine) recordDepartures(userID string, join *pb.Join) {
 	switch reports := m.loadReports[join.RoomId]; {
-	case !join.IsResume || len(join.DepartedPrefixes) == 0:
+	case !join.IsResume || len(join.DepartureProofs) == 0:
 	case reports != nil:
 		for _, report := range listDepartureReports(userID, join) {
 			if m.loadReportCount < maxReportedDepartureCount && !reports[report] {

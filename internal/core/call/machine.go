@@ -111,7 +111,7 @@ type Machine struct {
 	// awaitingLogStatus has the resumed memberships that wait for evidence of a disk loss.
 	awaitingLogStatus []*membership
 
-	// reportedDepartures has the reason in each report's proof, or UNSPECIFIED without one. It is nil once recovery is over.
+	// reportedDepartures has the reason in each report's proof. It is nil once recovery is over.
 	// loadReports has each load that began before that.
 	reportedDepartures map[departure]pb.LeaveReason
 	loadReports        map[string]map[departureReport]bool

@@ -256,7 +256,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	result := &pb.ModerationResult{}
 	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
 		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", ""), cmp.Or(r.CheckRequest(roomsync.RemoveFromCall))
+		return r.buildRemoval(userID, "", ""), r.CheckRequest(roomsync.RemoveFromCall)
 	})
 	return attachResult(receipt, result), err
 }

@@ -74,7 +74,7 @@ func (s *Service) GetRoster(ctx context.Context, roomID, userID string) (*pb.Get
 	response := &pb.GetRosterResponse{}
 	var incomplete error
 	err := s.readRoom(ctx, roomID, userID, func(r *Room) {
-		incomplete, response.Entries = r.CheckRoster(), s.listEntries(r, (*roster.Entry).IsListed)
+		incomplete, response.Entries = r.RequireRoster(true), s.listEntries(r, (*roster.Entry).IsListed)
 		for _, writer := range r.Origins {
 			for _, position := range writer.Streams {
 				if position.Complete > 0 {

@@ -73,9 +73,7 @@ func (r *Room) setControlParents(body *pb.Event) error {
 		}
 		return r.convertGraphError(r.Control.Prepare(body))
 	}
-	for _, head := range r.GetState().GetHeads() {
-		body.ControlParents = append(body.ControlParents, head[:])
-	}
+	body.ControlParents = append(body.ControlParents, r.GetState().ListHeadIDs()...)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package rooms
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -83,24 +82,18 @@ func (t *Table) canListUnresumed(r *replication.Room) bool {
 	return !r.LacksOwnEvents() && t.GetLogStatus() != recovery.LogTruncated && (t.Replication.HasPeerReplica(r) || t.Recovery.IsGraceProlonged())
 }
 
-// RequireRoster fails while the API would omit members of r that are expected back within seconds. After a disk loss,
-// no prolonged grace period makes it list them, so it fails for as long as requireWholeRoster.
-func (r *Room) RequireRoster() error {
-	if r.table.GetLogStatus() == recovery.LogTruncated {
-		if err := r.requireWholeRoster(); err != nil {
-			return err
-		}
+// RequireRoster fails while the API would omit members of r that are expected back within seconds. With needsWholeRoster, it
+// fails until each member that the API cannot list has resumed or expired. So it does after a disk loss, when no prolonged
+// grace period makes the API list them.
+func (r *Room) RequireRoster(needsWholeRoster bool) error {
+	t := r.table
+	if !t.Calls.HasUnresumedMember(r.Call) {
+		return nil
 	}
-	if r.table.Calls.HasUnresumedMember(r.Call) && r.table.Recovery.IsListingIncomplete(r.table.Now, r.table.canListUnresumed(r.Room) && !r.table.Calls.HasUnlistedMember(r.Call)) {
-		return r.table.newUnreadyError("the room's devices to resume")
-	}
-	return nil
-}
-
-// requireWholeRoster fails until each member of r that the API cannot list has resumed or expired.
-func (r *Room) requireWholeRoster() error {
-	if r.table.Calls.HasUnresumedMember(r.Call) && r.table.Recovery.OmitsUnresumed(r.table.Now, r.table.canListUnresumed(r.Room)) {
-		return r.table.newUnreadyError("the room's devices to resume")
+	canList := t.canListUnresumed(r.Room)
+	if (needsWholeRoster || t.GetLogStatus() == recovery.LogTruncated) && t.Recovery.OmitsUnresumed(t.Now, canList) ||
+		t.Recovery.IsListingIncomplete(t.Now, canList && !t.Calls.HasUnlistedMember(r.Call)) {
+		return t.newUnreadyError("the room's devices to resume")
 	}
 	return nil
 }
@@ -125,9 +118,4 @@ func (t *Table) CheckLoad() error {
 	}
 	t.Metrics.ShedJoins.Inc()
 	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second, "server %s is overloaded: its disk is behind", t.ServerName)
-}
-
-// CheckRoster fails while the roster omits members that are expected back within seconds.
-func (r *Room) CheckRoster() error {
-	return cmp.Or(r.RequireRoster(), r.requireWholeRoster())
 }
