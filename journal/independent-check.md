@@ -23,7 +23,7 @@ the promises. Its driver uses the public Go SDK and API, shares no code with `ro
 
 A run lasts about 140 s, in its own network namespace, with a proxy on each path. It has 14 calls of about 80 devices in all and about 400 memberships, with hang-ups, silent devices,
 outages, updates, moderation and rejoins. Probes toggle bans and suspensions, also in rooms that no other server has, and query a starting node every 200 ms.
-The seed fixes the faults, but not the load. Five runs shared three cores. The driver's timer was at most 140 ms late, except in one overloaded batch (377 ms).
+The seed fixes the faults, but not the load. Five runs shared three cores. The driver's timer was at most 140 ms late, except in two batches of seven (377 and 269 ms).
 
 A *reboot* removes the marker and changes the boot's identity. A *snapshot* keeps the birth time that would show a copy. An overlay of `time.Now`, the only difference from a release
 build, steps each node's wall clock by up to 50 minutes every few seconds, except beside release 0.3.
@@ -37,7 +37,7 @@ build, steps each node's wall clock by up to 50 minutes every few seconds, excep
 | quarantine | 2 or 3 | A cut-off leader's disk returns, by `node detach` or after the others' rollback |
 | beside-old, upgrade, upgrade-faults | 3 to 5 | Real servers of 0.3; rolling upgrades, with kills and a return to the old disk |
 
-**The checker can fail.** It finds each of 38 errors seeded in a record. On release 0.3 it reported 37 and 19 answers without a mirrored write, 4 and 1 overtaken joins that stayed, and every invite by a plain member.
+**The checker can fail.** It finds each of 38 errors seeded in a record. On release 0.3, three runs reported 37, 19 and 13 answers without a mirrored write, 4, 1 and 4 overtaken joins that stayed, and the invites of plain members.
 
 ## Runs
 
@@ -51,14 +51,15 @@ build, steps each node's wall clock by up to 50 minutes every few seconds, excep
 | cce29a98 | Seed 11 of those twelve, both reproductions | Finding 4 in quarantine |
 | 672830e4 | recovery-crashes 1 to 3, double-loss 1 to 3, upgrade-faults 1 and 2, long-cut 1, five-nodes 1 | Finding 3 in double-loss 1 and 2 |
 | da10712f | Seed 12 of upgrade, mixed, links, quarantine, majority; the rest was cancelled to fix finding 3 | Finding 4 in quarantine |
+| 47016840 | Seed 13 of those twelve, recovery-crashes and double-loss; double-loss 1 and 2; both reproductions | Finding 4 in quarantine. The other 17 pass. |
 
 ## Findings
 
 1. **A join just after a removal's receipt was ended** if its server was down. The receipt waited only for linked servers. Fixed: it waits for all that it concerns.
 2. **An overtaken join was admitted across a failover.** The time for which an edge held the join dated it late. Fixed: the edge states its arrival.
 3. **Mirrored bans were missing** when a server and one mirror both rebooted onto snapshots, while the other mirror was down. Each counted the other as its read quorum.
-   Fixed: a rebooted mirror counts only once it has recovered.
-4. **Rosters are refused for 14.4 to 15.1 s** when two of three nodes start from old disks and a device is absent. The wait for the third node and the grace period add up. No answer was wrong.
+   Fixed: a rebooted mirror counts only once it has recovered. By reading, one whose own log shows no loss then counts although its copy is old; no run tried that.
+4. **Open: rosters are refused for 14.4 to 15.1 s** when two of three nodes start from old disks and a device is absent. The wait for the third node and the grace period add up. No answer was wrong.
 
 The other alerts were stated limits or errors of the checker.
 
