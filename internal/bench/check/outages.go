@@ -6,13 +6,8 @@ import (
 	"time"
 )
 
-// mirrorCount is how many servers hold a copy of each server's log: those that follow it by name.
-const mirrorCount = 3
-
-// getWriteQuorum returns how many mirrors have a mirrored ban or leave.
-func (s *serverTimeline) getWriteQuorum() int { return min(2, len(s.mirrors)) }
-
-func (t *Timeline) assignMirrors(names []string) {
+// assignMirrors gives each server the three that follow it by name, and a write quorum of two. Release 0.3 has two, and a quorum of one.
+func (t *Timeline) assignMirrors(names []string, previousServers []int) {
 	count := len(t.servers)
 	order := make([]int, count)
 	for number := range order {
@@ -22,6 +17,11 @@ func (t *Timeline) assignMirrors(names []string) {
 		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(names[a], names[b]) })
 	}
 	for index, number := range order {
+		mirrorCount, writeQuorum := 3, 2
+		if slices.Contains(previousServers, number) {
+			mirrorCount, writeQuorum = 2, 1
+		}
+		t.servers[number].writeQuorum = min(writeQuorum, count-1)
 		for offset := range min(mirrorCount, count-1) {
 			t.servers[number].mirrors = append(t.servers[number].mirrors, order[(index+1+offset)%count])
 		}

@@ -19,7 +19,7 @@ func (c *Call) checkMirroring(now time.Duration, server int, acknowledgement *pb
 	home := &c.timeline.servers[server]
 	neededCount, reachedCount, settledCount := 1, 0, 0
 	if needsQuorum {
-		neededCount = max(1, home.getWriteQuorum())
+		neededCount = max(1, home.writeQuorum)
 	}
 	for _, mirror := range home.mirrors {
 		path := c.timeline.getPath(server, mirror)

@@ -117,7 +117,7 @@ func (t *Timeline) findQuorumTime(number int, stop Fault, waits [][]restore) tim
 		}
 	}
 	slices.Sort(heardTimes)
-	if index := len(server.mirrors) - server.getWriteQuorum(); index < len(heardTimes) {
+	if index := len(server.mirrors) - server.writeQuorum; index < len(heardTimes) {
 		return min(heardTimes[index], allHeardAt)
 	}
 	return allHeardAt

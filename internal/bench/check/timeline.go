@@ -51,6 +51,8 @@ type TimelineOptions struct {
 	ServerCount int
 	// ServerNames determine each server's mirrors. Nil means that the names sort like the numbers.
 	ServerNames []string
+	// PreviousServers run release 0.3, which has fewer mirrors.
+	PreviousServers []int
 	// RoundTrip is that of a link without a fault.
 	RoundTrip  time.Duration
 	Faults     []Fault
@@ -83,6 +85,8 @@ type serverTimeline struct {
 	// diskLosses has its wipes and rollbacks, in the order of their starts.
 	diskLosses []Fault
 	mirrors    []int
+	// writeQuorum is how many mirrors have a mirrored ban or leave.
+	writeQuorum int
 	// restores has one element for each of diskLosses, and for each start without a marker.
 	restores []restore
 	// isServingFrom has the times at which its roster stream opened (true) or broke (false).
@@ -140,7 +144,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	slices.Sort(boundaries)
 	boundaries = slices.Compact(boundaries)
 
-	timeline.assignMirrors(options.ServerNames)
+	timeline.assignMirrors(options.ServerNames, options.PreviousServers)
 	builder := newTimelineBuilder(timeline)
 	for i, start := range boundaries[:len(boundaries)-1] {
 		builder.addEpoch(interval{start, boundaries[i+1]}, newTopology(options, start))

@@ -21,8 +21,8 @@ func init() { runner.PreviousSDK = startPreviousSDK }
 
 func startPreviousSDK(options client.Options, roomID string, joinOptions client.JoinOptions) (driver.SDKCall, error) {
 	sdkClient, err := previous.New(previous.Options{
-		ServerURL: options.ServerURL, Token: previous.TokenSource(options.Token), DeviceID: options.DeviceID, UserID: options.UserID,
-		TLSConfig: options.TLSConfig, Dial: options.Dial,
+		ServerURL: options.ServerURL, FallbackURLs: options.FallbackURLs, Token: previous.TokenSource(options.Token),
+		DeviceID: options.DeviceID, UserID: options.UserID, TLSConfig: options.TLSConfig, Dial: options.Dial,
 	})
 	if err != nil {
 		return nil, err

@@ -35,10 +35,9 @@ type assignment struct {
 	CallIndexes    []int
 	// Split is set for a process of a split call, which needs Start before it is ready. The checker
 	// inherits its host's listener as listenerDescriptor.
-	Split *driver.Split
-	Start time.Time
-	// PreviousFraction is the share of the devices that run PreviousSDK.
-	PreviousFraction float64
+	Split    *driver.Split
+	Start    time.Time
+	Previous Previous
 	// HeapSize is how many bytes a worker makes resident before time 0. Zero leaves its heap to GOGC.
 	HeapSize int64
 	// BusyThreadCount is the number of threads that the worker's largest call keeps busy.

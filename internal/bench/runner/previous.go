@@ -29,8 +29,8 @@ type Previous struct {
 func (r *run) validatePrevious() error {
 	servers := r.plan.Scenario.Servers
 	for _, server := range r.Previous.Servers {
-		if server < 0 || server >= servers.Count || servers.GetNodeCount(server) > 1 {
-			return fmt.Errorf("previous server %d is not a server of the scenario with one node", server)
+		if server < 0 || server >= servers.Count {
+			return fmt.Errorf("previous server %d is not one of the scenario's %d servers", server, servers.Count)
 		}
 	}
 	switch fraction := r.Previous.DeviceFraction; {
@@ -62,7 +62,7 @@ func (r *run) applyPreviousRelease(server *localServer) error {
 	if err != nil {
 		return err
 	}
-	if err := atomicfile.Replace(server.ConfigFile, content, 0o644); err != nil || r.isResumed {
+	if err := atomicfile.Replace(server.ConfigFile, content, 0o644); err != nil || r.isResumed || server.NodeIndex > 0 {
 		return err
 	}
 	if err := os.RemoveAll(server.Config.DataDirectory); err != nil {

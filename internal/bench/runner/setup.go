@@ -285,7 +285,7 @@ func (r *run) startWorkers() error {
 	shares := assignWorkers(r.load.calls, runtime.NumCPU())
 	heapSizes := planHeapSizes(shares, readAvailableMemorySize())
 	for index, share := range shares {
-		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index], BusyThreadCount: share.busyThreadCount, PreviousFraction: r.Previous.DeviceFraction}
+		name, task := fmt.Sprintf("worker%d", index), assignment{HeapSize: heapSizes[index], BusyThreadCount: share.busyThreadCount, Previous: r.Previous}
 		if r.load.partCount > 0 {
 			name = r.assignSplit(&task, share)
 		}

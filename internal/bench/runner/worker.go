@@ -35,7 +35,8 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	options := driver.Options{
 		JoinLimiter: limiter.New(joinPolicy, func() { <-monitor.Start() }),
 		Plan:        wholePlan, Environment: environment, Clock: &parent.clock, Split: task.Split,
-		Schedule: parent.schedule, ExternalSchedule: parent.externalSchedule, PreviousSDK: PreviousSDK, PreviousFraction: task.PreviousFraction,
+		Schedule: parent.schedule, ExternalSchedule: parent.externalSchedule,
+		PreviousSDK: PreviousSDK, PreviousFraction: task.Previous.DeviceFraction, PreviousServers: task.Previous.Servers,
 	}
 	parent.joinLimiter.Store(options.JoinLimiter)
 	if task.isChecker() {
