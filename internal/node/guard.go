@@ -56,7 +56,9 @@ const (
 	termGapRange = 1 << 36
 )
 
-func (n *Node) hasGuardTimedOut() bool { return n.now.Sub(n.guard.lastLeaderContactAt) >= guardTimeout }
+func (g *guard) hasTimedOut(now clock.Time) bool {
+	return now.Sub(g.lastLeaderContactAt) >= guardTimeout
+}
 
 // getGuardEndTime returns the timeout of a starting node. It is shorter if no node that this one has heard of has had a
 // leader since its start.
@@ -82,13 +84,13 @@ func (n *Node) mayVoteEarly() bool {
 	return reportCount+1 >= majority && n.now.Sub(n.guard.lastLeaderContactAt) >= earlyVoteDelay && len(n.options.Directory.Get().ListServers()) > 1
 }
 
-// getRemainingGuard returns how long this node would still wait for silent nodes, had it not voted early.
-func (n *Node) getRemainingGuard() time.Duration { return max(0, n.guard.endsAt.Sub(n.now)) }
+// getRemainingWait returns how long this node would still wait for silent nodes, had it not voted early.
+func (g *guard) getRemainingWait(now clock.Time) time.Duration { return max(0, g.endsAt.Sub(now)) }
 
 // startHold keeps an unverified leader from serving until the guard of each of its voters has timed out.
 func (l *Leadership) startHold() {
 	n := l.node
-	remaining := n.getRemainingGuard()
+	remaining := n.guard.getRemainingWait(n.now)
 	for _, p := range n.peers {
 		if n.isReachable(p) {
 			remaining = max(remaining, time.Duration(p.report.RemainingGuardMs)*time.Millisecond)
@@ -196,7 +198,7 @@ func (n *Node) rejoinGroup() error {
 
 func (n *Node) advanceGuard() error {
 	g := &n.guard
-	if g.floor != nil && n.hasGuardTimedOut() && n.hasEnoughReports() {
+	if g.floor != nil && g.hasTimedOut(n.now) && n.hasEnoughReports() {
 		_, reachable := n.summarizeReports()
 		if comparePositions(reachable, g.floor) < 0 {
 			// The node with the longest log is gone, so the next election may lack committed entries.
