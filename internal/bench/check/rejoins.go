@@ -33,12 +33,17 @@ func (m *membership) isOutageShort(timeline *Timeline, now time.Duration) bool {
 			continue
 		}
 		// Restarts, isolations and a wait for mirrors that follow each other are one outage.
-		outageEnd := now
+		outageStart, outageEnd := downtime.start, now
+		for _, reachable := range home.reachable {
+			if reachable.end <= downtime.start {
+				outageStart = reachable.end
+			}
+		}
 		if settledAt, isFound := home.reachableSettled.findFirst(downtime.end, now+catchUpAllowance); isFound {
 			outageEnd = settledAt - catchUpAllowance
 		}
 		_, wasProtected := home.reachableSettled.findFirst(m.gapEndedAt+catchUpAllowance, downtime.start)
-		return downtime.start <= now && outageEnd-downtime.start <= maxShortOutage &&
+		return downtime.start <= now && outageEnd-outageStart <= maxShortOutage &&
 			m.joinAcknowledgedAt.load() != never && (m.gapEndedAt == always || wasProtected)
 	}
 	return false

@@ -7,10 +7,12 @@ func TestDiskLossExcusesARejoinOnlyAfterAnOutageOfOverTwelveSeconds(t *testing.T
 		faults   []Fault
 		expected []Rule
 	}{
-		"12 s":                  {[]Fault{newFault(Wipe, 20, 32, 1)}, []Rule{RuleRejoinAfterShortOutage}},
-		"over 12 s":             {[]Fault{newFault(Wipe, 20, 32.001, 1)}, nil},
-		"two outages in a row":  {[]Fault{newFault(Wipe, 20, 27, 1), newFault(Kill, 27.1, 32.5, 1)}, nil},
-		"a wait for its mirror": {[]Fault{newFault(Wipe, 20, 32, 1), newFault(Kill, 19, 32.5, 2)}, nil},
+		"12 s":                   {[]Fault{newFault(Wipe, 20, 32, 1)}, []Rule{RuleRejoinAfterShortOutage}},
+		"over 12 s":              {[]Fault{newFault(Wipe, 20, 32.001, 1)}, nil},
+		"two outages in a row":   {[]Fault{newFault(Wipe, 20, 27, 1), newFault(Kill, 27.1, 32.5, 1)}, nil},
+		"12 s with an isolation": {[]Fault{newFault(Isolate, 20, 25, 1), newFault(Wipe, 24, 32, 1)}, []Rule{RuleRejoinAfterShortOutage}},
+		"more with an isolation": {[]Fault{newFault(Isolate, 19.999, 25, 1), newFault(Wipe, 24, 32, 1)}, nil},
+		"a wait for its mirror":  {[]Fault{newFault(Wipe, 20, 32, 1), newFault(Kill, 19, 32.5, 2)}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHistory(t, test.faults...)

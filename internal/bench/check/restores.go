@@ -56,12 +56,17 @@ func (b *timelineBuilder) addRestores() {
 	for number, quorumWaits := range t.listQuorumWaits() {
 		server := &t.servers[number]
 		server.isServingFrom = map[time.Duration]bool{}
+		var markedLosses []restore
 		for _, loss := range server.diskLosses {
 			downtime, _ := server.down.findInterval(loss.Start)
 			hasMarker := !slices.ContainsFunc(quorumWaits, func(r restore) bool { return r.window.start < downtime.end && loss.Start < r.window.end })
 			server.restores = append(server.restores, b.findRestore(number, loss, hasMarker))
+			if !hasMarker && !slices.ContainsFunc(quorumWaits, func(r restore) bool { return downtime.start <= r.loss.Start && r.loss.Start < downtime.end }) {
+				// An earlier reboot's wait may have ended before its window did, and the marker then shows this loss.
+				markedLosses = append(markedLosses, b.findRestore(number, loss, true))
+			}
 		}
-		server.restores = append(server.restores, quorumWaits...)
+		server.restores = slices.Concat(server.restores, markedLosses, quorumWaits)
 	}
 	for number := range t.servers {
 		if len(t.servers[number].restores) > 0 {

@@ -33,6 +33,22 @@ func TestWaitForMirrorsLastsFromEvidenceUntilEachIsHeard(t *testing.T) {
 	}
 }
 
+// The server has recovered from the reboot at 22 s, so its marker shows the rollback although no other server does.
+func TestRollbackSoonAfterARebootMayBeKnownFromTheMarker(t *testing.T) {
+	rollback := newFault(Rollback, 24, 25, 1)
+	rollback.Age = time.Second
+	h := newHistory(t, newPowerLoss(Kill, 20, 21, 1), rollback, newFault(Partition, 24, 90, 1))
+	h.advanceTo(20)
+	h.RecordServerStreamBreak(h.now, 1)
+	h.advanceTo(22)
+	h.restoreStream(1)
+	h.advanceTo(24)
+	h.RecordServerStreamBreak(h.now, 1)
+	if h.timeline.servers[1].reachableSettled.contains(toDuration(50)) {
+		t.Error("server 1 is settled at 50 s, expected its wait for the mirrors to be excused")
+	}
+}
+
 func TestServerThatServesAfterADiskLossIsCheckedWhileAMirrorIsDown(t *testing.T) {
 	for _, kind := range []FaultKind{Wipe, Rollback} {
 		runBoundaryTests(t, []boundaryTest{{

@@ -180,7 +180,16 @@ func TestLongBacklogSchedules(t *testing.T) {
 		}
 		time.Sleep(s.drawDuration(10*time.Second, 40*time.Second))
 		s.Network.SetConditions(a.Name, b.Name, memnet.Conditions{Latency: deviceLatency})
-		time.Sleep(2 * limits.ConvergenceTimeout)
+		// The bytes that the link has accepted still arrive at the old rate, so the allowance counts from the first event behind them.
+		writers.Go(func() { _, _ = owner.SetRoomName(s.Context(), &pb.SetRoomNameRequest{RoomId: s.roomID, Name: "last"}) })
+		s.waitUntil(time.Minute, func() error {
+			room, err := s.newRoomClient(serverB, "b").GetRoom(s.Context(), &pb.GetRoomRequest{RoomId: s.roomID})
+			if err == nil && room.Name != "last" {
+				return errors.New("server B lacks the last event")
+			}
+			return err
+		})
+		time.Sleep(limits.ConvergenceTimeout)
 		if deviceIDs, err := s.readRoster(guest); !slices.Contains(deviceIDs, "guest") {
 			s.Errorf("the roster is %v with the error %v, and the guest's memberships ended with %v", deviceIDs, err, guest.getObservations().endReasons)
 		}
