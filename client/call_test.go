@@ -391,7 +391,7 @@ func TestExportedKeyEncryptsForOtherMembers(t *testing.T) {
 		alice, bob := f.joinSender(0, "alice"), f.joinSender(1, "bob")
 		key, counter, err := alice.ExportSenderKey()
 		requireError(t, err, nil)
-		data := sframe.AES128GCMSHA256.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, counter, key.Sender[:], []byte("frame"))
+		data := sframe.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, counter, key.Sender[:], []byte("frame"))
 		requireEqual(t, "plaintext", string(requireValue(bob.Decrypt(client.Frame{Sender: key.Sender, Data: data}))), "frame")
 		requireError(t, passFrame(alice, bob), nil) // A reused counter would be a replay.
 	})
@@ -406,7 +406,7 @@ func TestEnginesOnTwoTracksKeepCountingAcrossExports(t *testing.T) {
 				key, firstCounter, err := alice.ExportTrackKey(track)
 				requireError(t, err, nil)
 				counters[track] = cmp.Or(counters[track], firstCounter) + 1
-				data := sframe.AES128GCMSHA256.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, counters[track], key.Sender[:], nil)
+				data := sframe.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, counters[track], key.Sender[:], nil)
 				requireValue(bob.Decrypt(client.Frame{Sender: key.Sender, Data: data}))
 			}
 			requireValue(bob.Decrypt(requireValue(alice.EncryptTrack(3, nil))))

@@ -143,7 +143,7 @@ func (r *receiver) openWithNewCipher(now clock.Time, senderID *event.MembershipI
 		}
 	}
 	created.secret = ratchetSecret(baseSecret, int(index-baseIndex))
-	created.cipher = suite.NewCipher(uint64(index), created.secret[:])
+	created.cipher = sframe.NewCipher(uint64(index), created.secret[:])
 	plaintext, err := created.openFrame(now, header, frame)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,6 @@ import (
 )
 
 const (
-	suite         = sframe.AES128GCMSHA256
 	pairwiseLabel = "rollcall.v1 pairwise key"
 	stepBitCount  = 16
 )
@@ -58,12 +57,12 @@ func (k Key) Decrypt(frame []byte) ([]byte, error) {
 		return nil, ErrMissingKey
 	}
 	secret := ratchetSecret(k.Secret, stepCount)
-	return suite.NewCipher(header.KeyID, secret[:]).Open(nil, k.Sender[:], frame)
+	return sframe.NewCipher(header.KeyID, secret[:]).Open(nil, k.Sender[:], frame)
 }
 
 func ratchetSecret(secret [32]byte, stepCount int) [32]byte {
 	for range stepCount {
-		suite.RatchetKey(secret[:])
+		sframe.RatchetKey(secret[:])
 	}
 	return secret
 }

@@ -57,7 +57,7 @@ func sealExported(t *testing.T, source *device, now clock.Time, track Track) []b
 	if err != nil {
 		t.Fatal(err)
 	}
-	return suite.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, firstCounter, key.Sender[:], nil)
+	return sframe.NewCipher(uint64(key.Index), key.Secret[:]).Seal(nil, firstCounter, key.Sender[:], nil)
 }
 
 func TestLateFramesDecryptOnceWhileADeviceRejoinsInALoop(t *testing.T) {

@@ -101,7 +101,7 @@ func (r *Ring) EncryptTrack(now clock.Time, track Track, plaintext []byte) ([]by
 		return nil, err
 	}
 	if !used.hasCipher {
-		used.cipher, used.hasCipher = suite.NewCipher(uint64(used.index), used.secret[:]), true
+		used.cipher, used.hasCipher = sframe.NewCipher(uint64(used.index), used.secret[:]), true
 	}
 	return used.cipher.Seal(nil, counter, r.options.ID[:], plaintext), nil
 }

@@ -1,18 +1,13 @@
-// Package sframe implements the SFrame frame format of RFC 9605 with its two AES-GCM cipher suites
+// Package sframe implements the SFrame frame format of RFC 9605 with cipher suite 4, AES_128_GCM_SHA256_128,
 // and the sender-key ratchet. It keeps no counters and no replay state: the caller must never seal
 // two frames under one key ID and counter.
 package sframe
 
 import (
-	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
-	"crypto/sha512"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -23,6 +18,9 @@ const (
 	// TagSize is the size of the authentication tag that ends each frame.
 	TagSize   = 16
 	nonceSize = 12
+	keySize   = 16
+	// cipherSuite is the number in the IANA registry.
+	cipherSuite = 4
 )
 
 var (
@@ -32,55 +30,9 @@ var (
 	ErrAuthentication = errors.New("frame failed authentication")
 )
 
-// Suite is a cipher suite, numbered as in the IANA registry. Methods panic on any other value than
-// the two constants.
-type Suite uint16
-
-// The supported cipher suites.
-const (
-	AES128GCMSHA256 Suite = 4
-	AES256GCMSHA512 Suite = 5
-)
-
-// getSizes returns the sizes of the suite's hash and of its AEAD key.
-func (s Suite) getSizes() (hashSize, keySize int) {
-	switch s {
-	case AES128GCMSHA256:
-		return sha256.Size, 16
-	case AES256GCMSHA512:
-		return sha512.Size, 32
-	}
-	panic(fmt.Sprintf("sframe: cipher suite is %d, expected 4 or 5", s))
-}
-
-// hashBlock has room for the output of either suite's hash.
-type hashBlock [sha512.Size]byte
-
-// extractSecret is HKDF-Extract without a salt.
-func (s Suite) extractSecret(baseKey []byte) (secret hashBlock) {
-	if s == AES256GCMSHA512 {
-		return hashBlock(requireValue(hkdf.Extract(sha512.New, bytes.Clone(baseKey), nil)))
-	}
-	*(*kdf.Key)(secret[:]) = kdf.Extract(baseKey)
-	return secret
-}
-
-// expandSecret returns the first block of HKDF-Expand. The branch for suite 5 clones its inputs, because otherwise
-// they would escape to the heap for suite 4 too.
-func (s Suite) expandSecret(secret *hashBlock, info []byte) (output hashBlock) {
-	if s == AES256GCMSHA512 {
-		return hashBlock(requireValue(hkdf.Expand(sha512.New, bytes.Clone(secret[:]), string(info), len(output))))
-	}
-	*(*kdf.Key)(output[:]) = kdf.Expand((*kdf.Key)(secret[:]), info)
-	return output
-}
-
-// RatchetKey replaces baseKey, which has the size of the suite's hash, by that of the next step
-// (RFC 9605, section 5.1).
-func (s Suite) RatchetKey(baseKey []byte) {
-	hashSize, _ := s.getSizes()
-	next := s.expandSecret(new(s.extractSecret(baseKey)), []byte("SFrame 1.0 Ratchet"))
-	copy(baseKey[:hashSize], next[:])
+// RatchetKey replaces baseKey, which has 32 bytes, by that of the next step (RFC 9605, section 5.1).
+func RatchetKey(baseKey []byte) {
+	*(*kdf.Key)(baseKey) = kdf.Expand(new(kdf.Extract(baseKey)), []byte("SFrame 1.0 Ratchet"))
 }
 
 // Cipher seals and opens the frames of one key ID. It is safe for concurrent use.
@@ -91,15 +43,19 @@ type Cipher struct {
 }
 
 // NewCipher derives the key and salt of keyID from baseKey (RFC 9605, section 4.4.2).
-func (s Suite) NewCipher(keyID uint64, baseKey []byte) Cipher {
-	_, keySize := s.getSizes()
-	secret := s.extractSecret(baseKey)
-	expandLabel := func(label string) hashBlock {
+func NewCipher(keyID uint64, baseKey []byte) Cipher {
+	secret := kdf.Extract(baseKey)
+	expandLabel := func(label string) kdf.Key {
 		info := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), label...), keyID)
-		return s.expandSecret(&secret, binary.BigEndian.AppendUint16(info, uint16(s)))
+		return kdf.Expand(&secret, binary.BigEndian.AppendUint16(info, cipherSuite))
 	}
 	key, salt := expandLabel("SFrame 1.0 Secret key "), expandLabel("SFrame 1.0 Secret salt ")
-	return Cipher{aead: requireValue(cipher.NewGCM(requireValue(aes.NewCipher(key[:keySize])))), keyID: keyID, salt: [nonceSize]byte(salt[:])}
+	block, _ := aes.NewCipher(key[:keySize]) // The key has a valid size.
+	aead, err := cipher.NewGCM(block)
+	if err != nil {
+		panic(err)
+	}
+	return Cipher{aead: aead, keyID: keyID, salt: [nonceSize]byte(salt[:])}
 }
 
 // Seal appends a frame to destination, which must not overlap plaintext. The frame authenticates
@@ -141,12 +97,4 @@ func (c Cipher) buildInputs(scratch *inputBuffer, counter uint64, header, metada
 	inputs := append(append(append(scratch[:0], c.salt[:]...), header...), metadata...)
 	binary.BigEndian.PutUint64(inputs[4:], binary.BigEndian.Uint64(inputs[4:])^counter)
 	return inputs[:nonceSize], inputs[nonceSize:]
-}
-
-// requireValue unwraps a result that fails only for sizes that the suites never use.
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }

@@ -18,7 +18,7 @@ func (h *hexBytes) UnmarshalText(text []byte) (err error) {
 }
 
 type vector struct {
-	Suite      Suite    `json:"cipher_suite"`
+	Suite      uint16   `json:"cipher_suite"`
 	KeyID      uint64   `json:"kid"`
 	Counter    uint64   `json:"ctr"`
 	Encoded    hexBytes `json:"encoded"`
@@ -55,11 +55,11 @@ func TestHeaderVectors(t *testing.T) {
 func TestFrameVectors(t *testing.T) {
 	checkedCount := 0
 	for _, v := range loadVectors(t, "sframe") {
-		if v.Suite != AES128GCMSHA256 && v.Suite != AES256GCMSHA512 {
+		if v.Suite != cipherSuite {
 			continue
 		}
 		checkedCount++
-		cipher := v.Suite.NewCipher(v.KeyID, v.BaseKey)
+		cipher := NewCipher(v.KeyID, v.BaseKey)
 		if frame := cipher.Seal(nil, v.Counter, v.Metadata, v.Plaintext); !bytes.Equal(frame, v.Ciphertext) {
 			t.Errorf("suite %d seals %x, expected %x", v.Suite, frame, v.Ciphertext)
 		}
@@ -67,14 +67,14 @@ func TestFrameVectors(t *testing.T) {
 			t.Errorf("suite %d opens %x (%v), expected %x", v.Suite, plaintext, err, v.Plaintext)
 		}
 	}
-	if checkedCount != 2 {
-		t.Errorf("checked %d suites, expected 2", checkedCount)
+	if checkedCount != 1 {
+		t.Errorf("checked %d suites, expected 1", checkedCount)
 	}
 }
 
 // Unlike TestFrameVectors, this needs no external file.
 func TestEachCounterBitChangesTheKeystream(t *testing.T) {
-	cipher, plaintext, isSeen := AES128GCMSHA256.NewCipher(1, []byte("key")), make([]byte, 16), map[string]bool{}
+	cipher, plaintext, isSeen := NewCipher(1, []byte("key")), make([]byte, 16), map[string]bool{}
 	for bit := range 65 {
 		counter := uint64(1) << bit
 		frame := cipher.Seal(nil, counter, nil, plaintext)
@@ -87,7 +87,7 @@ func TestEachCounterBitChangesTheKeystream(t *testing.T) {
 }
 
 func TestOpenRefusesEveryChange(t *testing.T) {
-	cipher := AES128GCMSHA256.NewCipher(1<<16, []byte("key"))
+	cipher := NewCipher(1<<16, []byte("key"))
 	frame := cipher.Seal([]byte("prefix"), 300, []byte("metadata"), []byte("frame"))[len("prefix"):]
 	if plaintext, err := cipher.Open(nil, []byte("metadata"), frame); string(plaintext) != "frame" {
 		t.Fatalf("Open returned %q, %v", plaintext, err)
@@ -115,4 +115,11 @@ func FuzzParseHeader(f *testing.F) {
 			t.Errorf("%x parses as %+v, which encodes as %x", frame, header, header.Append(nil))
 		}
 	})
+}
+
+func requireValue[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }

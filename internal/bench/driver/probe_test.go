@@ -10,12 +10,11 @@ import (
 
 // sealFrame returns a frame under key, ratcheted stepCount times.
 func sealFrame(key client.Key, stepCount int) sentFrame {
-	const suite = sframe.AES128GCMSHA256
 	secret, keyIndex := key.Secret[:], uint64(key.Index)+uint64(stepCount)
 	for range stepCount {
-		suite.RatchetKey(secret)
+		sframe.RatchetKey(secret)
 	}
-	data := suite.NewCipher(keyIndex, secret).Seal(nil, 0, key.Sender[:], []byte("media"))
+	data := sframe.NewCipher(keyIndex, secret).Seal(nil, 0, key.Sender[:], []byte("media"))
 	return sentFrame{client.Frame{Sender: key.Sender, Data: data}, check.Frame{KeyIndex: keyIndex}}
 }
 
@@ -46,6 +45,6 @@ func TestDepartedKeysDecryptWhatTheyCanDerive(t *testing.T) {
 	d.keys = &keyLog{}
 	d.keepKey(first)
 	ratcheted := client.Key{Sender: sender, Index: second.Index, Secret: first.Secret}
-	sframe.AES128GCMSHA256.RatchetKey(ratcheted.Secret[:])
+	sframe.RatchetKey(ratcheted.Secret[:])
 	assertOutcome("generation that is a ratchet step of the last", sealFrame(ratcheted, 2), check.Decrypted, true)
 }

@@ -176,8 +176,8 @@ func reportNextFrame(index int, call *client.Call) error {
 	if err != nil {
 		return err
 	}
-	sframe.AES128GCMSHA256.RatchetKey(key.Secret[:])
-	frame := sframe.AES128GCMSHA256.NewCipher(uint64(key.Index+1), key.Secret[:]).Seal(nil, counter, key.Sender[:], fmt.Append(nil, index))
+	sframe.RatchetKey(key.Secret[:])
+	frame := sframe.NewCipher(uint64(key.Index+1), key.Secret[:]).Seal(nil, counter, key.Sender[:], fmt.Append(nil, index))
 	report(observation{Type: "next_frame", Device: index, Member: fmt.Sprintf("%x", key.Sender[:]), Text: fmt.Sprintf("%x", frame)})
 	return nil
 }
