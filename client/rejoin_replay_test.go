@@ -19,7 +19,7 @@ func TestRejoinKeepsTheReplayWindows(t *testing.T) {
 		now, privateKey := call.clock.Now(), [32]byte{1}
 		publicKey := keyring.ComputePublicKey(privateKey)
 		frame := Frame{Sender: event.ComputeMembershipID(call.roomID, "@peer:b.test", "device", publicKey[:])}
-		sender := keyring.New(keyring.Options{RoomID: call.roomID, ID: frame.Sender, PrivateKey: privateKey, FillRandom: func([]byte) {}})
+		sender := keyring.New(keyring.Options{RunBatch: runBatch, RoomID: call.roomID, ID: frame.Sender, PrivateKey: privateKey, FillRandom: func([]byte) {}})
 		sender.ApplySnapshot(now, keyring.Update{
 			Members: []keyring.Member{{Handle: 1, ID: frame.Sender, IsSender: true}}, Confirmations: []keyring.Confirmation{{ConfirmedAt: now}},
 		})

@@ -81,7 +81,10 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 	if err == nil {
 		if !isStream(response) {
 			// The answer to a probe can wait behind this body, on the same connection or link.
-			response.Body = progressBody{response.Body, handleProgress}
+			response.Body = guardedBody{ReadCloser: response.Body, ctx: ctx, startTimer: func() (stopTimer func()) {
+				handleProgress()
+				return func() {}
+			}}
 		}
 		response, err = prepareBody(ctx, response)
 	}
@@ -122,15 +125,4 @@ func convertSilence(ctx context.Context, err error) error {
 		return connect.NewError(connect.CodeUnavailable, cause)
 	}
 	return err
-}
-
-// progressBody calls handleProgress before each Read, so after the headers and after each chunk.
-type progressBody struct {
-	io.ReadCloser
-	handleProgress func()
-}
-
-func (b progressBody) Read(buffer []byte) (int, error) {
-	b.handleProgress()
-	return b.ReadCloser.Read(buffer)
 }

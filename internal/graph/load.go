@@ -157,7 +157,7 @@ func (d *dag) isWithinReplayBudget() bool {
 func (d *dag) restoreSnapshot(stored []byte) {
 	d.suspendedCount = d.owner.Usage.suspendedCount
 	if snapshot, isCurrent := bytes.CutPrefix(stored, d.encodeSnapshotPrefix()); isCurrent {
-		if restored, err := room.RestoreGraph(d.GetRoomID(), snapshot, d.findStored, d.owner.pages, nil); err == nil {
+		if restored, err := room.RestoreGraph(d.GetRoomID(), snapshot, d.findStored, d.owner.pages); err == nil {
 			restored.LocalServer, d.Graph = d.LocalServer, restored
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/wire"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -109,7 +111,7 @@ func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]by
 	node := *s.nodes.At(index)
 	node.hasEvent = true
 	if isNew && !s.table.graph.current.isKnown(added.ID) {
-		encoded, _ := proto.Marshal(stripSignedEvent(added)) // Fields of bytes cannot fail.
+		encoded := wire.Encode(added.GetPublicForm()) // It omits the unknown fields, which no quota counts.
 		node.offset, node.size = s.events.Len(), uint32(len(encoded))
 		s.events.Append(encoded)
 	}
@@ -131,11 +133,6 @@ func (s *proofSet) addEvent(added *event.Event, isExclusion bool, authIDs [][]by
 		// Most exclusions need no proof, and so no review.
 		s.setAuthorized(index, added, s.permitsNode(index, added, room.Authority{}))
 	}
-}
-
-// stripSignedEvent omits the unknown fields, which no quota counts.
-func stripSignedEvent(stripped *event.Event) *pb.SignedEvent {
-	return &pb.SignedEvent{Body: stripped.Signed.Body, Signature: stripped.Signed.Signature}
 }
 
 // readEvent needs hasEvent. If the store has failed, the result is an empty event, which nothing authorises.
@@ -188,7 +185,7 @@ func (s *proofSet) setAuthorized(index proofIndex, checked *event.Event, isAutho
 	t, node := s.table, s.nodes.At(index)
 	if isAuthorized && !node.isStored {
 		node.isStored, s.hasStoredLinks = true, true
-		link := &pb.ProofLink{Event: stripSignedEvent(checked), AuthEventIds: s.listAuthIDs(index), IsExclusion: node.isExclusion}
+		link := &pb.ProofLink{Event: checked.GetPublicForm(), AuthEventIds: s.listAuthIDs(index), IsExclusion: node.isExclusion}
 		t.graph.addWrite(func(writes *store.Batch) { writes.PutProofLink(t.graph.hash, s.source, checked.ID, link) })
 	}
 	wasAuthorized := node.isAuthorized

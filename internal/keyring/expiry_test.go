@@ -19,7 +19,7 @@ func newConfirmingUpdate(now clock.Time, members ...Member) Update {
 }
 
 func newRingWithDeliveredKey() *Ring {
-	ring := New(Options{ID: expiryMembers[0].ID, PrivateKey: [32]byte{1}, FillRandom: func([]byte) {}})
+	ring := New(Options{RunBatch: runInOrder, ID: expiryMembers[0].ID, PrivateKey: [32]byte{1}, FillRandom: func([]byte) {}})
 	ring.ApplySnapshot(clock.Epoch, newConfirmingUpdate(clock.Epoch, expiryMembers...))
 	ring.HandleReport(ring.Poll(clock.Epoch).Bundles[0].ReportID, []uint32{2}, nil)
 	return ring

@@ -239,7 +239,7 @@ func (f *federation) joinPassive(serverIndex int) *device {
 func (f *federation) joinDevice(serverIndex int) *device {
 	joiner := f.joinPassive(serverIndex)
 	joiner.IsSender = true
-	options := Options{RoomID: testRoomID, FillRandom: func(secret []byte) {
+	options := Options{RoomID: testRoomID, RunBatch: runInOrder, FillRandom: func(secret []byte) {
 		_, _ = f.random.Read(secret)
 		joiner.ring.random = append(joiner.ring.random, secret...)
 	}}

@@ -17,7 +17,7 @@ import (
 // newTestRing returns the ring of member number, in a roster of senders 1 to memberCount. Rings draw
 // the same media keys. Members 1 and 2 have real public keys.
 func newTestRing(number byte, memberCount int) *Ring {
-	ring := New(Options{RoomID: testRoomID, ID: event.MembershipID{number}, PrivateKey: [32]byte{1: number}, FillRandom: func([]byte) {}})
+	ring := New(Options{RunBatch: runInOrder, RoomID: testRoomID, ID: event.MembershipID{number}, PrivateKey: [32]byte{1: number}, FillRandom: func([]byte) {}})
 	snapshot := Update{Confirmations: []Confirmation{{Origin: 1, ConfirmedAt: clock.Epoch}}}
 	for handle := 1; handle <= memberCount; handle++ {
 		entry := Member{Handle: uint32(handle), Origin: 1, ID: event.MembershipID{byte(handle), byte(handle >> 8)}, PublicKey: [32]byte{9}, IsSender: true}
@@ -155,7 +155,7 @@ func BenchmarkListenerRosterChange(b *testing.B) {
 			newEntry := func(handle uint32) Member {
 				return Member{Handle: handle, Origin: handle % 40, ID: event.MembershipID{byte(handle), byte(handle >> 8), byte(handle >> 16), byte(handle >> 24)}}
 			}
-			ring, now := New(Options{ID: newEntry(1).ID}), clock.Epoch
+			ring, now := New(Options{RunBatch: runInOrder, ID: newEntry(1).ID}), clock.Epoch
 			var snapshot Update
 			for handle := range memberCount {
 				snapshot.Members = append(snapshot.Members, newEntry(handle+1))
@@ -225,5 +225,11 @@ func BenchmarkFrame(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		requireValue(receiver.Decrypt(clock.Epoch, source.options.ID, requireValue(source.Encrypt(clock.Epoch, plaintext))))
+	}
+}
+
+func runInOrder(count int, run func(index int)) {
+	for index := range count {
+		run(index)
 	}
 }

@@ -48,7 +48,7 @@ type Options struct {
 	// FillRandom fills its argument with secret random bytes.
 	FillRandom func([]byte)
 	// RunBatch calls run for each index below count, in any order or concurrently, and returns when
-	// all have returned. The default is a loop.
+	// all have returned.
 	RunBatch func(count int, run func(index int))
 }
 
@@ -64,13 +64,6 @@ type Ring struct {
 
 // New returns a Ring with an empty roster.
 func New(options Options) *Ring {
-	if options.RunBatch == nil {
-		options.RunBatch = func(count int, run func(int)) {
-			for index := range count {
-				run(index)
-			}
-		}
-	}
 	return &Ring{options: options, roster: roster{ownSlot: noSlot}, receiver: newReceiver()}
 }
 

@@ -161,7 +161,7 @@ func TestNoInputEncryptsPastValidUntil(t *testing.T) {
 	frameCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		m := &validityModel{
-			ring: New(Options{FillRandom: func([]byte) {}}), now: clock.Epoch, stays: map[int]*stay{}, origins: map[uint32]clock.Time{},
+			ring: New(Options{RunBatch: runInOrder, FillRandom: func([]byte) {}}), now: clock.Epoch, stays: map[int]*stay{}, origins: map[uint32]clock.Time{},
 			holders: map[uint64][]*stay{}, usedHeaders: map[sframe.Header]bool{}, firstUses: map[Index]clock.Time{},
 		}
 		m.applySnapshot(t)

@@ -70,7 +70,7 @@ func (p powerLevels) getStatedLevel(userID string) int64 {
 
 // setUserLevel modifies p.content, which the caller must own.
 func (p *powerLevels) setUserLevel(userID string, level int64) {
-	p.content = cmp.Or(p.content, &pb.PowerLevels{})
+	p.content = p.getContent()
 	if p.content.Users == nil {
 		p.content.Users = make(map[string]int64)
 	}
@@ -81,25 +81,16 @@ func (p powerLevels) getEventLevel(eventType string) int64 {
 	if level, isSet := p.content.GetEvents()[eventType]; isSet {
 		return level
 	}
-	if p.content == nil || p.content.StateDefault == nil {
-		return defaultModeratorLevel
-	}
-	return *p.content.StateDefault
+	return getModeratorLevel(p.getContent().StateDefault)
 }
 
-func (p powerLevels) getKickLevel() int64 {
-	if p.content == nil || p.content.Kick == nil {
-		return defaultModeratorLevel
-	}
-	return *p.content.Kick
-}
+func (p powerLevels) getKickLevel() int64 { return getModeratorLevel(p.getContent().Kick) }
+func (p powerLevels) getBanLevel() int64  { return getModeratorLevel(p.getContent().Ban) }
 
-func (p powerLevels) getBanLevel() int64 {
-	if p.content == nil || p.content.Ban == nil {
-		return defaultModeratorLevel
-	}
-	return *p.content.Ban
-}
+func (p powerLevels) getContent() *pb.PowerLevels { return cmp.Or(p.content, &pb.PowerLevels{}) }
+
+// getModeratorLevel applies the default to a level that may be unset.
+func getModeratorLevel(level *int64) int64 { return *cmp.Or(level, new(int64(defaultModeratorLevel))) }
 
 func (p powerLevels) checkLevel(sender, operation string, required int64) error {
 	if level := p.getUserLevel(sender); level < required {

@@ -89,8 +89,8 @@ func (s *SnapshotEncoder) EncodeChunk(sizeLimit int) (chunk []byte, isLast bool)
 }
 
 // RestoreGraph returns the graph that snapshot was taken of. findEvent returns nil for an unknown ID.
-// cache is passed to EnablePaging, and yield becomes the graph's Yield.
-func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *event.Event, cache *paged.Cache, yield func()) (*Graph, error) {
+// cache is passed to EnablePaging.
+func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *event.Event, cache *paged.Cache) (*Graph, error) {
 	if len(snapshot) < snapshotHeaderSize {
 		return nil, errMalformedSnapshot
 	}
@@ -102,7 +102,6 @@ func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *even
 	}
 
 	g := NewGraph(roomID)
-	g.Yield = yield
 	g.EnablePaging(cache)
 	for encoded := range slices.Chunk(body[nodesSize:], snapshotBlockSize) {
 		readWords(encoded, g.sets.blocks.At(g.sets.blocks.Append(block{}))[:])

@@ -16,8 +16,10 @@ import (
 
 // Join makes a local user a member of the room. It returns nil if the user already is one.
 func (r *Room) Join(userID string, request roomsync.Request) (*event.Event, error) {
-	if err := r.table.checkQuarantine(r.ID, userID); err != nil {
-		return nil, err
+	if r.table.CheckQuarantine != nil {
+		if err := r.table.CheckQuarantine(r.ID, userID); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.checkJoin(userID, request); err != nil {
 		return nil, err
@@ -34,13 +36,6 @@ func (r *Room) Join(userID string, request roomsync.Request) (*event.Event, erro
 	r.table.Calls.EndExcludedMembershipsOf(userID)
 	committed, err := r.CommitEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 	return committed, r.explainRefusedJoin(userID, err)
-}
-
-func (t *Table) checkQuarantine(roomID, userID string) error {
-	if t.CheckQuarantine == nil {
-		return nil
-	}
-	return t.CheckQuarantine(roomID, userID)
 }
 
 // checkJoin fails, with a *BusyError or a retryable error, unless the room is complete enough to admit or refuse userID.
