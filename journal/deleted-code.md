@@ -54,6 +54,54 @@ suspensions and leaves, but the receipt of a join needs only one mirror.
 | Repeated tables in `config/toml.go` | Release 0.3 accepts them, so a strict decoder would stop a server at its upgrade. |
 | `coder/websocket` | `media` would need its own code for pings, close frames and deadlines. |
 | Four maps of two generations | A generic type would be about as long as what it replaces. |
-| `admission.Limiter`, `clock.Runtime` | Only the benchmark and tests use them. A move would remove no line from the repository. |
+| `clock.Runtime` | Only the benchmark and tests use it, but `clock.AfterFunc` must recognise it. |
 
-Not read: `budget`, `keyring`, `sframe`, `stream`, `event`, `platform/paged`, and most of `platform/tcp` and of the SDK's call logic.
+## The second pass
+
+It covered the core, the room graph, the Go SDK and the smaller packages. The aim was 900 lines. **208 were deleted, and 99 moved.**
+
+The guess was that the new designs had left remains of the mechanisms that they replaced, and of releases 0.1 and 0.2. They had left three lines, for
+departure reports without a proof. The short tests of the core, the SDK and the simulation execute all but 13 functions of the core, the graphs, the roster, the edge and
+the SDK, apart from marker methods and the example. None of the 13 was dead code, except one method of `heap.Interface`. A search for equal syntax trees of 7 lines or more found 11 groups, none worth a shared function.
+
+| Change | Lines |
+| --- | --- |
+| The mask and the rows for the fields of power levels that no accepted event sets, and the typed methods of a heap | 57 |
+| SFrame's cipher suite 5. Only its own test vector used it, and that check went with it | 53 |
+| The SDK's second reader that detects a silent server, and defaults by `cmp.Or` | 34 |
+| A parameter that was always nil, a default that only tests used, and copies of three helpers | 33 |
+| Three functions for one condition on a roster, and loops that `slices` and `maps` have | 31 |
+| Moved, not deleted: the load generator's limiter, to `bench/limiter` | 99 |
+
+| Kept | Why |
+| --- | --- |
+| The auth rules for named levels and `events` | The Matrix vectors need them. |
+| `ReadLimit.ControlEventCount`, `addMissingBaseline`, access rules without IDs | Stores of formats 3 to 5 can need them. |
+| `rooms.leaveFilter`, `graph/waiting_cache.go`, the tables of `keyring` and `client/profiles.go` | No result depends on them, but speed or memory does. |
+| `LogStatus` in both `mirror` and `recovery`; the interfaces of `call` and `replication` | The layer rules keep the state machines pure. |
+| `web/test/godevices` | It is a test program. A move would only lower a count that has it on both sides. |
+
+Not read: `keyring/sender.go`, a part of `keyring/roster.go`, and some of the smallest packages of `platform`.
+
+## The size without the fixes for deployments
+
+The product is the Go files outside tests, `proto`, `test` and the benchmark. Release 0.3 has 73,102 lines, and 2ee65b6a has 75,212. The table has the net lines
+of the fixes for deployments, SDK use and the pages, from `git show --numstat`. A mixed commit was split by the hunks of `git show -U0`.
+
+| Commits | Counted | Lines |
+| --- | --- | --- |
+| a4ea5faa, 51c249b8, 9bed6760 | All: file writes, dials, logging, the choice of a server | 679 |
+| 804d586b, 08aa341c | All: issuers, tokens, keys of a provider, local commands | 539 |
+| 0a72244e, 4145cdbe, cdfd7788 | The standby with the newer log. Not the quarantine's commands (66), nor a deleted notice about 0.2 (-3) | 133 |
+| cc5e410e | The WebSocket, uploads, dials and copies of inputs. Not late frames or support for 0.2 (-47) | 83 |
+| 93671ffe | RFC 6455. Not the SDKs of 0.1 (-9) | 60 |
+| 4678bd60 | Only `HangUpDevice`, `hangUpOwnDevice` and their three checks | 49 |
+| 50982c79, 259314e7 | All: the memory of loads | 18 |
+| a3e10a8c | Only the inheritance of a room that loads late | 12 |
+| 73d514e8 | Only `Storage.Entries` | 11 |
+| d53b0e85, d8efe1ad | Only the message of a first start; the nodes in the federation view | 5 |
+| Later commits | Their changes to the files that those fixes created | -7 |
+| | | **1,582** |
+
+Later changes to those fixes' lines in older files are not traced. Without the fixes the product has 73,630 lines, **528 more than release 0.3**. So the aim of a
+smaller product is missed, and the rest cannot come from deletions of this kind.
