@@ -61,8 +61,8 @@ suspensions and leaves, but the receipt of a join needs only one mirror.
 It covered the core, the room graph, the Go SDK and the smaller packages. The aim was 900 lines. **208 were deleted, and 99 moved.**
 
 The guess was that the new designs had left remains of the mechanisms that they replaced, and of releases 0.1 and 0.2. They had left three lines, for
-departure reports without a proof. The short tests of the core, the SDK and the simulation execute all but 13 functions of the core, the graphs, the roster, the edge and
-the SDK, apart from marker methods and the example. None of the 13 was dead code, except one method of `heap.Interface`. A search for equal syntax trees of 7 lines or more found 11 groups, none worth a shared function.
+departure reports without a proof. The short tests of the core, the SDK and the simulation execute all but 11 functions of the core, the graphs, the roster, the edge and
+the SDK, apart from marker methods and the example. None of the 11 was dead code, except one method of `heap.Interface`. A search for equal syntax trees of 7 lines or more found 11 groups, none worth a shared function.
 
 | Change | Lines |
 | --- | --- |
