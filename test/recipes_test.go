@@ -68,8 +68,7 @@ func TestServerWithALostKeyFileReturnsUnderItsName(t *testing.T) {
 	north.publishDirectory()
 	requireSuccess(t, os.WriteFile(south.resolvePath("directory.toml"), []byte(readFile(t, north.resolvePath("directory.toml"))), 0o644))
 	requireSuccess(t, os.RemoveAll(south.resolvePath("data")))
-	south.runCommand("restore", "backup.tar")
-	south.expectFailure("does not belong to this server name and key file", "serve")
+	south.expectFailure("does not belong to this server name and key file", "restore", "backup.tar")
 
 	requireSuccess(t, os.RemoveAll(south.resolvePath("data")))
 	south.runCommand("init", "south.test", "--database-only")
