@@ -187,3 +187,13 @@ func TestNodeOfAMinorityRefusesARequestAtOnce(t *testing.T) {
 		}
 	})
 }
+
+// P5: the first leader of the bare majority crashes before it serves, so that majority is over 10 s old at the next one's start.
+func TestSilentMemberDelaysNoCallAfterASecondStartOfABareMajority(t *testing.T) {
+	simulateScenarioFile(t, `{"seed": 1, "duration_s": 65, "servers": {"count": 3, "node_counts": [3]}, "network": {"round_trip_ms": 40},
+		"call_groups": [{"count": 1, "devices": 12, "servers_per_call": 3, "phases": [
+			{"at_s": 0, "action": "join"}, {"at_s": 10, "action": "vanish", "count": 1, "servers": [0]}]}],
+		"faults": [{"at_s": 12, "kind": "kill", "servers": [0], "node": "follower", "for_s": 50},
+			{"at_s": 12.5, "kind": "kill", "servers": [0], "node": "leader", "for_s": 5},
+			{"at_s": 24, "kind": "kill", "servers": [0], "node": "follower", "for_s": 0.5}]}`)
+}

@@ -101,6 +101,9 @@ func (m *Machine) getResumeDeadline(startedAt clock.Time, duration time.Duration
 	if m.majorityStartedAt == 0 || leaderDelay < 0 || leaderDelay >= limits.ConvergenceTimeout {
 		leaderDelay = 0 // The wait has another cause.
 	}
+	if startedAt == m.startedAt && m.loadedAt != 0 {
+		leaderDelay = max(leaderDelay, startedAt.Sub(m.loadedAt)) // A leader that was elected before the start has taken resumes since.
+	}
 	return startedAt.Add(max(duration-leaderDelay, maxPendingResumeDelay))
 }
 
