@@ -43,6 +43,8 @@ link before it admits another, and the old copy gets no link to catch up through
 | --- | --- |
 | The depth of the log | My first version. A clone of a running machine begins a deeper segment than the original's, and would have stopped it. |
 | The depth in each hello | A standby's links come up before its restore, when its log is empty. So the open link's instance compares for itself. |
-| The number of restores, by the gaps in depth | Chosen. Equal copies still go by the address. |
+| The number of restores, by the gaps in depth | My second version. A copy from a rehearsal with `accept-loss` stopped the live server as soon as it reached a peer. |
+| Only the restores that a mirror has acknowledged in this run | Rejected by reasoning. A restarting server would rank below an equal copy that holds the links. |
+| That number, stored | Chosen. Equal copies still go by the address. |
 
-A restart within 1.75 s of a power loss waits 250 ms and two round trips for the dead link's answer. A copy that was restored with `accept-loss` in a rehearsal counts as the newer, so it must never reach a peer.
+A restart within 1.75 s of a power loss waits 250 ms and two round trips for the dead link's answer. A rehearsal's copy that reaches a mirror while the real server is down is a takeover, and then counts as the newer.

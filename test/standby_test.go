@@ -44,3 +44,27 @@ func runStandbyTakeover(t *testing.T, isStandbyListed bool) {
 	standby.addMember(call, "carol")
 	standby.expectFailure("banned", "room", "join", roomID, "--as", "mallory")
 }
+
+func TestCopyFromARehearsedRestoreStopsBesideTheLiveServer(t *testing.T) {
+	t.Parallel()
+	original, south := startTwoOperators(t, executable)
+	roomID := original.runCommand("room", "create", "--public", "--as", "alice")
+	original.waitForOutput("south.test true 0", "status")
+
+	// The rehearsal reaches no mirror.
+	south.process.Kill()
+	rehearsal := copyOperator(original)
+	requireSuccess(t, rehearsal.process.Start())
+	waitUntil(t, convergenceLimit, func() error { _, err := rehearsal.tryCommand("accept-loss", "--empty", "south.test"); return err })
+	waitUntil(t, convergenceLimit, func() error { _, err := rehearsal.tryCommand("room", "create", "--as", "alice"); return err })
+	rehearsal.process.Kill()
+	south.restartServer()
+	call := startMonitoredCall(t, roomID)
+	original.addMember(call, "alice")
+	south.addMember(call, "bob")
+
+	requireSuccess(t, rehearsal.process.Start())
+	waitUntil(t, convergenceLimit, func() error { return checkContains(readFile(t, rehearsal.process.LogPath), "this copy does not serve") })
+	call.monitorFor(3 * time.Second)
+	original.addMember(call, "carol")
+}

@@ -264,7 +264,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Handler:           r,
 		ElapsedSource:     s.elapsedSource,
 		InstanceID:        instanceID,
-		GetLogEpoch:       func() uint64 { return 1 + mirror.GetRestoreEpoch(r.mirror.GetDepth()) },
+		GetLogEpoch:       func() uint64 { return 1 + r.mirror.GetMirroredEpoch() },
 		ConfirmLeadership: confirmLeadership,
 		Logger:            s.Logger,
 		Registerer:        r.registry,

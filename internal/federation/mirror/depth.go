@@ -29,10 +29,21 @@ func (l *ownLog) getNextDepth() uint64 {
 	return depth
 }
 
-// skipDepths ends a restore. The caller must hold m.mutex.
-func (m *Mirror) skipDepths() {
-	m.log.depthGap = restoreDepthGap
-	if len(m.abandoned) > 0 || m.allowsEmptyDatabase {
-		m.log.depthGap = acceptedLossDepthGap
+// GetMirroredEpoch ranks two running copies of the server. It omits a restore until a mirror has acknowledged its branch, so a
+// copy that was restored apart from the federation never outranks the live one.
+func (m *Mirror) GetMirroredEpoch() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if countNames(m.targets, func(name string) bool { return m.mirroredCounts[name] > 0 }) == 0 {
+		return m.stored.MirroredEpoch
+	}
+	return max(m.stored.MirroredEpoch, GetRestoreEpoch(m.log.currentHeader.depth))
+}
+
+// skipDepths ends a restore. The caller must hold r.mutex.
+func (r *recovery) skipDepths() {
+	r.log.depthGap = restoreDepthGap
+	if len(r.abandoned) > 0 || r.allowsEmptyDatabase {
+		r.log.depthGap = acceptedLossDepthGap
 	}
 }

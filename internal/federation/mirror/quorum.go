@@ -116,8 +116,9 @@ func (m *Mirror) listRequiredSets() []*pb.MirrorSet {
 
 // storeState keeps m.stored current once recovery has ended.
 func (m *Mirror) storeState() error {
+	epoch := m.GetMirroredEpoch()
 	m.mutex.Lock()
-	state := &pb.MirrorState{Sets: m.listRequiredSets(), SilentSinceElapsedUs: m.listLongSilences()}
+	state := &pb.MirrorState{Sets: m.listRequiredSets(), SilentSinceElapsedUs: m.listLongSilences(), MirroredEpoch: epoch}
 	needsWrite := m.isRecovered() && !proto.Equal(state, m.stored)
 	m.mutex.Unlock()
 	if !needsWrite {

@@ -517,8 +517,10 @@ type MirrorState struct {
 	Sets []*MirrorSet `protobuf:"bytes,1,rep,name=sets,proto3" json:"sets,omitempty"`
 	// Since when each mirror has owed an answer, on the elapsed clock. Only a leader of several nodes writes it.
 	SilentSinceElapsedUs map[string]int64 `protobuf:"bytes,2,rep,name=silent_since_elapsed_us,json=silentSinceElapsedUs,proto3" json:"silent_since_elapsed_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The restore epoch of the deepest segment that a mirror has acknowledged.
+	MirroredEpoch uint64 `protobuf:"varint,3,opt,name=mirrored_epoch,json=mirroredEpoch,proto3" json:"mirrored_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MirrorState) Reset() {
@@ -563,6 +565,13 @@ func (x *MirrorState) GetSilentSinceElapsedUs() map[string]int64 {
 		return x.SilentSinceElapsedUs
 	}
 	return nil
+}
+
+func (x *MirrorState) GetMirroredEpoch() uint64 {
+	if x != nil {
+		return x.MirroredEpoch
+	}
+	return 0
 }
 
 type MirrorSet struct {
@@ -1121,10 +1130,11 @@ const file_rollcall_v1_mirror_proto_rawDesc = "" +
 	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12'\n" +
 	"\x0fconfirms_purges\x18\x04 \x01(\bR\x0econfirmsPurges\x12\x1c\n" +
 	"\n" +
-	"may_be_old\x18\x05 \x01(\bR\bmayBeOld\"\xed\x01\n" +
+	"may_be_old\x18\x05 \x01(\bR\bmayBeOld\"\x94\x02\n" +
 	"\vMirrorState\x12*\n" +
 	"\x04sets\x18\x01 \x03(\v2\x16.rollcall.v1.MirrorSetR\x04sets\x12i\n" +
-	"\x17silent_since_elapsed_us\x18\x02 \x03(\v22.rollcall.v1.MirrorState.SilentSinceElapsedUsEntryR\x14silentSinceElapsedUs\x1aG\n" +
+	"\x17silent_since_elapsed_us\x18\x02 \x03(\v22.rollcall.v1.MirrorState.SilentSinceElapsedUsEntryR\x14silentSinceElapsedUs\x12%\n" +
+	"\x0emirrored_epoch\x18\x03 \x01(\x04R\rmirroredEpoch\x1aG\n" +
 	"\x19SilentSinceElapsedUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"[\n" +
