@@ -92,8 +92,11 @@ func (e *Engine) addMissingBaseline(roomID string, deviceKey event.MembershipID)
 	})
 	_ = e.stage(func() error {
 		if leave != nil && proto.Equal(rooms.CallHost{Table: e.rooms}.FindExpiry(deviceKey[:]), expiry) {
-			expiry.MayFollowDeviceRemoval = expiry.FirstJoin == nil
-			expiry.ControlParents = append(expiry.ControlParents, leave.Body.ControlParents...)
+			if expiry.MayFollowDeviceRemoval = expiry.FirstJoin == nil; expiry.MayFollowDeviceRemoval {
+				expiry.ControlParents = leave.Body.ControlParents
+			} else {
+				expiry.FirstJoin.PrecedingEventIds = leave.Body.ControlParents
+			}
 			e.loop.GetWrites().PutExpiry(expiry)
 		}
 		return nil

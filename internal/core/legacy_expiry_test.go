@@ -131,3 +131,30 @@ func TestOutlastedCallEndForbidsNoRejoinAfterAnUpgrade(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedRejoinsAddAMissingBaselineOnce(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		roomID := a.createRoom()
+		device := a.join("u", roomID)
+		device.expireLease()
+		key, host := admission.ComputeDeviceKey(roomID, device.userID, "phone"), rooms.CallHost{Table: a.engine.rooms}
+		inspectRoom(a, roomID, func(*rooms.Room) bool {
+			expiry := host.FindExpiry(key[:])
+			expiry.ObservedHeads, expiry.FirstJoin = nil, &pb.FirstJoin{}
+			a.engine.loop.GetWrites().PutExpiry(expiry)
+			return true
+		})
+		must(a.engine.RemoveFromCall(f.t.Context(), roomID, "@owner:a", "", ""))
+		var idCounts []int
+		for range 3 {
+			if reason := device.rejoinAfterEnd().getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_CALL_ENDED {
+				t.Fatalf("the rejoin has the end reason %v, expected LEAVE_REASON_CALL_ENDED", reason)
+			}
+			idCounts = append(idCounts, inspectRoom(a, roomID, func(*rooms.Room) int { return len(admission.ListBaselineIDs(host.FindExpiry(key[:]))) }))
+		}
+		if idCounts[0] == 0 || idCounts[2] != idCounts[0] {
+			t.Errorf("the baseline has %v IDs after each rejoin, expected a constant positive number", idCounts)
+		}
+	})
+}
