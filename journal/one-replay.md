@@ -11,6 +11,7 @@ a transaction of staged decisions, a deferral of exclusions for 5 s, and an anal
 
 Records are replayed only before the server serves. A running server stages them. When their source has served all that it has, the run ends, and the next
 one replays them before it handles a link or a request. A start publishes no room until its graph has attached the records, so only their outcome is enforced.
+`Engine.Replay` fails after `MarkRecovered`.
 
 ## Options
 

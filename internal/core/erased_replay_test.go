@@ -38,7 +38,8 @@ func TestLateReplayOfAnErasedUsersJoinLeavesNoStay(t *testing.T) {
 		a.eraseUser("zoe")
 		time.Sleep(10 * time.Second)
 
-		must(0, a.engine.Replay(wire.Encode(lost)))
+		a.replayLate(wire.Encode(lost))
+		devices[0].connect(true)
 		time.Sleep(time.Minute)
 		f.expectCallEventCounts(roomID, "@zoe:a", map[string]int{"a": 0, "b": 0})
 		f.expectRoster(roomID, abc[:2], "@u:a", "@u:b")

@@ -35,7 +35,7 @@ func TestReplayOfTwoConcurrentRulesUndoesNoSuspension(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 			for _, index := range order {
-				must(0, a.engine.Replay(records[index]))
+				a.replayLate(records[index])
 			}
 			if len(must(a.engine.ListDenials(context.Background()))) == 0 {
 				t.Errorf("order %v: the reinstatement has undone a suspension that its writer did not know", order)
@@ -43,7 +43,7 @@ func TestReplayOfTwoConcurrentRulesUndoesNoSuspension(t *testing.T) {
 			must(a.engine.SetAccess(context.Background(), &pb.SetAccessRequest{UserId: "@u:a"}))
 			a.restart()
 			time.Sleep(time.Minute)
-			must(0, a.engine.Replay(records...))
+			a.replayLate(records...)
 			if denials := must(a.engine.ListDenials(context.Background())); len(denials) > 0 {
 				t.Errorf("order %v: the denials are %v after a further reinstatement and replay, expected none", order, denials)
 			}
@@ -87,7 +87,7 @@ func TestReplayedReinstatementLiftsTheSuspensionThatItReplaced(t *testing.T) {
 			if isFromVersion02 {
 				record = wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: revision + 1}}})
 			}
-			must(0, a.engine.Replay(record))
+			a.replayLate(record)
 			if denials := must(a.engine.ListDenials(ctx)); len(denials) > 0 != isFromVersion02 {
 				t.Errorf("isFromVersion02 %t: the denials are %v", isFromVersion02, denials)
 			}
@@ -97,4 +97,14 @@ func TestReplayedReinstatementLiftsTheSuspensionThatItReplaced(t *testing.T) {
 
 func (s *testServer) isAnyAccessDenied() bool {
 	return len(must(s.engine.ListDenials(context.Background()))) > 0
+}
+
+func TestServingEngineRefusesAReplay(t *testing.T) {
+	runFederation(t, abc[:1], func(f *testFederation) {
+		a := f.servers["a"]
+		f.startCall(abc[:1])
+		if err := a.engine.Replay(encodeAccessRecord(true, 1, 0)); err == nil || a.isAnyAccessDenied() {
+			t.Errorf("Replay returned %v, and the denial is %t; expected an error and no denial", err, a.isAnyAccessDenied())
+		}
+	})
 }

@@ -46,6 +46,7 @@ func TestBootstrapMovesToAnotherServerWhenItsSourceDies(t *testing.T) {
 
 // addInvites commits count invites as the room's owner, each in a stream of its own if hasOwnStreams is set.
 func (s *testServer) addInvites(roomID string, count int, hasOwnStreams bool) {
+	s.restartForReplay()
 	writer := s.newForger(roomID)
 	for range count {
 		if hasOwnStreams {

@@ -60,7 +60,7 @@ func TestReplayedReinstatementOfVersion02UndoesNoSuspension(t *testing.T) {
 				f.startCall(abc[:1])
 				reinstatement := wire.Encode(&pb.LogRecord{AccessRules: []*pb.AccessRule{{UserId: "@u:a", Revision: now.Add(time.Hour).UnixMilli()}}})
 				records := [][]byte{account.AddLogDepth(reinstatement, depth), account.AddLogDepth(encodeAccessRecord(true, now.UnixMilli(), 0), restoredDepth)}
-				must(0, a.engine.Replay(records[order[0]], records[order[1]]))
+				a.replayLate(records[order[0]], records[order[1]])
 				if !a.isAnyAccessDenied() {
 					t.Errorf("depth %d, order %v: the reinstatement has undone the suspension", depth, order)
 				}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -60,6 +61,9 @@ func decodeRecord(payload []byte) (replayedRecord, error) {
 // replayGroup continues with the same record after a room was busy.
 func (e *Engine) replayGroup(group []replayedRecord) error {
 	return e.updateWhenIdle(context.Background(), writeLane, func() error {
+		if e.recovery.HasReplayed() {
+			return errors.New("Replay was called after MarkRecovered, when a room may already serve the state between two records")
+		}
 		for ; len(group) > 0; group = group[1:] {
 			if err := e.runIteration(func() error { return e.rooms.ApplyRecord(group[0].LogRecord, group[0].events) }); err != nil {
 				return err

@@ -180,7 +180,7 @@ func TestDeviceRejoinsDespiteAnEarlierCallEndThatArrivesAfterItsExpiry(t *testin
 		a.restartWithEmptyDisk()
 		must(0, a.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(early)})))
 		time.Sleep(limits.GracePeriod + time.Second)
-		must(0, a.engine.Replay(wire.Encode(&pb.LogRecord{Events: listSigned(history)})))
+		a.replayLate(wire.Encode(&pb.LogRecord{Events: listSigned(history)}))
 		device.verifyRejoinAfterExpiry()
 	})
 }
