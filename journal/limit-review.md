@@ -114,3 +114,4 @@ Another model, which wrote none of the product, read the arguments that the firs
 
 `TestRandomWaitingBansOfFormerModeratorsWithholdKeys` failed when a ban's sender was promoted after the ban. The failures that were read all had that order. By the code, a server that still held the ban without its parent applied it while the
 sender was a moderator, who could have signed a valid one. The wider workload is back, and allows a removal only in that case.
+The second review confirmed that change. The assertion on suspects is unchanged for every listed target, and 237 of the 400 steps expect one. The exemption also covers a promotion after both servers have the ban's parent, which is wider than necessary.

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -24,6 +26,12 @@ func TestLostOutputFailsTheCommand(t *testing.T) {
 	if exitCode := Run(t.Context(), []string{"version"}, &Console{Stdout: closed, Stderr: &notices}); exitCode != exitFailure || !strings.Contains(notices.String(), "closed pipe") {
 		t.Errorf("the exit code is %d with %q, expected %d and the cause", exitCode, &notices, exitFailure)
 	}
+}
+
+func TestCommandThatTheServerLacksNamesItsRelease(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	expectOutput(t, exitFailure, "quarantine list --admin-token t --server "+server.URL, "release lacks this command")
 }
 
 func TestCheckRefusesOnePortForTwoListeners(t *testing.T) {

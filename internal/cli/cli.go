@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -124,6 +125,9 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 	}
 	selected.BindTo(ctx, (*context.Context)(nil))
 	if err := cmp.Or(selected.Run(), console.getOutputError()); err != nil {
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
+			err = fmt.Errorf("%w; the server's release lacks this command, or its URL is wrong; `rollcall status` shows its version", err)
+		}
 		console.printError(err)
 		return exitFailure
 	}
