@@ -8,8 +8,8 @@ import { checkLayout, waitForStatus } from "../support/browser.js";
 import { startPageSuite } from "../support/page-suite.js";
 import { waitUntil } from "../support/wait.js";
 
-// Each server mirrors to the next two, so server 0 has no link to server 3.
-const { cluster, createRoom } = await startPageSuite(6);
+// Each server mirrors to the next three, so server 0 has no link to server 4.
+const { cluster, createRoom } = await startPageSuite(8);
 const server = cluster.getServer(0);
 
 function findPeer(page: Page, serverIndex: number) {
@@ -44,15 +44,15 @@ test("the view needs the admin token", async (context) => {
 test("an idle peer shows whether it is reachable", async (context) => {
   // So does a server that starts 1 s before its mirrors, and it keeps those links for a minute.
   const { admin } = createServices({ serverUrl: server.url, token: server.admin_token });
-  await waitUntil("server 3 is idle", 90_000, async () => {
+  await waitUntil("server 4 is idle", 90_000, async () => {
     const { peers } = await admin.getStatus({});
-    return peers.some((peer) => peer.serverName === cluster.getServer(3).name && peer.path === PeerPath.IDLE);
+    return peers.some((peer) => peer.serverName === cluster.getServer(4).name && peer.path === PeerPath.IDLE);
   });
   const page = await (await createRoom(context)).openLink(server.federation_view_url);
-  await findPeer(page, 3).getByText("Idle, reachable").waitFor();
-  cluster.killServer(3);
-  await findPeer(page, 3).getByText("Idle, unreachable").waitFor({ timeout: 20_000 });
-  await findPeer(page, 3).getByText("connection refused").waitFor();
+  await findPeer(page, 4).getByText("Idle, reachable").waitFor();
+  cluster.killServer(4);
+  await findPeer(page, 4).getByText("Idle, unreachable").waitFor({ timeout: 20_000 });
+  await findPeer(page, 4).getByText("connection refused").waitFor();
 });
 
 test("a peer that fails shows as down while its name is selected", async (context) => {
