@@ -33,7 +33,7 @@ Creating or naming a room, and a join, change nobody else's admission. They are 
 
 - Joins to the affected rooms and users wait for the operator. With reachable mirrors that happens only for writes that no mirror has, which are mostly failed ones.
 - Release 0.3 kept committed and other orphaned records under one prefix, so all that a node still has at its upgrade are quarantined.
-- The quarantine is not mirrored.
+- The quarantine is not mirrored, so the room's other servers go on admitting users. My first version also let a new server enter the room through this one.
 
 ## Tests
 

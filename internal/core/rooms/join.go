@@ -16,11 +16,6 @@ import (
 
 // Join makes a local user a member of the room. It returns nil if the user already is one.
 func (r *Room) Join(userID string, request roomsync.Request) (*event.Event, error) {
-	if r.table.CheckQuarantine != nil {
-		if err := r.table.CheckQuarantine(r.ID, userID); err != nil {
-			return nil, err
-		}
-	}
 	if err := r.checkJoin(userID, request); err != nil {
 		return nil, err
 	}
@@ -40,6 +35,11 @@ func (r *Room) Join(userID string, request roomsync.Request) (*event.Event, erro
 
 // checkJoin fails, with a *BusyError or a retryable error, unless the room is complete enough to admit or refuse userID.
 func (r *Room) checkJoin(userID string, request roomsync.Request) error {
+	if r.table.CheckQuarantine != nil {
+		if err := r.table.CheckQuarantine(r.ID, userID); err != nil {
+			return err
+		}
+	}
 	if err := cmp.Or(r.CheckIdle(), r.RequireOperation(roomsync.AdmitJoin, request)); err != nil {
 		return err
 	}
