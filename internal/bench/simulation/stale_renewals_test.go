@@ -61,3 +61,22 @@ func TestServersThatRestartTogetherHideNoMemberOnAThird(t *testing.T) {
 		}
 	})
 }
+
+// P3: server B starts while a's entry is absent, and server A then restarts with the same absences.
+func TestRestartedPeerGetsAnAbsentEntryAfterItsOriginRestartsAgain(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		a, b, c := f.join(serverA, "a"), f.join(serverB, "b"), f.join(serverC, "c")
+		f.waitUntil(10*time.Second, f.verifyCall(a, b, c))
+		a.host.PowerOff()
+		for _, server := range []int{serverA, serverB, serverA} {
+			f.Servers[server].Crash()
+			time.Sleep(300 * time.Millisecond)
+			f.requireNoError(f.Servers[server].Start())
+			time.Sleep(700 * time.Millisecond)
+		}
+		time.Sleep(3 * time.Second)
+		if roster, err := f.readRoster(b); !slices.Contains(roster, a.id) {
+			f.Errorf("server B lists %v with the error %v, expected device a as on server C", roster, err)
+		}
+	})
+}

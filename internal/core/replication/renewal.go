@@ -157,6 +157,8 @@ func (m *Machine) creditRenewal(p *Peer, kind RenewalKind, confirmedAt clock.Tim
 		}
 		if o.Entries.GetAbsences() == nil {
 			delete(p.detached, o)
+		} else if o != o.Room.Own {
+			p.detached[o] = struct{}{} // The loss of its link may have removed it.
 		}
 		isPushed := p.ConfirmedAt.Sub(previous) > confirmationPushGap || m.now.Sub(previous) > limits.SilentOriginAge || o.publishedEpoch != p.linkEpoch
 		if isPushed && o.Entries.IsFollowing() {
