@@ -1,5 +1,7 @@
 # Times that a node loss can still miss
 
+The section on a bare majority is superseded by [the early vote](early-vote.md).
+
 The developers had listed these as known limits. The first is fixed in part.
 
 ## A bare majority needs 12 s (K24)

@@ -1,0 +1,45 @@
+# New seeds of every simulation schedule
+
+The aim was 1,000 passing seeds of each schedule. **It is not met:** the kinds of failure in the last table remain. A model ran and traced all of this. Campaigns 2 to 5 were stopped early, the first three of them to include fixes.
+
+| Campaign | Commit | Schedules | Seeds | Runs passed | Runs failed |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 58a28940 | 6, with nodes or disks | 200000 to 200299 | 1,789 | 11 |
+| 2 | 33e2b7be, with the first change of the checker | 14 | 201000 to about 201270 | 5,267 | 23 |
+| 3 | The early vote, before it was rebased | 12 | 202000 to about 202530 | 9,489 | 11 |
+| 4 | 19729d9d | 8 | 203000 to about 203640 | 5,067 | 13 |
+
+The 270 scripted tests ran 10 times each at idle priority, on the commit of campaign 2. One could not open its scenario from the runner's directory, and no other failed or hung.
+
+## Faults of the product
+
+| Seeds | Symptom | Cause and fix |
+| --- | --- | --- |
+| Snapshot 202270 | A ghost that was sent keys (P3, P4) | A server refused the resume of a join that it had lost, and a late mirror returned that join. The refusal now leaves a tombstone. |
+| Random 201090, crash loop 201043 and others | Rosters differed for up to 17 s | The wait for a throttled browser took the last full renewal for the last one. It now needs proof that no peer shows the entry. |
+| Snapshot 201019 | The same, for just over 10 s | A start of 9 s asked for forwarded renewals only afterwards. Its peers now send them unasked. |
+| Crash loop 203603 | The same | A lost link made a server forget that it hides an absent entry, so it stopped asking for it. |
+| Overlapping 200038, 201153, 202017, 202516 and others | A bare majority served late | [The early vote](early-vote.md) |
+| Nodes 200043, multi-disk 200266 and others | A join ended as `REPLACED` after a reboot | [The downtime is now measured](reboot-downtime.md). |
+
+## Faults of the simulation and the checker
+
+| Seeds | Fault | Change |
+| --- | --- | --- |
+| Overlapping 200006, 200045, 201114 | An upper bound of the time without a majority served as a lower bound | `cut_off_member_kept` and `falsely_mirrored` need faults in effect on a majority. The latter lost its excuse. My first version missed that a fault may find no follower. |
+| Overlapping 201060 | `join_late` counted a peer whose server waited for its mirrors | A pair is late only once its servers are settled. |
+| Crash loop 203077 | A rollback soon after a reboot counted as unknown, although the marker showed it | Both cases are allowed for. |
+| Short pauses 203009 | An isolation that ran into a wipe was no part of its outage | It is, like one that follows a wipe. |
+| Long backlog 202349 | The link's queue drained at the old rate for longer than the test waited | The test waits for an event behind the queue, and then for 10 s instead of 20 s. |
+| None | A purge could stop virtual time on a mutex of Pebble | A purge ends the delay of the fsync in progress. Six tests no longer disable that delay. |
+
+## What remains
+
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| Random 201078, 204027; short pauses 203056, 203077; low thresholds 203271 | `rejoin_after_short_outage` | Three lose the only copy of an unmirrored join, and in 204027 a wipe follows a long pause by 0.8 s. [P4 wins](memberships-that-cannot-be-kept.md), and the promises excuse neither. 203271, with an outage of 11.98 s, was not traced. |
+| Coincident 200039, 200082, 203161, 203452; nodes 201189, 202251 | `blocked_device_removed` | [No fix over connections is complete](memberships-that-cannot-be-kept.md#a-device-that-does-not-read-loses-its-node), and P8 has no exception for it. |
+| Overlapping 203013 | No leader for 73 s | The two nodes that hear each other are on [different branches](two-branches-without-a-majority.md). |
+| Coincident 202411 | A join reached a peer after 5.17 s | The link that followed that peer's failover passed through a follower, which died 0.4 s later. The link's timeout is 3 s. |
+| Crash loop 202414 | `ghost` | A stream's first snapshot, 0.8 s after a heal and before any link was up, had a member that the server had added before the partition. The checker dates the addition by the snapshot. |
+| Snapshot 203170 | A join ended as `REPLACED` | It waited through two wipes and a rollback. Not traced. |
