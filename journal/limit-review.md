@@ -115,3 +115,16 @@ Another model, which wrote none of the product, read the arguments that the firs
 `TestRandomWaitingBansOfFormerModeratorsWithholdKeys` failed when a ban's sender was promoted after the ban. The failures that were read all had that order. By the code, a server that still held the ban without its parent applied it while the
 sender was a moderator, who could have signed a valid one. The wider workload is back, and allows a removal only in that case.
 The second review confirmed that change. The assertion on suspects is unchanged for every listed target, and 237 of the 400 steps expect one. The exemption also covers a promotion after both servers have the ban's parent, which is wider than necessary.
+
+## Ported reproductions
+
+Six reproductions of release 0.2's bugs can no longer set up their triggers. The second review compared each with the test that replaces it.
+
+| Reproduction | Why it cannot run | Test | Verdict |
+| --- | --- | --- | --- |
+| A restore ends with a stale mirror | A ban needs both mirrors of three servers | `TestRestoreEndsWithNoMirrorThatWasDownOrFull` | Stricter, since it requires the wait. It lacked the refused join of the call, which is added |
+| A late replay after a compaction | The same | `TestLateMirrorWithALongSegmentIsReplayedAfterACompaction` | It did not check that the compaction had happened. That is added |
+| A compaction releases the last copy | The same | `TestCompactionReleasesNoLastCopy` | Stricter, since it requires the failing health check |
+| A rollback undoes an erasure | Release 0.1 is refused as a peer | `TestRollbackByRestoreUndoesNoErasureOfAPeer` | The same assertion, but release 0.3 replays erasures, so the trigger is weaker. The original trigger, beside peers of 0.3, passed on real processes |
+| `EndCall` just after an entry | Three mirrors link every pair of six servers | `TestEndCallJustAfterAnEntryEndsEveryMembership` | As strict. It also checks the count and the reason |
+| `CompareRosters` in an idle room | The same | `TestComparisonInAnIdleRoomWaitsForItsLinks` | The same assertion, with a link that comes up late |

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
@@ -51,6 +53,9 @@ func (f *fixture) requireRecords() {
 	for _, user := range []string{"banned", "suspended"} {
 		if _, err := f.newRoomClient(serverA, user).JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID}); connect.CodeOf(err) != connect.CodePermissionDenied {
 			f.Errorf("JoinRoom of the %s user returned %v, expected a refusal", user, err)
+		}
+		if _, err := f.newClient(serverA, user).Join(f.Context(), f.roomID, client.JoinOptions{}); err == nil {
+			f.Errorf("the %s user has joined the call", user)
 		}
 	}
 	if entryCounts, leaveCounts := f.countCallEvents(); entryCounts["visitor"] != 1 || leaveCounts["visitor"] != 1 {
@@ -120,6 +125,10 @@ func verifyReplayAfterACompaction(t *testing.T, isRestarted bool) {
 		f.requireNoError(f.Servers[serverA].WaitUntilReady(30 * time.Second))
 		f.startCompaction()
 		time.Sleep(time.Minute)
+		erasure, err := f.newOperatorClient(serverA).GetErasure(f.Context(), &pb.GetErasureRequest{UserId: f.formatUserID(serverA, "former")})
+		if !slices.Contains(erasure.GetConfirmedServers(), f.Servers[serverA].Name) {
+			f.Fatalf("GetErasure returned %v and the error %v, expected the confirmation that follows the compaction", erasure, err)
+		}
 
 		if f.bootServers(serverB); isRestarted {
 			f.restartServer(serverA, nil)
