@@ -146,9 +146,11 @@ Model-reviewed: a model that had written none of them read each changed or delet
 | A mirrored ban or leave may be lost with the disks of its server and of one mirror | **Too wide, and corrected.** That receipt now stands for a write quorum, so the excuse needs as many lost disks |
 | The wait after a power loss, and for a mirror that has rebooted or lost its disk too | As promised: until then the heard mirrors need not have each mirrored write. It holds only while the server is unready. A crash of a single process excuses nothing |
 | A rollback without a reboot is known at the start | As promised, since the marker proves it. Such a server may not become unready again |
-| `not_mirrored` and `falsely_mirrored` count a write quorum | Right. An unmirrored ban with one settled mirror must still survive. They would misjudge the receipts of a 0.3 server whose mirror is down |
+| `not_mirrored` and `falsely_mirrored` count a write quorum | Right. An unmirrored ban with one settled mirror must still survive. A server of 0.3 is judged by its own two mirrors |
 | `cut_off_member_kept` counts a server as down only while faults must hit most of its nodes | Right: P2 does not apply to a server that may be up. The simulation's excuse for `falsely_mirrored` is gone with it |
 | `join_late` judges a pair only once its servers are settled | As promised. The loss of a minority of nodes still begins no allowance |
+| An isolation that runs into a disk loss is part of its outage | Right: the devices cannot reach the server during either. The limit is still 12 s |
+| A rollback during a reboot's wait may be known from the marker | Right, since the checker cannot see whether that wait had ended. It holds only while the server is unready |
 | Windows of latencies, a delay between nodes, the draw of power losses before the run | No rule is affected. Two of three kills are still power losses |
 | `docs/promises.md` | **Corrected.** It lacked P2's 60 s on a restarted or paused home server, a changed path, the lease of a returning member, and P5's listener and hostile moderator |
 
@@ -168,12 +170,16 @@ Model-reviewed: a model that had written none of them read each changed or delet
 | The SDKs' tests of late frames | Stricter on additions. A standing delay of over 5 s now holds them, as P3 requires |
 | The tests of backdated stays and of arrivals | One seeded test has their bounds, with crashes, reboots and a first peer |
 | An export lacks a stay that a revoked server relayed | Looser: it fails by name, where it relied on a date |
+| The backlog schedules count 10 s from the last event's arrival, instead of 20 s from the link's repair | The queued bytes still arrive at the old rate, so the link is not yet connected. **Looser** on that arrival, which has 60 s |
+| The expected failures of a bare majority are regular tests | They keep 10 s. A reboot of the nodes beside two dead mirrors is now a promised wait, so that case has a crash, and the reboot one dead mirror |
+| The scripted test of a stale renewal in a slow start became a recorded scenario | As strict. Its old text passes too, 10 of 10 runs |
+| The quarantine's process test repeats its setup up to 8 times | Only until the ban is in the leader's log. The assertions run once |
 | The random test of suspects promotes no sender of a waiting ban | The test was wrong, since such a ban is authorised |
 | The tests of repetitions, the negotiation of versions, and peers and nodes of 0.1 and 0.2 | Deleted with that code. The migration's tests have their forks |
 
 ### The testers' scripts
 
-Six scripts of bugs in 0.2 can no longer run. The changes that stop them are required.
+Six scripts of bugs in 0.2 can no longer run. The changes that stop them are required. [Another model](limit-review.md#ported-reproductions) checked the ports.
 
 | Script | Why it cannot run | Its port |
 | --- | --- | --- |
