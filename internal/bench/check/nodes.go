@@ -17,6 +17,8 @@ type NodeFault struct {
 	IsFollower bool
 	// IsPowerLoss is set if the node's machine stops with its process.
 	IsPowerLoss bool
+	// majorityReturnAt is the end of the last loss of the majority that has kept a wiped node from copying the store.
+	majorityReturnAt time.Duration
 }
 
 func (f NodeFault) losesMarker() bool { return f.IsPowerLoss || f.Kind == Wipe || f.Kind == Rollback }
@@ -26,7 +28,7 @@ func (f NodeFault) endsProcess() bool { return f.Kind == Kill || f.Kind == Wipe 
 // getRecoveryEnd returns when the node must vote again, if its server has a leader meanwhile.
 func (f NodeFault) getRecoveryEnd() time.Duration {
 	if f.endsProcess() {
-		return f.End + catchUpAllowance
+		return max(f.End, f.majorityReturnAt) + catchUpAllowance
 	}
 	return f.End
 }
@@ -60,6 +62,7 @@ func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
 // listMajorityLosses returns the times at which a server may lack a majority of voting nodes, as faults of whole servers. No other
 // loss of a node changes the timeline, since it begins no allowance.
 func listMajorityLosses(faults []NodeFault) (losses []Fault) {
+	faults = slices.Clone(faults)
 	for _, last := range faults {
 		var ends []time.Duration
 		latestEnd := last.End
@@ -84,6 +87,11 @@ func listMajorityLosses(faults []NodeFault) (losses []Fault) {
 			loss.Kind, loss.End = Wipe, latestEnd
 		}
 		losses = append(losses, loss)
+		for index, other := range faults {
+			if other.Kind == Wipe && other.Server == last.Server && other.Start <= loss.Start && loss.Start < other.getRecoveryEnd() {
+				faults[index].majorityReturnAt = max(other.majorityReturnAt, loss.End)
+			}
+		}
 	}
 	return losses
 }

@@ -29,7 +29,11 @@ func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 		"two nodes":                    {[]NodeFault{newNodeFault(Kill, 10, 30), newNodeFault(Partition, 20, 40)}, newLoss(Kill, 20, 30)},
 		"a node that has just started": {[]NodeFault{newNodeFault(Kill, 10, 15), newNodeFault(Kill, 20, 40)}, newLoss(Kill, 20, 20)},
 		"a wiped node needs a leader":  {[]NodeFault{newNodeFault(Wipe, 10, 15), newNodeFault(Kill, 20, 40)}, newLoss(Kill, 20, 40)},
-		"two wiped nodes":              {[]NodeFault{newNodeFault(Wipe, 10, 25), newNodeFault(Wipe, 20, 22)}, newLoss(Wipe, 20, 25)},
+		"a wiped node has had no leader": {
+			[]NodeFault{newNodeFault(Kill, 5, 40), newNodeFault(Wipe, 10, 15), newNodeFault(Pause, 49, 60), newNodeFault(Pause, 70, 80)},
+			append(newLoss(Kill, 10, 40), newLoss(Kill, 49, 60)...),
+		},
+		"two wiped nodes": {[]NodeFault{newNodeFault(Wipe, 10, 25), newNodeFault(Wipe, 20, 22)}, newLoss(Wipe, 20, 25)},
 	} {
 		if actual := listMajorityLosses(test.faults); !reflect.DeepEqual(actual, test.expected) {
 			t.Errorf("%s: the losses are %+v, expected %+v", name, actual, test.expected)
