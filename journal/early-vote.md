@@ -1,7 +1,7 @@
 # A bare majority votes before it serves
 
 **Problem.** Two of three nodes waited 8 s for the third, or 5 s after a restart of all. Their leader then waited 2 to 7 s for a silent mirror and 2 s for a peer, because only a leader has links.
-Five of about 580 overlapping node schedules served after 10.4 to 13.2 s.
+Four of about 580 overlapping node schedules served after 10.4 to 13.2 s.
 
 **Invariant.** The server serves nothing before the same timeout as before, nor before it has the records of a node that has returned by then with a longer log.
 

@@ -8,6 +8,7 @@ The aim was 1,000 passing seeds of each schedule. **It is not met:** the kinds o
 | 2 | 33e2b7be, with the first change of the checker | 14 | 201000 to about 201270 | 5,267 | 23 |
 | 3 | The early vote, before it was rebased | 12 | 202000 to about 202530 | 9,489 | 11 |
 | 4 | 19729d9d | 8 | 203000 to about 203640 | 5,067 | 13 |
+| 5 | c4b01c2e | All 17 | 204000 to about 204590 | 14,582 | 18 |
 
 The 270 scripted tests ran 10 times each at idle priority, on the commit of campaign 2. One could not open its scenario from the runner's directory, and no other failed or hung.
 
@@ -30,6 +31,7 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 | Overlapping 201060 | `join_late` counted a peer whose server waited for its mirrors | A pair is late only once its servers are settled. |
 | Crash loop 203077 | A rollback soon after a reboot counted as unknown, although the marker showed it | Both cases are allowed for. |
 | Short pauses 203009 | An isolation that ran into a wipe was no part of its outage | It is, like one that follows a wipe. |
+| Overlapping 204239, 204357 | A wiped node counted as a voter although no leader had existed since | Its 10 s count from the return of a majority. |
 | Long backlog 202349 | The link's queue drained at the old rate for longer than the test waited | The test waits for an event behind the queue, and then for 10 s instead of 20 s. |
 | None | A purge could stop virtual time on a mutex of Pebble | A purge ends the delay of the fsync in progress. Six tests no longer disable that delay. |
 
@@ -37,9 +39,12 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 
 | Seeds | Violation | Cause |
 | --- | --- | --- |
-| Random 201078, 204027; short pauses 203056, 203077; low thresholds 203271 | `rejoin_after_short_outage` | Three lose the only copy of an unmirrored join, and in 204027 a wipe follows a long pause by 0.8 s. [P4 wins](memberships-that-cannot-be-kept.md), and the promises excuse neither. 203271, with an outage of 11.98 s, was not traced. |
-| Coincident 200039, 200082, 203161, 203452; nodes 201189, 202251 | `blocked_device_removed` | [No fix over connections is complete](memberships-that-cannot-be-kept.md#a-device-that-does-not-read-loses-its-node), and P8 has no exception for it. |
+| Random 201078, 204027, 204391; short pauses 203056, 203077; low thresholds 203271 | `rejoin_after_short_outage` | Three lose the only copy of an unmirrored join, and in 204027 a wipe follows a long pause by 0.8 s. [P4 wins](memberships-that-cannot-be-kept.md), and the promises excuse neither. 203271, with an outage of 11.98 s, and 204391, a rollback of 9.9 s with a mirrored join, were not traced. |
+| Coincident 200039, 200082, 203161, 203452, 204376; nodes 201189, 202251; overlapping 204535 | `blocked_device_removed` | [No fix over connections is complete](memberships-that-cannot-be-kept.md#a-device-that-does-not-read-loses-its-node), and P8 has no exception for it. |
 | Overlapping 203013 | No leader for 73 s | The two nodes that hear each other are on [different branches](two-branches-without-a-majority.md). |
 | Coincident 202411 | A join reached a peer after 5.17 s | The link that followed that peer's failover passed through a follower, which died 0.4 s later. The link's timeout is 3 s. |
 | Crash loop 202414 | `ghost` | A stream's first snapshot, 0.8 s after a heal and before any link was up, had a member that the server had added before the partition. The checker dates the addition by the snapshot. |
+| Random 204430, multi-disk 204548 | `ghost` on a device | A cut-off server fired a lease and then lost its disk. Devices are shown an unresumed member for one grace period, even those that had seen its leave. Hiding it after a known loss was not tried: it would remove and add each live member that resumes late. |
+| Low thresholds 204272 | A member was missing 10 s after a restart | Two servers started together, and each waited 8 s for a mirror and 2 s for its peers. It passed 10 repetitions. |
+| Overlapping 204313 | `wrongful_leave` | By its timeline, a fault of the checker: it took the server for down, and so protected devices that were isolated from it for 17 s. |
 | Snapshot 203170 | A join ended as `REPLACED` | It waited through two wipes and a rollback. Not traced. |
