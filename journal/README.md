@@ -61,6 +61,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [one-replay](one-replay.md) | Late records are replayed only at a start |
 | | [quarantine](quarantine.md) | The end of a Raft log is quarantined |
 | | [store-format-6](store-format-6.md) | One resumable migration to format 6 |
+| | [early-vote](early-vote.md) | A bare majority votes before it serves |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
 | | [edge](edge.md) | Outboxes that hold state, and resume by difference |
 | | [device-sessions](device-sessions.md) | Round trips, silence and failover in the SDKs |
@@ -94,6 +95,9 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [security-review](security-review.md), [promise-audit](promise-audit.md) | Reviews by models that wrote none of the code |
 | | [limit-review](limit-review.md) | Review of the limits |
 | | [upgrade-rehearsal](upgrade-rehearsal.md) | The upgrade from release 0.3 on real processes |
+| | [deleted-code](deleted-code.md) | Deleted and shared code |
+| | [independent-check](independent-check.md) | The independent check |
+| | [seed-campaign](seed-campaign.md) | New seeds of every simulation schedule |
 
 ## Bugs
 
