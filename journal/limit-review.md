@@ -118,7 +118,7 @@ The second review confirmed that change. The assertion on suspects is unchanged 
 
 ## Ported reproductions
 
-Six reproductions of release 0.2's bugs can no longer set up their triggers. The second review compared each with the test that replaces it.
+The bugs of release 0.2 were reported with scripts that reproduce them on real processes, and that are not in this repository. Six of those can no longer set up their triggers. The second review compared each with the test that replaces it.
 
 | Reproduction | Why it cannot run | Test | Verdict |
 | --- | --- | --- | --- |
