@@ -179,7 +179,7 @@ Model-reviewed: a model that had written none of them read each changed or delet
 
 ### The testers' scripts
 
-Six scripts of bugs in 0.2 can no longer run. The changes that stop them are required. [Another model](limit-review.md#ported-reproductions) checked the ports.
+Six scripts that reproduced bugs of release 0.2, and are not in this repository, can no longer run. The changes that stop them are required. [Another model](limit-review.md#ported-reproductions) checked the ports.
 
 | Script | Why it cannot run | Its port |
 | --- | --- | --- |
