@@ -28,7 +28,7 @@ copies of a later directory version, which the old disk does not count. Mirrors 
 | Restart of the process, mirrors silent | 2 to 7 s, and up to 8 s for an old resume | 2 to 7 s |
 | Reboot beside one dead mirror, three or more servers | 2 to 7 s | The same |
 | Reboot with two servers and the peer down, behind a partition, or beside two dead mirrors | 2 to 7 s | Until a mirror or the operator answers. Attached devices keep their memberships. |
-| Reboot together with a mirror, beside a dead one | 2 to 7 s | Until the rebooted mirror has its own quorum. If all of up to five servers reboot and one stays down, until it or the operator answers. |
+| Reboot together with a mirror, beside a dead one | 2 to 7 s | Until the dead one or the operator answers. The same holds if the mirror rebooted while the server was down. So if all servers reboot and one stays down, the up to three that it mirrors wait. |
 | First start after the upgrade | 2 to 7 s | Until both earlier mirrors answer |
 | Disk loss | Two mirrors must answer | Three |
 | A ban or leave among three servers, one dead | `is_mirrored` true | False, although one mirror has it |
@@ -43,8 +43,12 @@ copies of a later directory version, which the old disk does not count. Mirrors 
 - **A new server was to count empty copies,** since it has no filled one. The random test refuted that in about 1 seed of 100: a snapshot from before the first record counted a wiped or released copy.
 - **A start that has every mirrored leave was to keep every membership.** A lease fires without any mirror, so [the argument](lost-leaves.md#what-no-design-can-do) stands.
 - **The override was to last for the run.** An operator who says that the disk is not old can be wrong, so later evidence makes the server wait again.
-- **A mirror without evidence of a loss was to count.** Snapshots of the owner and of a mirror equal a power loss of both, and on real servers [each then vouched for the other](independent-check.md). A rebooted mirror now counts once it has recovered.
-  Its recovery shows a snapshot only through its own log, so one that wrote nothing since the snapshot, or whose quorum lacks those records, still counts.
+- **A mirror without evidence of a loss was to count.** Snapshots of the owner and of a mirror equal a power loss of both, and on real servers [each then vouched for the other](independent-check.md).
+- **A rebooted mirror was to count once it had recovered.** Its recovery shows a snapshot only through its own log. An idle one made its owner serve without a mirrored suspension in every simulated run, with three servers and with five.
+  A start without a marker now stores each held copy as *unproven*, until its owner, which pushes only after its own recovery, has completed it. An unproven copy counts only together with all the others.
+  The flag is stored because a later restart of the process has a marker. A mirror of 0.3 sends no such flag, and counts as before.
+- **The marker was to prove the whole disk.** It proves only the server's own log, so [an idle mirror that is rolled back without a reboot](../test/known-issues/idle-mirror-rolls-back-without-a-reboot) still counts.
+  Marking copies at every start would close that, but a mirror's crash or failover would then make its owner's reboot wait for a dead mirror.
 - A snapshot of a machine's memory equals a pause.
 
 ## Related fixes

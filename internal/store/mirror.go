@@ -11,7 +11,7 @@ import (
 // A mirrored log belongs to one server, its owner, and has one segment for each of the owner's
 // incarnations. The store holds the server's own log and those of the peers that it mirrors:
 //
-//	'm' len(owner) owner                     present if the copy is complete: its directory version, or nothing
+//	'm' len(owner) owner                     present if the copy is complete: its directory version and a byte if it is unproven, or nothing
 //	'm' len(owner) owner incarnation         the segment's record count and size
 //	'n' len(owner) owner incarnation index   a sealed record
 const (
@@ -39,6 +39,8 @@ type LogSummary struct {
 	IsComplete bool
 	// DirectoryVersion is the argument of MarkCopyComplete, or zero.
 	DirectoryVersion uint64
+	// IsUnproven is set by MarkCopyUnproven, and cleared by MarkCopyComplete.
+	IsUnproven bool
 }
 
 func encodeLogKey(prefix byte, owner string, suffix []byte) []byte {
@@ -88,6 +90,11 @@ func (b *Batch) MarkCopyComplete(owner string, directoryVersion uint64) {
 	b.putRow(encodeLogKey(logSummaryPrefix, owner, nil), binary.AppendUvarint(nil, directoryVersion))
 }
 
+// MarkCopyUnproven is MarkCopyComplete that also sets LogSummary.IsUnproven.
+func (b *Batch) MarkCopyUnproven(owner string, directoryVersion uint64) {
+	b.putRow(encodeLogKey(logSummaryPrefix, owner, nil), append(binary.AppendUvarint(nil, directoryVersion), 1))
+}
+
 // DeleteLog deletes everything that the store holds of owner's log, and has it purged.
 func (b *Batch) DeleteLog(owner string) {
 	b.RequestPurge()
@@ -112,8 +119,8 @@ func (s *Store) ListLogs() (map[string]LogSummary, error) {
 		owner, incarnation := string(key[2:ownerEnd]), key[ownerEnd:]
 		summary := summaries[owner]
 		if len(incarnation) == 0 {
-			summary.IsComplete = true
-			summary.DirectoryVersion, _ = binary.Uvarint(value) // An empty value is zero.
+			version, versionSize := binary.Uvarint(value) // An empty value is zero.
+			summary.IsComplete, summary.DirectoryVersion, summary.IsUnproven = true, version, len(value) > versionSize
 		} else {
 			summary.Segments = append(summary.Segments, LogSegment{
 				Incarnation: event.Incarnation(incarnation),

@@ -30,17 +30,17 @@ func TestPreviousServerHasTwoMirrorsAndAWriteQuorumOfOne(t *testing.T) {
 	}
 }
 
-func TestRebootedMirrorCountsOnceItHasItsOwnQuorum(t *testing.T) {
+func TestRebootedMirrorCountsOnceItsCopyIsConfirmed(t *testing.T) {
 	for name, test := range map[string]struct {
-		rebooted, dead []int
-		settledAt      float64
+		reboots   []Fault
+		settledAt float64
 	}{
-		"the mirror has a quorum":     {[]int{0, 1}, []int{3}, 31},
-		"the mirror lacks one":        {[]int{0, 1}, []int{3, 4}, 60},
-		"the mirror has not rebooted": {[]int{0}, []int{3, 4}, 31},
-		"all servers reboot":          {[]int{0, 1, 2, 4, 5}, []int{3}, 31},
+		"the mirror has not rebooted":     {nil, 31},
+		"the copy was confirmed":          {[]Fault{newPowerLoss(Kill, 5, 6, 1)}, 31},
+		"the mirror rebooted just before": {[]Fault{newPowerLoss(Kill, 18, 19, 1)}, 60},
+		"the mirror reboots too":          {[]Fault{newPowerLoss(Kill, 20, 21, 1)}, 60},
 	} {
-		faults := []Fault{newPowerLoss(Kill, 20, 21, test.rebooted...), newFault(Kill, 10, 50, test.dead...)}
+		faults := append(test.reboots, newPowerLoss(Kill, 20, 21, 0), newFault(Kill, 10, 50, 3))
 		timeline, err := NewTimeline(TimelineOptions{ServerCount: 6, Faults: faults})
 		if err != nil {
 			t.Fatal(err)

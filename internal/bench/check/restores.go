@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -75,46 +76,55 @@ func (b *timelineBuilder) addRestores() {
 	}
 }
 
-// listQuorumWaits returns each server's waits for a read quorum. The end of one can end others, so it shortens them from their
-// upper bounds until none changes.
+// listQuorumWaits returns each server's waits for a read quorum.
 func (t *Timeline) listQuorumWaits() [][]restore {
 	waits := make([][]restore, len(t.servers))
 	for number := range t.servers {
 		for _, fault := range t.faults {
-			if slices.Contains(fault.Servers, number) && (fault.LosesMarker || lacksNodeMarker(t.nodeFaults, number, fault)) {
-				waits[number] = append(waits[number], restore{loss: fault, window: interval{fault.Start, t.findAllHeardTime(number, fault)}})
-			}
-		}
-	}
-	for hasChanged := true; hasChanged; {
-		hasChanged = false
-		for number := range waits {
-			for index, wait := range waits[number] {
-				if end := t.findQuorumTime(number, wait.loss, waits); end < wait.window.end {
-					waits[number][index].window.end, hasChanged = end, true
-				}
+			if t.isReboot(number, fault) {
+				waits[number] = append(waits[number], restore{loss: fault, window: interval{fault.Start, t.findQuorumTime(number, fault, waits[number])}})
 			}
 		}
 	}
 	return waits
 }
 
+func (t *Timeline) isReboot(number int, fault Fault) bool {
+	return slices.Contains(fault.Servers, number) && (fault.LosesMarker || lacksNodeMarker(t.nodeFaults, number, fault))
+}
+
+// findConfirmationTime returns when, after the reboot of mirror, the server has had its allowance with it while serving.
+// waits are the server's earlier waits for a read quorum.
+func (t *Timeline) findConfirmationTime(number, mirror int, reboot Fault, waits []restore) time.Duration {
+	waits = slices.Clone(waits)
+	for _, loss := range t.servers[number].diskLosses {
+		waits = append(waits, restore{window: interval{loss.Start, t.findAllHeardTime(number, loss)}})
+	}
+	slices.SortFunc(waits, func(a, b restore) int { return cmp.Compare(a.window.start, b.window.start) })
+	path := t.getPath(number, mirror)
+	confirmedAt := path.connected.findSpanEnd(reboot.End, catchUpAllowance)
+	for _, wait := range waits {
+		if wait.window.start < confirmedAt && confirmedAt < wait.window.end {
+			confirmedAt = path.connected.findSpanEnd(wait.window.end-catchUpAllowance, catchUpAllowance)
+		}
+	}
+	return confirmedAt
+}
+
 // findQuorumTime returns when, after stop, the server has had its allowance with mirrors that must include one with each mirrored
-// ban and leave. A mirror that has lost its disk counts only once it has been refilled, and one that has rebooted once its
-// own element of waits has ended. Until then each counts only together with all the others.
-func (t *Timeline) findQuorumTime(number int, stop Fault, waits [][]restore) time.Duration {
+// ban and leave. A mirror that has lost its disk or has rebooted counts only if the server has refilled or confirmed its copy
+// before stop. Otherwise it counts only together with all the others.
+func (t *Timeline) findQuorumTime(number int, stop Fault, waits []restore) time.Duration {
 	server, allHeardAt := &t.servers[number], stop.End
 	var heardTimes []time.Duration
 	for _, mirror := range server.mirrors {
 		path := t.getPath(number, mirror)
 		heardAt := path.connected.findSpanEnd(stop.End, catchUpAllowance)
 		allHeardAt = max(allHeardAt, heardAt)
-		for _, wait := range waits[mirror] {
-			if wait.window.start < heardAt {
-				heardAt = max(heardAt, wait.window.end)
-			}
-		}
-		if !slices.ContainsFunc(t.servers[mirror].diskLosses, func(loss Fault) bool {
+		isUnproven := slices.ContainsFunc(t.faults, func(fault Fault) bool {
+			return fault.Start < heardAt && t.isReboot(mirror, fault) && t.findConfirmationTime(number, mirror, fault, waits) > stop.Start
+		})
+		if !isUnproven && !slices.ContainsFunc(t.servers[mirror].diskLosses, func(loss Fault) bool {
 			restoredAt := t.findAllHeardTime(mirror, loss)
 			return loss.Start < heardAt && (restoredAt >= stop.Start || path.connected.findSpanEnd(restoredAt-catchUpAllowance, catchUpAllowance) > stop.Start)
 		}) {

@@ -19,7 +19,7 @@ func TestLatePeerThatShowsARollbackMakesTheServerWait(t *testing.T) {
 		f.requireSuspension("suspended", false)
 		time.Sleep(time.Second)
 		f.Servers[serverB].CutPower()
-		f.Servers[nonMirror].CutPower()
+		f.Servers[nonMirror].Crash()
 		f.restartServer(serverA, restoreFirstCopy)
 		f.bootServers(serverC, serverD)
 		time.Sleep(30 * time.Second)

@@ -71,6 +71,42 @@ func TestSnapshotLosesNoMirroredSuspension(t *testing.T) {
 	}
 }
 
+// rollBackBesideIdleMirror rolls back A, and B, whose own log shows no loss. C has the only remaining copy of a suspension,
+// and is down when A starts.
+func (f *fixture) rollBackBesideIdleMirror(stopMirror func(*Server)) {
+	home, mirror, others := f.Servers[serverA], f.Servers[serverB], f.Servers[serverC+1:]
+	time.Sleep(5 * time.Second)
+	f.requireNoError(home.CopyData(0))
+	f.requireNoError(mirror.CopyData(0))
+	for _, server := range others {
+		server.Crash()
+	}
+	f.suspendUser("suspended")
+	home.CutPower()
+	for _, server := range others {
+		f.requireNoError(server.Start())
+	}
+	stopMirror(mirror)
+	f.requireNoError(restoreFirstCopy(mirror))
+	f.requireNoError(mirror.Start())
+	f.requireNoError(mirror.WaitUntilReady(20 * time.Second))
+	f.Servers[serverC].Crash()
+	f.restartServer(serverA, restoreFirstCopy)
+	if home.WaitUntilReady(time.Minute) != nil {
+		f.requireNoError(f.Servers[serverC].Start())
+	}
+	f.requireFirstDenialCount(1)
+}
+
+// P1, P4: a mirror's own recovery proves nothing about the copies that it holds.
+func TestSnapshotOfAnIdleMirrorLosesNoSuspension(t *testing.T) {
+	for _, serverCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
+			simulateRoom(t, serverCount, func(f *fixture) { f.rollBackBesideIdleMirror((*Server).CutPower) })
+		})
+	}
+}
+
 // P6: the devices keep their memberships through the wait, however it ends.
 func TestRebootWithoutMirrorsEndsNoMembership(t *testing.T) {
 	for name, endWait := range map[string]func(*fixture){

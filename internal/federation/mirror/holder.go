@@ -22,12 +22,14 @@ type heldLog struct {
 	// isConfirmed is set if the owner has completed the copy since this server started. Unlike isComplete, it
 	// cannot come from a disk that was rolled back.
 	isConfirmed bool
+	// isUnproven is a stored flag. It means that this server has rebooted since the owner last completed the copy.
+	isUnproven bool
 	// directoryVersion is stored with isComplete, and is that of the last complete push.
 	directoryVersion uint64
 }
 
 func newHeldLog(summary store.LogSummary) *heldLog {
-	held := &heldLog{segments: map[event.Incarnation]store.LogSegment{}, isComplete: summary.IsComplete, directoryVersion: summary.DirectoryVersion}
+	held := &heldLog{segments: map[event.Incarnation]store.LogSegment{}, isComplete: summary.IsComplete, isUnproven: summary.IsUnproven, directoryVersion: summary.DirectoryVersion}
 	for _, segment := range summary.Segments {
 		held.segments[segment.Incarnation] = segment
 		held.size += segment.Size
@@ -48,10 +50,10 @@ type holderState struct {
 	announced *copyFlags
 	// isInventoryStale is set if that inventory was not sent, because one of its segments has been deleted.
 	isInventoryStale bool
-	// wasComplete and wasConfirmed are the flags that the copy had at this link's first inventory. Later values
+	// These are the flags that the copy had at this link's first inventory. Later values
 	// are not announced: if the owner has refilled the copy from its own disk, the copy cannot show whether that
 	// disk lost records.
-	wasComplete, wasConfirmed bool
+	wasComplete, wasConfirmed, wasUnproven bool
 }
 
 // copyFlags are the fields of MirrorInventory whose change causes another inventory.
@@ -110,7 +112,7 @@ func (m *Mirror) handlePush(s *session, push *pb.MirrorPush) error {
 		delete(held.segments, incarnation)
 	}
 	if push.GetIsComplete() {
-		held.isComplete, held.isConfirmed, held.directoryVersion = true, true, push.GetDirectoryVersion()
+		held.isComplete, held.isConfirmed, held.isUnproven, held.directoryVersion = true, true, false, push.GetDirectoryVersion()
 	}
 	s.holder.appliedCount++
 	return nil
@@ -224,10 +226,10 @@ func (m *Mirror) composeStatements() (statements []statement, needsSync bool) {
 	for _, s := range m.sessions {
 		state, held := &s.holder, m.held[s.name]
 		if state.announced == nil && held != nil {
-			state.wasComplete, state.wasConfirmed = held.isComplete, held.isConfirmed
+			state.wasComplete, state.wasConfirmed, state.wasUnproven = held.isComplete, held.isConfirmed, held.isUnproven
 		}
 		flags := copyFlags{isComplete: state.wasConfirmed || state.wasComplete && m.hasCheckedDisk()}
-		flags.mayBeOld = held != nil && !flags.isComplete && (m.needsRestore || !state.wasComplete || !m.isDiskVerified)
+		flags.mayBeOld = held != nil && (state.wasUnproven || !flags.isComplete && (m.needsRestore || !state.wasComplete))
 		if state.announced == nil || *state.announced != flags || state.isInventoryStale {
 			state.announced, state.isInventoryStale = &flags, false
 			inventory := &pb.MirrorInventory{IsComplete: flags.isComplete, MayBeOld: flags.mayBeOld, ConfirmsPurges: true}
@@ -298,4 +300,20 @@ func (m *Mirror) markHeldLogsIncomplete(batch *store.Batch) {
 			m.syncSignal.raise()
 		}
 	}
+}
+
+// markHeldLogsUnproven runs at the start. If the disk may be a snapshot, only the owner of a copy can show that the copy
+// is not old: this server's own log may have had no record since the snapshot.
+func (m *Mirror) markHeldLogsUnproven() error {
+	if m.isDiskVerified || m.options.IsLogComplete || len(m.held) == 0 {
+		return nil
+	}
+	batch := m.options.Store.NewBatch()
+	for owner, held := range m.held {
+		if held.isComplete {
+			held.isUnproven = true
+			batch.MarkCopyUnproven(owner, held.directoryVersion)
+		}
+	}
+	return m.options.Store.Apply(batch) // The sync that precedes the next marker or inventory covers the batch.
 }

@@ -254,7 +254,7 @@ func (m *Mirror) load() (err error) {
 	if err := m.loadOwnLog(summaries[store.OwnLog]); err != nil {
 		return err
 	}
-	if err := m.checkMarker(); err != nil || len(m.log.superseded) == 0 {
+	if err := errors.Join(m.checkMarker(), m.markHeldLogsUnproven()); err != nil || len(m.log.superseded) == 0 {
 		return err
 	}
 	return m.deleteSuperseded() // A crash may have followed the end of a snapshot.

@@ -99,16 +99,24 @@ func TestStartCountsNoMirrorThatLostItsDisk(t *testing.T) {
 	}
 }
 
-func TestStartCountsARebootedMirrorOnceItHasRecovered(t *testing.T) {
+func TestStartCountsARebootedMirrorOnceItsCopyIsConfirmed(t *testing.T) {
 	runFederation(t, 6, func(f *testFederation) {
-		f.commitMirrored("b", "1")
+		f.keepMarker("b")
 		f.fillMirrors()
-		f.crash("a", "b", "d", "e")
-		f.start("a", "b")
-		f.requireWait("a", "`rollcall accept-loss d`")
-		f.start("e")
+		f.crash("a", "b", "d")
+		f.servers["b"].marker = &marker.Marker{}
+		f.start("b")
 		f.waitRecovered("b")
-		requireDuration(t, "the wait", f.waitRecovered("a"), 0, limits.RecoveryTimeout)
+		f.commitMirrored("b", "2")
+		f.restart("b") // The copy stays unproven through a restart of the process.
+		f.start("a")
+		f.requireWait("a", "`rollcall accept-loss d`")
+		f.start("d")
+		f.waitRecovered("a")
+		f.fillMirrors()
+		f.crash("a", "d")
+		f.restart("b") // The confirmation is stored too.
+		requireDuration(t, "the wait", f.restart("a"), 0, limits.RecoveryTimeout)
 	})
 }
 

@@ -39,6 +39,7 @@ func TestRecoveryWaitsOnlyForSilentMirrors(t *testing.T) {
 		f.crash("a", "b", "c")
 		f.start("a", "b", "c")
 		requireDuration(t, "recovery", f.waitRecovered("a"), 0, oneWayDelay)
+		f.fillMirrors() // c has rebooted, and counts once a has confirmed its copy.
 		f.crash("b")
 		requireDuration(t, "recovery without b", f.restart("a"), limits.RecoveryTimeout, limits.RecoveryTimeout)
 		f.requireReplayed("a")

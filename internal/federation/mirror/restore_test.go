@@ -191,6 +191,7 @@ func (s *testServer) waitForRunError(timeout time.Duration) error {
 func TestRecoveryWaitsForTheInventoryOfASlowMirror(t *testing.T) {
 	const inventoryDelay = 5 * time.Second
 	runFederation(t, 3, func(f *testFederation) {
+		f.keepMarker("c")
 		f.replaceDisk("a", f.mirrorOnlyOnB())
 		f.interceptMessages(func(_, to string, _ federation.Lane, message *pb.MirrorMessage) bool {
 			if to == "a" && message.GetInventory() != nil && !message.GetInventory().GetIsComplete() {

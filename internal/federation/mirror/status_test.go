@@ -23,6 +23,7 @@ func TestMovedStoreIsIntactOnlyIfEveryMirrorRulesOutALaterRun(t *testing.T) {
 	} {
 		runFederation(t, 5, func(f *testFederation) {
 			owner := f.servers["a"]
+			f.keepMarker("c")
 			f.markMoved("a")
 			time.Sleep(time.Second)
 			moved := f.copyDisk("a")
