@@ -40,7 +40,7 @@ func TestRebootedMirrorCountsOnceItsCopyIsConfirmed(t *testing.T) {
 		"the mirror rebooted just before": {[]Fault{newPowerLoss(Kill, 18, 19, 1)}, 60},
 		"the mirror reboots too":          {[]Fault{newPowerLoss(Kill, 20, 21, 1)}, 60},
 	} {
-		faults := append(test.reboots, newPowerLoss(Kill, 20, 21, 0), newFault(Kill, 10, 50, 3))
+		faults := append([]Fault{newPowerLoss(Kill, 20, 21, 0), newFault(Kill, 10, 50, 3)}, test.reboots...)
 		timeline, err := NewTimeline(TimelineOptions{ServerCount: 6, Faults: faults})
 		if err != nil {
 			t.Fatal(err)
