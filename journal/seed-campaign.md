@@ -39,12 +39,14 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 
 | Seeds | Violation | Cause |
 | --- | --- | --- |
-| Random 201078, 204027, 204391; short pauses 203056, 203077; low thresholds 203271 | `rejoin_after_short_outage` | Three lose the only copy of an unmirrored join, and in 204027 a wipe follows a long pause by 0.8 s. [P4 wins](memberships-that-cannot-be-kept.md), and the promises excuse neither. 203271, with an outage of 11.98 s, and 204391, a rollback of 9.9 s with a mirrored join, were not traced. |
+| Random 201078, 204027; short pauses 203056, 203077 | `rejoin_after_short_outage` | Three lose the only copy of an unmirrored join, and in 204027 a wipe follows a long pause by 0.8 s. [P4 wins](memberships-that-cannot-be-kept.md), and the promises excuse neither. |
+| Random 204391 | The same | The device was [offline](../test/known-issues/offline-device-and-a-short-disk-loss) from 7.7 s before a rollback with an outage of 9.9 s. Its resume stated a lease age of 27 s. |
+| Low thresholds 203271 | The same, for an online device, in 2 of 25 runs | An answer states the keep-alive before the one that it answers, so the proof of a lease is up to 8 s old at a crash. With an outage of 12 s that is the whole lease of 20 s, and nothing is left for network delay. Here the outage was 11.98 s. A fix needs a fresher proof or a longer lease, and neither was built. |
 | Coincident 200039, 200082, 203161, 203452, 204376; nodes 201189, 202251; overlapping 204535 | `blocked_device_removed` | [No fix over connections is complete](memberships-that-cannot-be-kept.md#a-device-that-does-not-read-loses-its-node), and P8 has no exception for it. |
-| Overlapping 203013 | No leader for 73 s | The two nodes that hear each other are on [different branches](two-branches-without-a-majority.md). |
+| Overlapping 203013 | No leader for 73 s (P8) | A rolled-back node was elected while the only other holder of its lost entries was isolated, and was itself cut off before that one returned. The other two are then on [different branches](two-branches-without-a-majority.md), and serve 1.4 s after the heal. It fails 3 of 3 runs without the early vote too, because the timeout was 5 s: a node that has only ever led reports that it has heard no leader. With 8 s forced, it passes 3 of 3 without the early vote and fails 3 of 3 with it. So the early vote widens the trigger, from an absence of 5 or 8 s to one of 2.5 s. |
 | Coincident 202411 | A join reached a peer after 5.17 s | The link that followed that peer's failover passed through a follower, which died 0.4 s later. The link's timeout is 3 s. |
 | Crash loop 202414 | `ghost` | A stream's first snapshot, 0.8 s after a heal and before any link was up, had a member that the server had added before the partition. The checker dates the addition by the snapshot. |
 | Random 204430, multi-disk 204548 | `ghost` on a device | A cut-off server fired a lease and then lost its disk. Devices are shown an unresumed member for one grace period, even those that had seen its leave. Hiding it after a known loss was not tried: it would remove and add each live member that resumes late. |
 | Low thresholds 204272 | A member was missing 10 s after a restart | Two servers started together, and each waited 8 s for a mirror and 2 s for its peers. It passed 10 repetitions. |
 | Overlapping 204313 | `wrongful_leave` | By its timeline, a fault of the checker: it took the server for down, and so protected devices that were isolated from it for 17 s. |
-| Snapshot 203170 | A join ended as `REPLACED` | It waited through two wipes and a rollback. Not traced. |
+| Snapshot 203170 | A join ended as `REPLACED` | Every peer restarted during the outage of 94 s, so [none measured it](../test/known-issues/reboot-refuses-a-waiting-join). The device had hung up, and its wall clock had stepped back, so both clocks dated the new join before the old one. |
