@@ -111,10 +111,11 @@ func (l *Leadership) extendHold() {
 		return
 	}
 	for _, p := range n.peers {
-		if !n.isReachable(p) || p.report.LastEntry.GetTerm() >= l.term {
+		if !n.isReachable(p) || n.isRefused(p) || p.report.LastEntry.GetTerm() >= l.term {
 			continue
 		}
-		if n.isInGroup(p) && comparePositions(p.report.LastEntry, l.inheritedEntry) > 0 {
+		// After an earlier election within the hold, inheritedEntry outranks that log.
+		if n.isInGroup(p) && (comparePositions(p.report.LastEntry, l.inheritedEntry) > 0 || !n.log.hasEntry(p.report.LastEntry)) {
 			p.divergedTerm = l.term
 		}
 		if p.divergedTerm == l.term && p.report.Problem == "" {

@@ -26,8 +26,9 @@ func (n *Node) loadMarker() {
 func (n *Node) recordEntries(entries []*raftpb.Entry, replacesEntries bool) {
 	isLeader := n.leadership != nil && n.leadership.term == n.log.state.Term
 	if !isLeader && (replacesEntries || slices.ContainsFunc(entries, hasWrites)) {
-		leader := n.findLeaderPeer()
-		n.guard.isContinuous = n.guard.isContinuous && leader != nil && leader.report.IsContinuous
+		// A leader without a Leadership sends only entries of its own continuous log, and appending those loses nothing.
+		leader := n.findPeerByID(n.raft.BasicStatus().Lead)
+		n.guard.isContinuous = n.guard.isContinuous && leader != nil && leader.report.GetIsContinuous() && (!replacesEntries || leader == n.findLeaderPeer())
 	}
 	n.updateMarker()
 }

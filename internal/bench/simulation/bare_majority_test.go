@@ -92,8 +92,14 @@ func TestBareMajorityWithARunningNodeServesWithinTheAllowance(t *testing.T) {
 // P1: the early election precedes the return of the node that has the only copy of a ban.
 func TestBareMajorityServesNothingWithoutTheBanOfANodeThatReturnsInTime(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []time.Duration{2600 * time.Millisecond, 6 * time.Second, 7700 * time.Millisecond} {
-		t.Run(delay.String(), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		delay             time.Duration
+		hasSecondElection bool
+	}{
+		"2.6s": {delay: 2600 * time.Millisecond}, "6s": {delay: 6 * time.Second}, "7.7s": {delay: 7700 * time.Millisecond},
+		"4.7s after a second start": {delay: 4700 * time.Millisecond, hasSecondElection: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			simulateNodes(t, func(f *nodeFixture) {
 				holder, rolledBack, lagging, userID := f.nodes[0], f.nodes[1], f.nodes[2], f.formatUserID(serverA, "banned")
 				cutNode := func(node *Server, others ...*Server) {
@@ -114,11 +120,16 @@ func TestBareMajorityServesNothingWithoutTheBanOfANodeThatReturnsInTime(t *testi
 				rolledBack.CutPower()
 				f.Network.HealAll()
 				f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start()))
-				if rolledBack.WaitUntilReady(delay-pollInterval) == nil || lagging.WaitUntilReady(pollInterval) == nil {
+				if test.hasSecondElection {
+					time.Sleep(4 * time.Second)
+					lagging.Crash()
+					f.requireNoError(lagging.Start())
+				}
+				if rolledBack.WaitUntilReady(test.delay-pollInterval) == nil || lagging.WaitUntilReady(pollInterval) == nil {
 					f.Fatal("the server is ready before the node's return")
 				}
 				f.requireNoError(holder.Start())
-				f.requireNoError(lagging.WaitUntilReady(limits.ConvergenceTimeout - delay))
+				f.requireNoError(lagging.WaitUntilReady(limits.ConvergenceTimeout - test.delay))
 				f.requireNoError(f.verifyBan(serverA, creatorName, userID)())
 			})
 		})

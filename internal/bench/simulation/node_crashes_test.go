@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
 
@@ -30,4 +32,22 @@ func TestCrashLoopOfNodesBehindACutWaitsForNoMirror(t *testing.T) {
 			})
 		}
 	}
+}
+
+// P3: node 1 gets the entry that it lacks before its leader has committed an entry of the new term.
+func TestCrashLoopWithALaggingNodeWaitsForNoMirror(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.stopServers(serverB, serverC)
+		f.nodes[1].Crash()
+		_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "banned")})
+		f.requireNoError(err)
+		f.nodes[0].Crash()
+		f.nodes[2].Crash()
+		f.requireNoError(errors.Join(f.nodes[0].Start(), f.nodes[1].Start()))
+		time.Sleep(4 * time.Second)
+		f.nodes[0].Crash()
+		f.nodes[1].Crash()
+		f.requireNoError(errors.Join(f.nodes[0].Start(), f.nodes[1].Start()))
+		f.requireNoError(f.nodes[0].WaitUntilReady(10 * time.Second))
+	})
 }
