@@ -188,3 +188,29 @@ Six scripts that reproduced bugs of release 0.2, and are not in this repository,
 | A compaction that releases the last copy | The same | `TestCompactionReleasesNoLastCopy`. With both guards removed only its check of the status fails, so the loss itself rests on the mirror package's test |
 | An erasure after a rollback | It federates with 0.1 | `TestRollbackByRestoreUndoesNoErasureOfAPeer`, with 0.3 |
 | `EndCall` after an entry, and a comparison in an idle room | With three mirrors, every pair of six servers has a link | `TestEndCallJustAfterAnEntryEndsEveryMembership` and `TestComparisonInAnIdleRoomWaitsForItsLinks`. Both scripts also pass with eight servers |
+
+### A second review of the checker and the nodes
+
+Model-reviewed: a further model, which had written none of them, read these changes. It changed no rule of the checker.
+
+| Change | Verdict |
+| --- | --- |
+| `cut_off_member_kept` (e78d1a6d), `join_late` (65218fa6), the mirrors of 0.3 (588b97bd), the marker and the isolation (168b5181) | As promised, for the reasons above |
+| No wait after a crash of nodes, and the copies of a ban (5892e837) | Only stricter. **Still wider than the promise:** one node without a marker excuses the wait, even if a majority with markers returns |
+| A wiped node's 10 s count from the return of a majority (bf2ef0dd) | Right, since it cannot vote before it has copied a leader's store. Each further loss within those 10 s begins them again, which is an upper bound |
+| A rebooted mirror counts once its copy is confirmed (4b6e7ad1) | Wider, and as promised: until then it need not have each mirrored write. It holds only while the server is unready |
+| The wait of `TestLongBacklogSchedules` | Stricter if the queue has drained. **Looser** otherwise: the 60 s are not derived from the queued bytes, and the added write could restart a stalled exchange |
+| `TestBareMajorityResumesDevicesWithinTheAllowance` | As strict. Its predecessor's reboot beside two dead mirrors of three lacks a read quorum |
+
+It found two bugs in the nodes. Each test failed 8 of 8 runs before its fix.
+
+| Bug | Test |
+| --- | --- |
+| After a second election within [the hold](early-vote.md), the leader's log outranked that of a returning node. The hold was not prolonged, and the server answered without an acknowledged ban | `TestBareMajorityServesNothingWithoutTheBanOfANodeThatReturnsInTime` |
+| A follower that caught up before its leader's first commit lost its marker. After a second crash, the server waited for a mirror | `TestCrashLoopWithALaggingNodeWaitsForNoMirror` |
+
+A node that returned 0.2 s before the timeout still lost the race in 2 of 3 runs. These were only read in the code:
+
+- A follower still loses its marker if such a leader replaces its entries or sends it a snapshot.
+- Nothing bounds the hold while a diverged node sends reports and does not catch up.
+- A returning node without proof of a rollback truncates its log without a quarantine. No attempt lost an acknowledged ban that way.
