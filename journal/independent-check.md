@@ -80,3 +80,12 @@ the server leaves it, or that they can expire 5 s after their server's crash. A 
 - Changes of the directory, revocation, erasure, retention, OIDC and hostile servers.
 - Locks and demotions under faults, and forked rooms of version 2.
 - That no server holds a media key (P7), which clients cannot observe.
+
+## Repetition at 4b6e7ad1
+
+Seed 9100, 16 runs, beside other load, with a driver lag of at most 108 ms. Both controls found their faults. Thirteen runs passed.
+
+| Run | Alert | Cause |
+| --- | --- | --- |
+| `quarantine`, `node-disks` | After nodes started from old disks, rosters were refused for 10.17 s and 10.08 s | Open. By the code, a known loss refuses them for the grace period of 9 s, to which the nodes' start adds. It had been over 14 s. |
+| `mixed` | A join obeyed a ban that had been lifted 24 s before | The checker's, by the record. The ban came 2.2 s into a one-way cut, in the direction that still worked, and the unban after the link's timeout of 3 s. The checker allows 1 s. |
