@@ -20,6 +20,7 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 | Random 201090, crash loop 201043 and others | Rosters differed for up to 17 s | The wait for a throttled browser took the last full renewal for the last one. It now needs proof that no peer shows the entry. |
 | Snapshot 201019 | The same, for just over 10 s | A start of 9 s asked for forwarded renewals only afterwards. Its peers now send them unasked. |
 | Crash loop 203603 | The same | A lost link made a server forget that it hides an absent entry, so it stopped asking for it. |
+| Random 204430, multi-disk 204548 | A `ghost` in the first snapshot of a new membership | A cut-off server fired a lease, lost its disk, and showed that member as unresumed. After a known loss, a new membership now waits for its call's unresumed members, which costs a join up to 10 s. A grace period of over 10 s still shows them. Hiding them instead passed the tests, but devices then removed a live member that resumed 3 s late. |
 | Overlapping 200038, 201153, 202017, 202516 and others | A bare majority served late | [The early vote](early-vote.md) |
 | Nodes 200043, multi-disk 200266 and others | A join ended as `REPLACED` after a reboot | [The downtime is now measured](reboot-downtime.md). |
 
@@ -45,8 +46,8 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 | Coincident 200039, 200082, 203161, 203452, 204376; nodes 201189, 202251; overlapping 204535 | `blocked_device_removed` | [No fix over connections is complete](memberships-that-cannot-be-kept.md#a-device-that-does-not-read-loses-its-node), and P8 has no exception for it. |
 | Overlapping 203013 | No leader for 73 s (P8) | A rolled-back node was elected while the only other holder of its lost entries was isolated, and was itself cut off before that one returned. The other two are then on [different branches](two-branches-without-a-majority.md), and serve 1.4 s after the heal. It fails 3 of 3 runs without the early vote too, because the timeout was 5 s: a node that has only ever led reports that it has heard no leader. With 8 s forced, it passes 3 of 3 without the early vote and fails 3 of 3 with it. So the early vote widens the trigger, from an absence of 5 or 8 s to one of 2.5 s. |
 | Coincident 202411 | A join reached a peer after 5.17 s | The link that followed that peer's failover passed through a follower, which died 0.4 s later. The link's timeout is 3 s. |
-| Crash loop 202414 | `ghost` | A stream's first snapshot, 0.8 s after a heal and before any link was up, had a member that the server had added before the partition. The checker dates the addition by the snapshot. |
-| Random 204430, multi-disk 204548 | `ghost` on a device | A cut-off server fired a lease and then lost its disk. Devices are shown an unresumed member for one grace period, even those that had seen its leave. Hiding it after a known loss was not tried: it would remove and add each live member that resumes late. |
+| Crash loop 202414 | `ghost` | A server was cut off 3 s after its start, between a remote join and its hang-up. It served its first snapshot 9 s after that start: 5.8 s after the leave, 0.8 s after the heal, and 0.6 s before its first link was up. The member left 1.5 s later. The checker dates the addition by the snapshot and the connection by the heal, of which the server could not know. |
+| Multi-disk 204548 | `rejoin_after_short_outage` | A wipe loses the only copy of an unmirrored join, as in the first row. |
 | Low thresholds 204272 | A member was missing 10 s after a restart | Two servers started together, and each waited 8 s for a mirror and 2 s for its peers. It passed 10 repetitions. |
 | Overlapping 204313 | `wrongful_leave` | By its timeline, a fault of the checker: it took the server for down, and so protected devices that were isolated from it for 17 s. |
 | Snapshot 203170 | A join ended as `REPLACED` | Every peer restarted during the outage of 94 s, so [none measured it](../test/known-issues/reboot-refuses-a-waiting-join). The device had hung up, and its wall clock had stepped back, so both clocks dated the new join before the old one. |

@@ -45,6 +45,33 @@ func TestServerListsNoLeaverBeforeItsWitnessResumes(t *testing.T) {
 	})
 }
 
+// P3: no copy of the leave survives, so the server cannot tell the leaver from the member that resumes late (P6).
+func TestJoinerIsShownNoMemberWhoseLeaveWasLost(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		early, late, leaver := f.join(serverA, "early"), f.join(serverA, "late"), f.join(serverA, "leaver")
+		f.waitUntil(10*time.Second, f.verifyCall(early, late, leaver))
+		early.disconnect()
+		late.disconnect()
+		f.cutServer(serverA)
+		leaver.hangUp()
+		f.restartServer(serverA, func(s *Server) error { time.Sleep(6 * time.Second); return s.WipeData() })
+		f.Network.HealAll()
+		late.disconnect()
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(5 * time.Second))
+		time.AfterFunc(3*time.Second, f.Network.HealAll)
+
+		requestedAt := time.Now()
+		joiner := f.join(serverA, "joiner")
+		f.waitUntil(10*time.Second-time.Since(requestedAt), f.verifyCall(early, late, joiner))
+		if count := joiner.countChanges(client.MemberAdded, "leaver"); count != 0 {
+			f.Errorf("the joiner added the leaver %d times, expected 0", count)
+		}
+		if count := early.countChanges(client.MemberRemoved, "late"); count != 0 {
+			f.Errorf("a device removed the member that resumed late %d times, expected 0", count)
+		}
+	})
+}
+
 // P6: the report has no proof.
 func TestFalseDepartureReportAfterADiskLossEndsNoMembership(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {

@@ -58,7 +58,7 @@ func (m *Machine) attachJoiners(r *Room) {
 		if j.state != joinBound {
 			return true
 		}
-		if r.mayLackBans() || !s.membership.isAdmitted() {
+		if r.mayLackBans() || !s.membership.isAdmitted() || s.membership.isNew && m.mayShowLostLeaver(r) {
 			return false
 		}
 		entry := s.membership.entry
