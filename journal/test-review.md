@@ -162,7 +162,7 @@ Model-reviewed: a model that had written none of them read each changed or delet
 | `TestStalePowerLevelsAuthorizeNoBan` skipped the heal in version 2 | **Weaker, and corrected.** The forked room is now upgraded, and none of the five bans may apply |
 | `TestRandomModerationSettlesInOneState` had lost its forks under version 2 | **Weaker, and corrected.** It upgrades midway and at the end too |
 | `TestRecommitLogsNoErasedEvent` is deleted | **Weaker, and partly corrected.** A late record enters the log as it is. `TestLateRecordWithAnErasedStayRequestsACompaction` requires that the stay is not stored, and that a compaction is requested |
-| The expected failure of a failover after a peer's crash loop was deleted with its fix | **Corrected.** It is a regular test again, unchanged |
+| The expected failure of a failover after a peer's crash loop seemed deleted with its fix | It is `TestHandoverKeepsTheExpiryOfEachMember`, unchanged but for its name |
 | `TestReportWithoutAProofRepairsALostLeave` and the tests of rejoins without a context are deleted | They need an SDK of 0.2, and the tests with a proof or a context remain. A server cannot recognise that SDK, so it still joins, without those guarantees |
 | Tests that have a crash for a power loss, one more server, an accepted loss or an unmirrored receipt | As strict. Each old setup is one in which the promises now require a wait, which `TestRebootWithoutMirrorsEndsNoMembership` and `TestQuorumSizes` assert. The random restores check more states than before |
 | `TestLateReplayFromAClockThatWasAheadUndoesNoAccessRule` no longer reads the log | As strict with `TestReinstatementThatOutlastedAReplayOutlastsADiskLoss`, which checks the effect of that record |
