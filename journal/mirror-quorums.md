@@ -47,7 +47,7 @@ copies of a later directory version, which the old disk does not count. Mirrors 
 - **A rebooted mirror was to count once it had recovered.** Its recovery shows a snapshot only through its own log. An idle one made its owner serve without a mirrored suspension in every simulated run, with three servers and with five.
   A start without a marker now stores each held copy as *unproven*, until its owner, which pushes only after its own recovery, has completed it. An unproven copy counts only together with all the others.
   The flag is stored because a later restart of the process has a marker. A mirror of 0.3 sends no such flag, and counts as before.
-- **The marker was to prove the whole disk.** It proves only the server's own log, so [an idle mirror that is rolled back without a reboot](../test/known-issues/idle-mirror-rolls-back-without-a-reboot) still counts.
+- **The marker was to prove the whole disk.** It proved only the server's own log, so an idle mirror that was rolled back without a reboot still counted, and its owner served without a mirrored suspension (3 of 3 runs). The store and the marker now both count acknowledgements, and a start whose store has fewer marks its copies as unproven. That costs one small row in the fsync that each acknowledgement already has, and one write to memory. A mirror of release 0.3 reports neither a reboot nor a rollback, so the gap remains until it is upgraded.
   Marking copies at every start would close that, but a mirror's crash or failover would then make its owner's reboot wait for a dead mirror.
 - A snapshot of a machine's memory equals a pause.
 

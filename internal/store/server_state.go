@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strconv"
 	"time"
@@ -20,6 +21,8 @@ const (
 	mirrorStateKey       = "v/mirror-state"
 	// creationBootKey is the elapsed.Boot.ID of the process that called Create.
 	creationBootKey = "v/creation-boot"
+	// acknowledgementCountKey is DiskEvidence.AcknowledgementCount.
+	acknowledgementCountKey = "v/acknowledgements"
 )
 
 func (b *Batch) putTime(key string, instant time.Time) {
@@ -101,11 +104,26 @@ func (b *Batch) PutMirrorState(encoded []byte) { b.putRow([]byte(mirrorStateKey)
 // GetMirrorState returns the argument of PutMirrorState, or nil.
 func (s *Store) GetMirrorState() ([]byte, error) { return s.getRow([]byte(mirrorStateKey)) }
 
-// GetCreationBootID returns the boot in which Create made the database, or zero.
-func (s *Store) GetCreationBootID() (uint64, error) {
-	encoded, err := s.getRow([]byte(creationBootKey))
-	bootID, _ := binary.Uvarint(encoded)
-	return bootID, err
+// DiskEvidence is what a start compares with its boot and its marker, besides the own log. A missing value is zero.
+type DiskEvidence struct {
+	// CreationBootID is the elapsed.Boot.ID of the process that called Create.
+	CreationBootID uint64
+	// AcknowledgementCount grows before this server acknowledges records as a mirror.
+	AcknowledgementCount uint64
+}
+
+// GetDiskEvidence reads the present values.
+func (s *Store) GetDiskEvidence() (evidence DiskEvidence, _ error) {
+	bootID, bootError := s.getRow([]byte(creationBootKey))
+	count, countError := s.getRow([]byte(acknowledgementCountKey))
+	evidence.CreationBootID, _ = binary.Uvarint(bootID)
+	evidence.AcknowledgementCount, _ = binary.Uvarint(count)
+	return evidence, errors.Join(bootError, countError)
+}
+
+// PutAcknowledgementCount sets DiskEvidence.AcknowledgementCount.
+func (b *Batch) PutAcknowledgementCount(count uint64) {
+	b.putRow([]byte(acknowledgementCountKey), binary.AppendUvarint(nil, count))
 }
 
 func (s *Store) putCreationBootID(bootID uint64) error {

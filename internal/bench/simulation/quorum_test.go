@@ -101,9 +101,11 @@ func (f *fixture) rollBackBesideIdleMirror(stopMirror func(*Server)) {
 // P1, P4: a mirror's own recovery proves nothing about the copies that it holds.
 func TestSnapshotOfAnIdleMirrorLosesNoSuspension(t *testing.T) {
 	for _, serverCount := range []int{3, 5} {
-		t.Run(fmt.Sprint(serverCount), func(t *testing.T) {
-			simulateRoom(t, serverCount, func(f *fixture) { f.rollBackBesideIdleMirror((*Server).CutPower) })
-		})
+		for name, stopMirror := range map[string]func(*Server){"reboot": (*Server).CutPower, "crash": (*Server).Crash} {
+			t.Run(fmt.Sprint(serverCount, "/", name), func(t *testing.T) {
+				simulateRoom(t, serverCount, func(f *fixture) { f.rollBackBesideIdleMirror(stopMirror) })
+			})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -22,7 +23,7 @@ type heldLog struct {
 	// isConfirmed is set if the owner has completed the copy since this server started. Unlike isComplete, it
 	// cannot come from a disk that was rolled back.
 	isConfirmed bool
-	// isUnproven is a stored flag. It means that this server has rebooted since the owner last completed the copy.
+	// isUnproven is a stored flag. It means that this server has rebooted, or was rolled back, since the owner last completed the copy.
 	isUnproven bool
 	// directoryVersion is stored with isComplete, and is that of the last complete push.
 	directoryVersion uint64
@@ -205,10 +206,20 @@ type statement struct {
 // sendStatements sends inventories and acknowledgements. All that are due share one fsync.
 func (m *Mirror) sendStatements() error {
 	statements, needsSync := m.composeStatements()
+	// The marker then shows a rollback of the copies, even if this server's own log has had no record since the snapshot.
+	if slices.ContainsFunc(statements, func(next statement) bool { return next.message.GetAcknowledgement() != nil }) {
+		m.acknowledgementCount++
+		batch := m.options.Store.NewBatch()
+		batch.PutAcknowledgementCount(m.acknowledgementCount)
+		if err := m.options.Store.Apply(batch); err != nil {
+			return err
+		}
+	}
 	if needsSync {
 		if err := m.options.Store.Sync(); err != nil {
 			return err
 		}
+		logMarkerError(m.options.Logger, m.options.Marker.SetAcknowledgementCount(m.acknowledgementCount))
 	}
 	for _, next := range statements {
 		if err := m.addHeaders(next.session.name, next.message.GetInventory()); err == nil {
@@ -304,8 +315,9 @@ func (m *Mirror) markHeldLogsIncomplete(batch *store.Batch) {
 
 // markHeldLogsUnproven runs at the start. If the disk may be a snapshot, only the owner of a copy can show that the copy
 // is not old: this server's own log may have had no record since the snapshot.
-func (m *Mirror) markHeldLogsUnproven() error {
-	if m.isDiskVerified || m.options.IsLogComplete || len(m.held) == 0 {
+func (m *Mirror) markHeldLogsUnproven(storedAcknowledgementCount uint64) error {
+	hasAcknowledgedRecords := m.isDiskVerified && storedAcknowledgementCount == m.acknowledgementCount
+	if hasAcknowledgedRecords || m.options.IsLogComplete || len(m.held) == 0 {
 		return nil
 	}
 	batch := m.options.Store.NewBatch()

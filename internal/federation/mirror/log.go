@@ -163,8 +163,6 @@ func (m *Mirror) MarkDurable(index uint64) {
 	m.rotateIfDurable()
 	m.mutex.Unlock()
 	if position.Index > 0 && m.isRecovered() {
-		if err := m.options.Marker.SetPosition(position); err != nil {
-			m.options.Logger.Warn("the marker cannot be written, so the next start waits for a quorum of mirrors", "error", err)
-		}
+		logMarkerError(m.options.Logger, m.options.Marker.SetPosition(position))
 	}
 }

@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/platform/marker"
@@ -14,13 +15,12 @@ func (l *ownLog) hasPosition(position marker.Position) bool {
 }
 
 // checkMarker sets m.isDiskVerified if the marker shows that the disk is not old, and requires a restore if it shows the opposite.
-func (m *Mirror) checkMarker() error {
+func (m *Mirror) checkMarker(creationBootID uint64) error {
 	switch position := m.options.Marker.GetPosition(); {
 	case len(m.log.earlier) == 0:
 		// A run in the boot that created the database would have left a position.
-		bootID, err := m.options.Store.GetCreationBootID()
-		m.isDiskVerified = m.isDiskVerified || position.Index == 0 && bootID != 0 && bootID == m.options.BootID
-		return err
+		m.isDiskVerified = m.isDiskVerified || position.Index == 0 && creationBootID != 0 && creationBootID == m.options.BootID
+		return nil
 	case position.Index == 0:
 		return nil
 	case m.log.hasPosition(position):
@@ -33,4 +33,11 @@ func (m *Mirror) checkMarker() error {
 	batch.RequireRestore()
 	m.needsRestore, m.hasLostRecords = true, true
 	return errors.Join(m.options.Store.Apply(batch), m.options.Store.Sync())
+}
+
+// logMarkerError reports the failure, if any, of a write of the marker.
+func logMarkerError(logger *slog.Logger, err error) {
+	if err != nil {
+		logger.Warn("the marker cannot be written, so the next start waits for a quorum of mirrors", "error", err)
+	}
 }

@@ -151,6 +151,8 @@ type Mirror struct {
 	silentSince map[string]clock.Time
 	// isDiskVerified is set if the store is known to be no old copy.
 	isDiskVerified bool
+	// acknowledgementCount is the latest store.DiskEvidence.AcknowledgementCount. After the load only sendStatements uses it.
+	acknowledgementCount uint64
 	// needsRestore follows Store.NeedsRestore: the database is new, or known to be old.
 	needsRestore bool
 	// restoredAt is when the last restore of an earlier run ended, or zero.
@@ -254,7 +256,12 @@ func (m *Mirror) load() (err error) {
 	if err := m.loadOwnLog(summaries[store.OwnLog]); err != nil {
 		return err
 	}
-	if err := errors.Join(m.checkMarker(), m.markHeldLogsUnproven()); err != nil || len(m.log.superseded) == 0 {
+	evidence, err := m.options.Store.GetDiskEvidence()
+	if err != nil {
+		return err
+	}
+	m.acknowledgementCount = max(evidence.AcknowledgementCount, m.options.Marker.GetAcknowledgementCount())
+	if err := errors.Join(m.checkMarker(evidence.CreationBootID), m.markHeldLogsUnproven(evidence.AcknowledgementCount)); err != nil || len(m.log.superseded) == 0 {
 		return err
 	}
 	return m.deleteSuperseded() // A crash may have followed the end of a snapshot.

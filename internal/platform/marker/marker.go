@@ -13,10 +13,11 @@ import (
 	"sync"
 )
 
-// Marker holds one Position. The zero Marker is empty and lasts as long as the process. Its methods are safe for concurrent use.
+// Marker holds one Position, and a count of the acknowledgements that the server has sent as a mirror. The zero Marker is empty and lasts as long as the process. Its methods are safe for concurrent use.
 type Marker struct {
-	mutex    sync.Mutex
-	position Position
+	mutex                sync.Mutex
+	position             Position
+	acknowledgementCount uint64
 	// file, unless it is nil, keeps position for the next process.
 	file *os.File
 }
@@ -28,7 +29,7 @@ type Position struct {
 	Index   uint64
 }
 
-const fileSize = 24
+const fileSize = 32
 
 // GetPath returns the marker's file in runtimeDirectory. Its name changes with bootID, so a reboot invalidates
 // the marker even on a disk, and other users of runtimeDirectory cannot predict it.
@@ -49,7 +50,8 @@ func Open(path string) (*Marker, error) {
 	}
 	marker, encoded := &Marker{file: file}, make([]byte, fileSize)
 	if _, err := file.ReadAt(encoded, 0); err == nil {
-		marker.position = Position{[16]byte(encoded), binary.BigEndian.Uint64(encoded[fileSize-8:])}
+		marker.position = Position{[16]byte(encoded), binary.BigEndian.Uint64(encoded[16:])}
+		marker.acknowledgementCount = binary.BigEndian.Uint64(encoded[24:])
 	}
 	return marker, nil
 }
@@ -67,7 +69,9 @@ func openPrivateFile(path string) (*os.File, error) {
 }
 
 // Clone returns a Marker without a file, as the next process would read it.
-func (m *Marker) Clone() *Marker { return &Marker{position: m.GetPosition()} }
+func (m *Marker) Clone() *Marker {
+	return &Marker{position: m.GetPosition(), acknowledgementCount: m.GetAcknowledgementCount()}
+}
 
 // Close leaves the file for the next process.
 func (m *Marker) Close() {
@@ -86,16 +90,39 @@ func (m *Marker) GetPosition() Position {
 	return m.position
 }
 
-// SetPosition deletes the file after a failed write, because an earlier position could prove an old disk.
+// GetAcknowledgementCount returns the last argument of SetAcknowledgementCount, in this process or an earlier one.
+func (m *Marker) GetAcknowledgementCount() uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.acknowledgementCount
+}
+
+// SetPosition must precede the effects of the records up to position.
 func (m *Marker) SetPosition(position Position) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	isUnchanged := m.position == position
-	m.position = position
-	if m.file == nil || isUnchanged {
+	if m.position == position {
 		return nil
 	}
-	_, err := m.file.WriteAt(binary.BigEndian.AppendUint64(position.Segment[:], position.Index), 0)
+	m.position = position
+	return m.writeFile()
+}
+
+// SetAcknowledgementCount must follow the sync of count, and precede the acknowledgements.
+func (m *Marker) SetAcknowledgementCount(count uint64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.acknowledgementCount = count
+	return m.writeFile()
+}
+
+// writeFile deletes the file after a failed write, because its earlier content could prove an old disk.
+func (m *Marker) writeFile() error {
+	if m.file == nil {
+		return nil
+	}
+	encoded := binary.BigEndian.AppendUint64(m.position.Segment[:], m.position.Index)
+	_, err := m.file.WriteAt(binary.BigEndian.AppendUint64(encoded, m.acknowledgementCount), 0)
 	if err != nil {
 		err = errors.Join(err, os.Remove(m.file.Name()), m.file.Close())
 		m.file = nil

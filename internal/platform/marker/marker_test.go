@@ -1,6 +1,7 @@
 package marker
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -29,4 +30,18 @@ func TestPositionOutlivesTheProcess(t *testing.T) {
 	}
 	requirePosition(Position{}, true)
 	requirePosition(Position{}, false)
+}
+
+func TestBothValuesOutlastTheProcess(t *testing.T) {
+	path, position := GetPath(t.TempDir(), "/data", []byte("secret"), 1), Position{[16]byte{1, 2}, 7}
+	first, err := Open(path)
+	if err := errors.Join(err, first.SetAcknowledgementCount(9), first.SetPosition(position)); err != nil {
+		t.Fatal(err)
+	}
+	first.Close()
+	second, err := Open(path)
+	defer second.Close()
+	if err != nil || second.GetPosition() != position || second.GetAcknowledgementCount() != 9 {
+		t.Errorf("got %v, %d and %v; expected %v and 9", second.GetPosition(), second.GetAcknowledgementCount(), err, position)
+	}
 }
