@@ -23,6 +23,7 @@ its [records are replayed](one-replay.md). The grace period counts from the majo
 - A third node that returns after 2.5 to 8 s used to end the wait at once, often with an ordinary failover. Now the server serves at the timeout, as after a start, and may need a quorum of mirrors.
 - With a rolled-back disk, such a node's last write is [quarantined](quarantine.md) if it does not know of its commit. It used to win the election with it.
 - Two nodes on [different branches](two-branches-without-a-majority.md) elect nobody. That needed an absence of 5 or 8 s, and now one of 2.5 s.
+- By reading, nothing bounds the hold while a diverged node sends reports but cannot receive. The server then waits until that node is stopped or repaired.
 - A mirror that takes its full 7 s, followed by a linked peer that is unready, still makes 11.6 s. No seed has shown that.
 
 ## What went wrong

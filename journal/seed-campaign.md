@@ -51,3 +51,5 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 | Low thresholds 204272 | A member was missing 10 s after a restart | Two servers started together, and each waited 8 s for a mirror and 2 s for its peers. It passed 10 repetitions. |
 | Overlapping 204313 | `wrongful_leave` | By its timeline, a fault of the checker: it took the server for down, and so protected devices that were isolated from it for 17 s. |
 | Snapshot 203170 | A join ended as `REPLACED` | Every peer restarted during the outage of 94 s, so [none measured it](../test/known-issues/reboot-refuses-a-waiting-join). The device had hung up, and its wall clock had stepped back, so both clocks dated the new join before the old one. |
+
+With the marker's count of acknowledgements, seeds 800000 to 800059 of five schedules had 298 passes and two failures of the first two kinds above: snapshot 800024 and nodes 800004.

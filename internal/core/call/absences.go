@@ -210,17 +210,6 @@ func (m *Machine) HasAbsences() bool { return len(m.absences) > 0 }
 // HasUnresumedMember reports whether a membership of an earlier run is absent from the room.
 func (m *Machine) HasUnresumedMember(r *Room) bool { return m.absences[r].hasUnresumedMember() }
 
-// mayShowLostLeaver reports whether the first snapshot of a new membership in r must wait: after a known disk loss, an
-// unresumed member may have left (P3). A grace period of over limits.ConvergenceTimeout delays no join (P5).
-func (m *Machine) mayShowLostLeaver(r *Room) bool {
-	endsAt := m.recovery.GetGraceEndTime()
-	if m.now >= endsAt || endsAt.Sub(m.recovery.GetGraceStartTime()) > limits.ConvergenceTimeout {
-		return false
-	}
-	isKnown, isIntact := m.host.GetLogStatus()
-	return isKnown && !isIntact && m.HasUnresumedMember(r)
-}
-
 // HasUnlistedMember reports whether the API omits an unresumed member of the room even with roster.AudienceAll.
 func (m *Machine) HasUnlistedMember(r *Room) bool {
 	if absences := m.absences[r]; absences != nil {

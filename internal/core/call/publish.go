@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -53,12 +54,21 @@ func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {
 
 // attachJoiners answers the joins whose entries are shown. The others wait for the next renewal.
 func (m *Machine) attachJoiners(r *Room) {
+	// P3: after a known disk loss, an unresumed member may have left, so the first snapshot of a new membership waits for it.
+	mayShowLostLeaver := func() bool {
+		endsAt := m.recovery.GetGraceEndTime()
+		if m.now >= endsAt || endsAt.Sub(m.recovery.GetGraceStartTime()) > limits.ConvergenceTimeout { // P5
+			return false
+		}
+		isKnown, isIntact := m.host.GetLogStatus()
+		return isKnown && !isIntact && m.HasUnresumedMember(r)
+	}
 	r.bound = slices.DeleteFunc(r.bound, func(j *Join) bool {
 		s := j.session
 		if j.state != joinBound {
 			return true
 		}
-		if r.mayLackBans() || !s.membership.isAdmitted() || s.membership.isNew && m.mayShowLostLeaver(r) {
+		if r.mayLackBans() || !s.membership.isAdmitted() || s.membership.isNew && mayShowLostLeaver() {
 			return false
 		}
 		entry := s.membership.entry

@@ -313,19 +313,21 @@ func (m *Mirror) markHeldLogsIncomplete(batch *store.Batch) {
 	}
 }
 
-// markHeldLogsUnproven runs at the start. If the disk may be a snapshot, only the owner of a copy can show that the copy
+// heldLogs has the copies of other servers' logs, by owner.
+type heldLogs map[string]*heldLog
+
+// markUnproven runs at a start whose disk may be a snapshot. Only the owner of a copy can then show that the copy
 // is not old: this server's own log may have had no record since the snapshot.
-func (m *Mirror) markHeldLogsUnproven(storedAcknowledgementCount uint64) error {
-	hasAcknowledgedRecords := m.isDiskVerified && storedAcknowledgementCount == m.acknowledgementCount
-	if hasAcknowledgedRecords || m.options.IsLogComplete || len(m.held) == 0 {
+func (logs heldLogs) markUnproven(destination *store.Store) error {
+	if len(logs) == 0 {
 		return nil
 	}
-	batch := m.options.Store.NewBatch()
-	for owner, held := range m.held {
+	batch := destination.NewBatch()
+	for owner, held := range logs {
 		if held.isComplete {
 			held.isUnproven = true
 			batch.MarkCopyUnproven(owner, held.directoryVersion)
 		}
 	}
-	return m.options.Store.Apply(batch) // The sync that precedes the next marker or inventory covers the batch.
+	return destination.Apply(batch) // The sync that precedes the next marker or inventory covers the batch.
 }

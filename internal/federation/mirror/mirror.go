@@ -134,7 +134,7 @@ type Mirror struct {
 	// sessions has the links that are up, by peer name.
 	sessions map[string]*session
 	// held has the logs that this server mirrors, by owner.
-	held map[string]*heldLog
+	held heldLogs
 	// acknowledged is what each peer last said that it has of the log. It outlives the link.
 	acknowledged map[string]recordCounts
 	// lostSegments has, by peer, the authentic segments of which it listed records that the store lacked. It outlives the link.
@@ -215,7 +215,7 @@ func New(options Options) (*Mirror, error) {
 		lostSegments: map[string][]listedSegment{},
 		earlierLock:  make(chan struct{}, 1),
 		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
-		sessions: map[string]*session{}, held: map[string]*heldLog{}, fetchFailureCounts: map[string]int{},
+		sessions: map[string]*session{}, held: heldLogs{}, fetchFailureCounts: map[string]int{},
 	}
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
@@ -261,7 +261,12 @@ func (m *Mirror) load() (err error) {
 		return err
 	}
 	m.acknowledgementCount = max(evidence.AcknowledgementCount, m.options.Marker.GetAcknowledgementCount())
-	if err := errors.Join(m.checkMarker(evidence.CreationBootID), m.markHeldLogsUnproven(evidence.AcknowledgementCount)); err != nil || len(m.log.superseded) == 0 {
+	err = m.checkMarker(evidence.CreationBootID)
+	hasAcknowledgedRecords := m.isDiskVerified && evidence.AcknowledgementCount == m.acknowledgementCount
+	if err == nil && !hasAcknowledgedRecords && !m.options.IsLogComplete {
+		err = m.held.markUnproven(m.options.Store)
+	}
+	if err != nil || len(m.log.superseded) == 0 {
 		return err
 	}
 	return m.deleteSuperseded() // A crash may have followed the end of a snapshot.

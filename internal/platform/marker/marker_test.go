@@ -40,8 +40,11 @@ func TestBothValuesOutlastTheProcess(t *testing.T) {
 	}
 	first.Close()
 	second, err := Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer second.Close()
-	if err != nil || second.GetPosition() != position || second.GetAcknowledgementCount() != 9 {
-		t.Errorf("got %v, %d and %v; expected %v and 9", second.GetPosition(), second.GetAcknowledgementCount(), err, position)
+	if second.GetPosition() != position || second.GetAcknowledgementCount() != 9 {
+		t.Errorf("got %v and %d, expected %v and 9", second.GetPosition(), second.GetAcknowledgementCount(), position)
 	}
 }
