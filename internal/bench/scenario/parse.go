@@ -21,7 +21,10 @@ const (
 	maxDelay        Milliseconds = 600_000
 	maxClockOffset  Milliseconds = 100 * 365 * 24 * 3600 * 1000
 	defaultCapacity              = 18_000
-	maxNodeCount                 = 7
+	maxVoterCount                = 7
+	maxEdgeCount                 = 57
+	minRoomVersion               = 3
+	maxRoomVersion               = 4
 )
 
 // Parse decodes and validates a scenario.
@@ -97,13 +100,22 @@ func parseServers(o *object) Servers {
 		ZipfExponent:   readNumber(o, "zipf_s", 0.0, 0, 50),
 		MaxDeviceCount: readNumber(o, "max_devices", defaultCapacity, 1, MaxDeviceCount),
 		NodeCounts:     readField[[]int](o, "node_counts", "an array of integers", nil),
+		EdgeCounts:     readField[[]int](o, "edge_counts", "an array of integers", nil),
 	}
 	if len(servers.NodeCounts) > servers.Count {
 		o.addProblem("node_counts", "%d elements exceed servers.count %d", len(servers.NodeCounts), servers.Count)
 	}
 	for _, nodeCount := range servers.NodeCounts {
-		if nodeCount < 1 || nodeCount == 2 || nodeCount > maxNodeCount {
-			o.addProblem("node_counts", "a server has %d nodes, expected 1, or 3 to %d", nodeCount, maxNodeCount)
+		if nodeCount < 1 || nodeCount == 2 || nodeCount > maxVoterCount {
+			o.addProblem("node_counts", "a server has %d nodes, expected 1, or 3 to %d", nodeCount, maxVoterCount)
+		}
+	}
+	if len(servers.EdgeCounts) > servers.Count {
+		o.addProblem("edge_counts", "%d elements exceed servers.count %d", len(servers.EdgeCounts), servers.Count)
+	}
+	for _, edgeCount := range servers.EdgeCounts {
+		if edgeCount < 0 || edgeCount > maxEdgeCount {
+			o.addProblem("edge_counts", "%d is outside the range 0 to %d", edgeCount, maxEdgeCount)
 		}
 	}
 	return servers
@@ -152,6 +164,11 @@ func parseCallGroup(o *object, index, serverCount int) CallGroup {
 		DevicesPerUser:  readNumber(o, "devices_per_user", 1, 1, limits.MaxCallSize),
 		SenderFraction:  readNumber(o, "sender_fraction", 1.0, 0, 1),
 		FramesPerSecond: readNumber(o, "frames_per_s", 1.0, 0, 1000),
+
+		RoomVersion:       readNumber(o, "room_version", 0, minRoomVersion, maxRoomVersion),
+		Lobby:             readNumber(o, "lobby_s", 0, 0, maxSeconds),
+		HasSummaryRoster:  readChoice(o, "listener_roster", "full", "full", "summary") == "summary",
+		PastAttendeeCount: readNumber(o, "past_attendee_count", 0, 0, MaxDeviceCount),
 	}
 	if group.ServersPerCall.Min > serverCount {
 		o.addProblem("servers_per_call", "%d exceeds servers.count %d", group.ServersPerCall.Min, serverCount)
@@ -186,7 +203,7 @@ func parsePhase(o *object, serverCount int) Phase {
 	phase := Phase{
 		At: readNumber(o, "at_s", 0, 0, maxSeconds),
 		Action: readChoice(o, "action", "", ActionJoin, ActionLeave, ActionVanish, ActionKick,
-			ActionRejoin, ActionRestart, ActionReconnect, ActionStall, ActionChurn),
+			ActionRejoin, ActionRestart, ActionReconnect, ActionStall, ActionSpeak, ActionChurn),
 		Servers: o.readServers("servers", serverCount),
 		Over:    readNumber(o, "over_s", 0, 0, maxSeconds),
 		Arrival: readChoice(o, "arrival", ArrivalUniform, ArrivalUniform, ArrivalPoisson, ArrivalFrontLoaded),
@@ -201,6 +218,9 @@ func parsePhase(o *object, serverCount int) Phase {
 	switch phase.Action {
 	case ActionRejoin, ActionRestart, ActionReconnect, ActionStall:
 		phase.Gap = readNumber(o, "gap_s", 0, 0, maxSeconds)
+	case ActionSpeak:
+		phase.Gap = readNumber(o, "gap_s", 0, 0, maxSeconds)
+		phase.Prepare = readNumber(o, "prepare_s", 0, 0, maxSeconds)
 	case ActionChurn:
 		o.requireFields("mean_stay_s")
 		phase.MeanStay = readNumber(o, "mean_stay_s", maxSeconds, 0.01, 1000*maxSeconds)
@@ -252,14 +272,14 @@ func parseFault(o *object, servers Servers) Fault {
 // parseNode reads a role, or the index of a node.
 func parseNode(o *object, fault *Fault, servers Servers) {
 	if o.hasField("node") && !bytes.HasPrefix(o.fields["node"], []byte(`"`)) {
-		fault.Node, fault.NodeIndex = NodeByIndex, readNumber(o, "node", 0, 0, maxNodeCount-1)
+		fault.Node, fault.NodeIndex = NodeByIndex, readNumber(o, "node", 0, 0, maxVoterCount+maxEdgeCount-1)
 	} else {
 		fault.Node = readChoice(o, "node", "", NodeLeader, NodeFollower)
 	}
 	for _, server := range fault.Servers {
 		switch nodeCount := servers.GetNodeCount(max(server, 0)); {
-		case fault.Node == NodeFollower && nodeCount == 1:
-			o.addProblem("node", "server %d has one node, and so no follower", server)
+		case fault.Node == NodeFollower && servers.GetVoterCount(max(server, 0)) == 1:
+			o.addProblem("node", "server %d has one voting node, and so no follower", server)
 		case fault.NodeIndex >= nodeCount:
 			o.addProblem("node", "server %d has no node %d", server, fault.NodeIndex)
 		}

@@ -64,12 +64,22 @@ type Servers struct {
 	ZipfExponent float64
 	// MaxDeviceCount bounds the concurrent devices of one server.
 	MaxDeviceCount int
-	// NodeCounts has the number of nodes of the first servers. The others have one.
+	// NodeCounts has the number of voting nodes of the first servers. The others have one.
 	NodeCounts []int `json:",omitempty"`
+	// EdgeCounts has the number of further nodes of the first servers, which only serve devices.
+	EdgeCounts []int `json:",omitempty"`
 }
 
-// GetNodeCount returns the number of nodes of a server.
+// GetNodeCount returns the number of nodes of a server. The indexes of the voters come first.
 func (s Servers) GetNodeCount(server int) int {
+	if server < len(s.EdgeCounts) {
+		return s.GetVoterCount(server) + s.EdgeCounts[server]
+	}
+	return s.GetVoterCount(server)
+}
+
+// GetVoterCount returns the number of voting nodes of a server.
+func (s Servers) GetVoterCount(server int) int {
 	if server < len(s.NodeCounts) {
 		return s.NodeCounts[server]
 	}
@@ -108,6 +118,14 @@ type CallGroup struct {
 	SenderFraction  float64
 	FramesPerSecond float64
 	Phases          []Phase
+	// RoomVersion is zero for the newest version that all servers of the run have.
+	RoomVersion int `json:",omitempty"`
+	// Lobby is how long before each scheduled join its device opens a lobby for the room.
+	Lobby Seconds `json:",omitempty"`
+	// HasSummaryRoster makes the listeners ask for the senders, the moderators and a count.
+	HasSummaryRoster bool `json:",omitempty"`
+	// PastAttendeeCount is the number of other users who have joined and left each call before the run.
+	PastAttendeeCount int `json:",omitempty"`
 }
 
 // Distribution is a range of integers. A constant has Min equal to Max.
@@ -129,6 +147,7 @@ const (
 	ActionRestart   Action = "restart"
 	ActionReconnect Action = "reconnect"
 	ActionStall     Action = "stall"
+	ActionSpeak     Action = "speak"
 	ActionChurn     Action = "churn"
 )
 
@@ -156,6 +175,8 @@ type Phase struct {
 	Gap            Seconds
 	MeanStay       Seconds
 	VanishFraction float64
+	// Prepare is how long before it unmutes a speaker prepares.
+	Prepare Seconds `json:",omitempty"`
 }
 
 // FaultKind names the effect of a Fault.
