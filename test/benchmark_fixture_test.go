@@ -74,8 +74,12 @@ func createRoom(ctx context.Context, creator rollcallv1connect.RoomServiceClient
 
 // runConcurrently calls action with each index below count.
 func (f *benchmarkFixture) runConcurrently(count int, action func(ctx context.Context, index int) error) {
+	f.runWithConcurrency(setupConcurrency, count, action)
+}
+
+func (f *benchmarkFixture) runWithConcurrency(concurrency, count int, action func(ctx context.Context, index int) error) {
 	var group errgroup.Group
-	group.SetLimit(setupConcurrency)
+	group.SetLimit(concurrency)
 	for index := range count {
 		group.Go(func() error { return action(f.b.Context(), index) })
 	}
@@ -118,7 +122,7 @@ func (f *benchmarkFixture) addCallHistory(eventCount int) {
 		if err != nil {
 			return err
 		}
-		return device.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: f.roomID, PublicKey: device.publicKey}}})
+		return device.leaveCall(f.roomID)
 	})
 }
 
@@ -168,6 +172,7 @@ type minimalDevice struct {
 	ctx       context.Context
 	socket    *websocket.Conn
 	publicKey []byte
+	shedCount int
 	// replies is closed when the connection ends.
 	replies chan *pb.Reply
 
@@ -177,6 +182,14 @@ type minimalDevice struct {
 
 // joinCall returns a device of the user localpart once its join is acknowledged.
 func (f *benchmarkFixture) joinCall(localpart string) (*minimalDevice, error) {
+	d, err := f.connectDevice(localpart)
+	if err != nil {
+		return nil, err
+	}
+	return d, d.joinCall(f.roomID)
+}
+
+func (f *benchmarkFixture) connectDevice(localpart string) (*minimalDevice, error) {
 	d := &minimalDevice{ctx: f.b.Context(), replies: make(chan *pb.Reply, 1), echo: clock.NewEcho(clock.System{}.Now())}
 	var err error
 	//nolint:bodyclose // The socket owns the body.
@@ -190,7 +203,7 @@ func (f *benchmarkFixture) joinCall(localpart string) (*minimalDevice, error) {
 	}
 	go d.readFrames()
 	go d.sendKeepAlives()
-	return d, d.joinCall(f.roomID)
+	return d, nil
 }
 
 func (d *minimalDevice) joinCall(roomID string) error {
@@ -201,19 +214,29 @@ func (d *minimalDevice) joinCall(roomID string) error {
 		return drawn
 	}
 	d.publicKey = drawBytes(event.PublicKeySize)
-	join := &pb.Join{RoomId: roomID, PublicKey: d.publicKey, IdentityKey: drawBytes(ed25519.PublicKeySize), IdentitySignature: drawBytes(ed25519.SignatureSize), AgeMs: 1}
+	join := &pb.Join{RoomId: roomID, PublicKey: d.publicKey, IdentityKey: drawBytes(ed25519.PublicKeySize), IdentitySignature: drawBytes(ed25519.SignatureSize), AgeMs: 1, DecidedAtUs: time.Now().UnixMicro()}
 	return d.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Join{Join: join}})
 }
 
+func (d *minimalDevice) leaveCall(roomID string) error {
+	return d.sendRequest(&pb.ClientMessage{Body: &pb.ClientMessage_Leave{Leave: &pb.Leave{RoomId: roomID, PublicKey: d.publicKey}}})
+}
+
+// sendRequest repeats a shed request after its retry hint.
 func (d *minimalDevice) sendRequest(request *pb.ClientMessage) error {
-	request.RequestId = 1
-	if err := d.sendMessage(request); err != nil {
-		return err
+	for request.RequestId = 1; ; d.shedCount++ {
+		if err := d.sendMessage(request); err != nil {
+			return err
+		}
+		reply := <-d.replies
+		if reply.GetReceipt() != nil {
+			return nil
+		}
+		if reply.GetError().GetRetryAfterMs() == 0 {
+			return fmt.Errorf("the reply is %v, expected a receipt", reply)
+		}
+		time.Sleep(time.Duration(reply.GetError().RetryAfterMs) * time.Millisecond)
 	}
-	if reply := <-d.replies; reply.GetReceipt() == nil {
-		return fmt.Errorf("the reply is %v, expected a receipt", reply)
-	}
-	return nil
 }
 
 func (d *minimalDevice) sendMessage(message *pb.ClientMessage) error {
