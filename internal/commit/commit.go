@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
@@ -58,6 +59,8 @@ type Options struct {
 
 // Pipeline commits batches. Run, Wake and GetSyncDuration are safe for concurrent use; the other methods need an iteration of the core.
 type Pipeline struct {
+	// Signer has events of the open batch. ApplyWrites finishes it.
+	Signer  event.Signer
 	options Options
 	wakeup  chan struct{}
 	open    *Batch
@@ -116,6 +119,7 @@ func (p *Pipeline) IsLogRecordFull() bool { return p.open.recordSize >= maxLogRe
 
 // ApplyWrites makes the writes so far visible to reads of the store, atomically with their mirror record.
 func (p *Pipeline) ApplyWrites() error {
+	p.Signer.Finish()
 	open := p.open
 	if open.writes == nil {
 		return nil

@@ -10,9 +10,6 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxPrefetchedInputCount bounds the inputs that wait for the store reads of later ones.
-const maxPrefetchedInputCount = 512
-
 // EdgeLink is the core's end of the streams to one edge. Its exported methods are safe for concurrent use.
 type EdgeLink struct {
 	engine *Engine
@@ -54,11 +51,8 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 		return fmt.Errorf("edge batch: %d keep-alive sessions, but %d times", sessionCount, timeCount)
 	}
 	needsCommit := slices.ContainsFunc(batch.Inputs, func(input *pb.SessionInput) bool { return input.GetClose() == nil })
-	for remaining, isLast := batch.Inputs, false; !isLast; {
-		chunk := remaining[:min(len(remaining), maxPrefetchedInputCount)]
-		remaining, isLast = remaining[len(chunk):], len(chunk) == len(remaining)
-		pins := l.joins.pinJoins(e, chunk)
-		chunk = slices.DeleteFunc(slices.Clone(chunk), func(input *pb.SessionInput) bool { return input.GetClose() != nil })
+	for part := range l.joins.prefetchParts(e, batch.Inputs) {
+		chunk := part.inputs
 		for start := 0; start <= len(chunk); {
 			runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: needsCommit}, len(chunk)+1-start, func(index int) error {
 				e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
@@ -66,7 +60,7 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 					e.calls.HandleInput(l.edge, chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)))
 					return nil
 				}
-				if l.joins.retainUndecided(l.edge, pins); isLast {
+				if l.joins.retainUndecided(l.edge, part.pins); part.isLast {
 					e.calls.FinishBatch(l.edge, batch, convertTime)
 				}
 				return nil

@@ -69,6 +69,7 @@ func (e *Engine) getRenewalKind() replication.RenewalKind {
 func (e *Engine) finalizeRoom(r *rooms.Room) {
 	r.PublishRoster(e.requestHooks.NotifyWatchers)
 	if e.recovery.HasReplayed() {
+		e.loop.Pipeline.Signer.Finish()
 		e.replication.ReplicateRoom(r.Room, r.Control.BuildPushedProofs(r.Outgoing))
 		e.relayExclusions(r)
 	}

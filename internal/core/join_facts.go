@@ -1,6 +1,7 @@
 package core
 
 import (
+	"iter"
 	"slices"
 	"sync"
 
@@ -15,6 +16,13 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+const (
+	// maxPartJoinCount bounds the joins that wait for the store reads of later ones.
+	maxPartJoinCount = 16
+	// prefetchConcurrency is the number of an edge's parts that are read while the event loop handles one.
+	prefetchConcurrency = 4
+)
+
 // joinPrefetcher reads the stored facts of an edge's joins before they reach the event loop. It is safe for concurrent use.
 type joinPrefetcher struct {
 	// mutex guards the fields below.
@@ -27,16 +35,63 @@ type joinPrefetcher struct {
 type joinPin struct {
 	*store.Pin
 	session uint64
+	device  *pb.SessionOpen
 	message *pb.Join
 }
 
-// pinJoins needs no iteration. It omits resumes, which read nothing while their membership is live.
-func (p *joinPrefetcher) pinJoins(e *Engine, inputs []*pb.SessionInput) (pins []joinPin) {
-	for _, input := range inputs {
-		device, message := p.observeInput(input), input.GetRequest().GetJoin()
-		if device == nil || message == nil || message.IsResume {
-			continue
+// prefetchedPart is a sequence of a batch's inputs, without the closes.
+type prefetchedPart struct {
+	inputs []*pb.SessionInput
+	// pins omits resumes, which read nothing while their membership is live. Their Pins are set after reads.
+	pins   []joinPin
+	reads  sync.WaitGroup
+	isLast bool
+}
+
+// prefetchParts yields inputs in order, in at least one part, and meanwhile reads the rows of the next parts. It needs no iteration.
+func (p *joinPrefetcher) prefetchParts(e *Engine, inputs []*pb.SessionInput) iter.Seq[*prefetchedPart] {
+	return func(yield func(*prefetchedPart) bool) {
+		var started []*prefetchedPart
+		for isFirst := true; isFirst || len(started) > 0; isFirst = false {
+			if isFirst {
+				started = append(started, p.takePart(&inputs))
+			}
+			for len(inputs) > 0 && len(started) <= prefetchConcurrency {
+				next := p.takePart(&inputs)
+				next.reads.Go(func() { e.pinJoins(next.pins) })
+				started = append(started, next)
+			}
+			if isFirst {
+				e.pinJoins(started[0].pins) // A single join wakes no goroutine.
+			}
+			if started[0].reads.Wait(); !yield(started[0]) {
+				return
+			}
+			started = started[1:]
 		}
+	}
+}
+
+// takePart removes the next part from inputs.
+func (p *joinPrefetcher) takePart(inputs *[]*pb.SessionInput) *prefetchedPart {
+	part := &prefetchedPart{}
+	for ; len(*inputs) > 0 && len(part.pins) < maxPartJoinCount; *inputs = (*inputs)[1:] {
+		input := (*inputs)[0]
+		if device, message := p.observeInput(input), input.GetRequest().GetJoin(); device != nil && message != nil && !message.IsResume {
+			part.pins = append(part.pins, joinPin{session: input.Session, device: device, message: message})
+		}
+		if input.GetClose() == nil {
+			part.inputs = append(part.inputs, input)
+		}
+	}
+	part.isLast = len(*inputs) == 0
+	return part
+}
+
+// pinJoins sets each Pin. It must not run in an iteration.
+func (e *Engine) pinJoins(pins []joinPin) {
+	for index, join := range pins {
+		device, message := join.device, join.message
 		request, keys := admission.NewRequest(message, device.UserId, device.DeviceId), admission.ComputeKeys(message.RoomId, device.UserId, device.DeviceId)
 		rows := store.JoinKeys{RoomID: message.RoomId, UserID: device.UserId, Memberships: []event.MembershipID{request.ID}, Expiries: []event.MembershipID{keys.Device, keys.LastJoin}}
 		writeepoch.RecordJoin(device.UserId, message.WriteEpoch, func(digest writeepoch.Digest, _ uint64) uint64 { rows.WriteDigest = digest[:]; return 0 })
@@ -45,11 +100,10 @@ func (p *joinPrefetcher) pinJoins(e *Engine, inputs []*pb.SessionInput) (pins []
 		} else {
 			rows.Removals = keys.Removals[:]
 		}
-		if pins = append(pins, joinPin{e.options.Store.GetRowCache().PinJoin(rows), input.Session, message}); request.IsRejoin() {
+		if pins[index].Pin = e.options.Store.GetRowCache().PinJoin(rows); request.IsRejoin() {
 			e.addMissingBaseline(message.RoomId, keys.Device)
 		}
 	}
-	return pins
 }
 
 // observeInput returns the device of the input's session, or nil.

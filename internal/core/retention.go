@@ -40,7 +40,7 @@ func (e *Engine) CopyEvents(ctx context.Context, roomID string, originals []*eve
 			return err
 		}
 		for _, original := range originals {
-			signed, err := e.rooms.SignAsNextEvent(r, proto.CloneOf(original.Body))
+			signed, err := e.rooms.SignAsNextEvent(r, proto.CloneOf(original.Body), event.Sign)
 			if err != nil {
 				return err
 			}

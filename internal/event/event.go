@@ -41,7 +41,7 @@ type Stream struct {
 	Class       Class
 }
 
-// Event is a decoded, well-formed event. It is immutable.
+// Event is a decoded, well-formed event. It is immutable, once it has its signature.
 type Event struct {
 	ID ID
 	// RoomID is also set for the create event, whose body has none.
@@ -51,6 +51,8 @@ type Event struct {
 	MembershipID MembershipID
 	Body         *pb.Event
 	Signed       *pb.SignedEvent
+	// IsSignaturePending is set from Signer.StartSigning until Signer.Finish.
+	IsSignaturePending bool
 }
 
 // KeyLookup returns the public keys of origin that have keyID, whether current or retired. There are several only if
@@ -62,17 +64,21 @@ func ComputeKeyID(publicKey ed25519.PublicKey) uint32 { return binary.BigEndian.
 
 // Sign sets the key ID of body, takes ownership of it and signs it.
 func Sign(body *pb.Event, key ed25519.PrivateKey) (*Event, error) {
-	body.KeyId = ComputeKeyID(key.Public().(ed25519.PublicKey))
-	encoded, err := proto.Marshal(body)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-	}
-	signed, err := Decode(&pb.SignedEvent{Body: encoded})
+	signed, err := encodeUnsigned(body, key)
 	if err != nil {
 		return nil, err
 	}
 	signed.Signed.Signature = ed25519.Sign(key, encodeStatement(signed.ID))
 	return signed, nil
+}
+
+func encodeUnsigned(body *pb.Event, key ed25519.PrivateKey) (*Event, error) {
+	body.KeyId = ComputeKeyID(key.Public().(ed25519.PublicKey))
+	encoded, err := proto.Marshal(body)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return Decode(&pb.SignedEvent{Body: encoded})
 }
 
 // Verify decodes an untrusted event and checks its signature.

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"google.golang.org/protobuf/proto"
@@ -59,10 +61,36 @@ func encodeEventKey(room RoomHash, stored *event.Event) []byte {
 // PutEvent adds an event to the log.
 func (b *Batch) PutEvent(room RoomHash, stored *event.Event) {
 	key := encodeEventKey(room, stored)
-	b.putMessage(key, stored.Signed)
+	b.putSignedEvent(key, stored)
 	if stored.Stream.Class == event.ClassControl {
 		b.putRow(append(encodeRoomKey(prefixControl, room), stored.ID[:]...), key)
 	}
+}
+
+// pendingSignature is the end of a signature in a batch's encoding, which Apply copies from signed.
+type pendingSignature struct {
+	endOffset int
+	signed    *event.Event
+}
+
+func (b *Batch) putSignedEvent(key []byte, stored *event.Event) {
+	b.putMessage(key, stored.Signed)
+	if stored.IsSignaturePending {
+		b.signatures = append(b.signatures, pendingSignature{len(b.batch.Repr()), stored})
+	}
+}
+
+// copySignatures fails unless each signature is complete, and has only zeros in the batch, as the last field of its row.
+func (b *Batch) copySignatures() error {
+	for _, pending := range b.signatures {
+		var zeros [ed25519.SignatureSize]byte
+		field := b.batch.Repr()[pending.endOffset-len(zeros) : pending.endOffset]
+		if pending.signed.IsSignaturePending || !bytes.Equal(field, zeros[:]) {
+			return fmt.Errorf("the batch cannot get the signature of event %s", pending.signed.ID)
+		}
+		copy(field, pending.signed.Signed.Signature)
+	}
+	return nil
 }
 
 // FindControlEvent returns a control event, or nil if the log lacks it.
@@ -181,6 +209,6 @@ func (b *Batch) deleteRow(key []byte) {
 }
 
 func (b *Batch) putMessage(key []byte, message proto.Message) {
-	value, _ := proto.Marshal(message)
-	b.putRow(key, value)
+	b.buffer, _ = proto.MarshalOptions{}.MarshalAppend(b.buffer[:0], message)
+	b.putRow(key, b.buffer)
 }

@@ -156,7 +156,7 @@ func encodeMembershipKey(prefix byte, room RoomHash, id event.MembershipID) []by
 
 // PutLiveEntry makes a join or an update the content of its membership.
 func (b *Batch) PutLiveEntry(room RoomHash, entry *event.Event) {
-	b.putMessage(encodeMembershipKey(prefixLive, room, entry.MembershipID), entry.Signed)
+	b.putSignedEvent(encodeMembershipKey(prefixLive, room, entry.MembershipID), entry)
 }
 
 // ReadLiveEntry returns the event that PutLiveEntry stored for a live membership.

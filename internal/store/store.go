@@ -187,7 +187,10 @@ func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
 type Batch struct {
 	batch *pebble.Batch
 	// pin has the written rows that the store's RowCache serves.
-	pin Pin
+	pin        Pin
+	signatures []pendingSignature
+	// buffer is reused for each row's encoding.
+	buffer []byte
 }
 
 // NewBatch returns an empty batch.
@@ -199,6 +202,9 @@ func (s *Store) NewBatch() *Batch {
 func (s *Store) Apply(batch *Batch) error {
 	defer batch.batch.Close()
 	defer batch.pin.Release()
+	if err := batch.copySignatures(); err != nil {
+		return err
+	}
 	if s.overlay != nil {
 		return s.runWrite(func() error { return s.overlay.addBatch(batch.batch) })
 	}

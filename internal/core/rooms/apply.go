@@ -1,6 +1,7 @@
 package rooms
 
 import (
+	"crypto/ed25519"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -20,17 +21,21 @@ import (
 
 // SignEvent completes body as this server's next event in r, which is nil for a create event.
 func (t *Table) SignEvent(r *Room, body *pb.Event) (*event.Event, error) {
+	t.dateEvent(r, body)
+	return t.SignAsNextEvent(r, body, event.Sign)
+}
+
+func (t *Table) dateEvent(r *Room, body *pb.Event) {
 	body.CreatedAtMs = t.Clock.WallTime().UnixMilli()
 	t.Erasures.ExemptEvent(body)
 	t.coverErasedLeave(r, body)
 	if event.GetClass(body) == event.ClassCall {
 		t.TimeReference.ConfirmEvent(body, t.Now)
 	}
-	return t.SignAsNextEvent(r, body)
 }
 
 // SignAsNextEvent is SignEvent for a body that has its dates.
-func (t *Table) SignAsNextEvent(r *Room, body *pb.Event) (*event.Event, error) {
+func (t *Table) SignAsNextEvent(r *Room, body *pb.Event, sign func(*pb.Event, ed25519.PrivateKey) (*event.Event, error)) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = t.ServerName, t.Incarnation[:], 1
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: t.ServerName, Incarnation: t.Incarnation, Class: event.GetClass(body)})
@@ -41,7 +46,7 @@ func (t *Table) SignAsNextEvent(r *Room, body *pb.Event) (*event.Event, error) {
 			return nil, err
 		}
 	}
-	signed, err := event.Sign(body, t.GetSigningKey())
+	signed, err := sign(body, t.GetSigningKey())
 	if err != nil {
 		return nil, apierror.WrapInvalidArgument(err)
 	}
@@ -86,7 +91,13 @@ func (r *Room) CommitEvent(body *pb.Event) (*event.Event, error) {
 }
 
 func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
-	signed, err := r.table.SignEvent(r, body)
+	// Only the batch's writes and pushes read the signature of a call event. The graph also serves a control event from memory.
+	sign := event.Sign
+	if event.GetClass(body) == event.ClassCall {
+		sign = r.table.Pipeline.Signer.StartSigning
+	}
+	r.table.dateEvent(r, body)
+	signed, err := r.table.SignAsNextEvent(r, body, sign)
 	if err == nil && signed.Stream.Class == event.ClassControl {
 		err = r.Control.CheckLocalEvent(signed)
 	}

@@ -1,0 +1,31 @@
+package event
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestSignerSignsEveryEventByFinish(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var signer Signer
+		for _, eventCount := range rapid.SliceOfN(rapid.IntRange(0, 3*signatureGroupSize), 1, 3).Draw(t, "eventCounts") {
+			var started []*Event
+			for index := range eventCount {
+				body := newJoinBody()
+				body.Sequence += uint64(index)
+				pending, err := signer.StartSigning(body, testKey)
+				if err != nil || !pending.IsSignaturePending {
+					t.Fatalf("got %v and %v, expected a pending signature", pending, err)
+				}
+				started = append(started, pending)
+			}
+			signer.Finish()
+			for _, finished := range started {
+				if _, err := Verify(finished.Signed, lookupTestKey); err != nil || finished.IsSignaturePending {
+					t.Fatalf("the error is %v and IsSignaturePending is %t, expected neither", err, finished.IsSignaturePending)
+				}
+			}
+		}
+	})
+}
