@@ -24,6 +24,7 @@ type Report struct {
 	// ExcusedUnreadyS is keyed by server.
 	ExcusedUnreadyS   map[int]float64    `json:"excused_unready_s"`
 	HealToConvergence check.Distribution `json:"heal_to_convergence_ms"`
+	ConfirmationGap   check.Distribution `json:"confirmation_gap_ms"`
 	Groups            map[string]Group   `json:"groups"`
 	Windows           map[string]Window  `json:"windows,omitempty"`
 	Servers           []Server           `json:"servers"`
@@ -155,7 +156,7 @@ func (r *Result) BuildReport() *Report {
 	}
 	report.ExcusedFailoverFrameCount = total.ExcusedFailoverFrameCount
 	report.Timeline = buildTimeline(total.Seconds)
-	report.HealToConvergence = total.HealToConvergence.Summarize()
+	report.HealToConvergence, report.ConfirmationGap = total.HealToConvergence.Summarize(), r.ConfirmationGaps.Summarize()
 	for _, host := range r.Hosts {
 		for _, process := range host.Processes {
 			report.Generator.CPUS += process.CPUS

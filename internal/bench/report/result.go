@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/driver"
 )
 
@@ -26,11 +27,12 @@ type Result struct {
 	Seed         int64
 	MeasuredS    float64
 	// LoadHosts lists the hosts whose results a complete report needs.
-	LoadHosts []int
-	Load      driver.Result
-	Servers   []Server
-	Hosts     []Host
-	Targets   []Target
+	LoadHosts        []int
+	Load             driver.Result
+	Servers          []Server
+	Hosts            []Host
+	Targets          []Target
+	ConfirmationGaps check.Histogram
 	// SentByteCounts is the federation traffic that the hosts' proxies saw from each server, which
 	// may run elsewhere.
 	SentByteCounts map[int]int64
@@ -87,6 +89,7 @@ func (r *Result) Merge(other *Result) error {
 		}
 	}
 	r.Load.Merge(&other.Load)
+	r.ConfirmationGaps.Merge(&other.ConfirmationGaps)
 	if r.SentByteCounts == nil {
 		r.SentByteCounts = map[int]int64{}
 	}

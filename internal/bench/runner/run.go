@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -137,7 +138,9 @@ func (r *run) runLocalShare() (*report.Result, error) {
 	injections.Wait()
 	result := r.buildResult()
 	result.Targets = slices.Concat(targets, externalTargets)
-	return result, r.ctx.Err()
+	var err error
+	result.ConfirmationGaps, err = r.measureConfirmationGaps()
+	return result, cmp.Or(r.ctx.Err(), err)
 }
 
 // startProcesses starts everything, and sets time 0.
