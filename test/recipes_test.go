@@ -99,7 +99,7 @@ func TestRollingUpgradeAndRollbackDuringACall(t *testing.T) {
 	for _, o := range []*operator{north, south} {
 		requireSuccess(t, o.process.Stop())
 		o.executable, o.process.Command[0] = previous, previous
-		o.expectFailure("format version 6", "serve")
+		o.expectFailure("format version 7", "serve")
 		requireSuccess(t, os.RemoveAll(o.resolvePath("data")))
 		o.runCommand("restore", "before-upgrade.tar")
 		o.restartServer()

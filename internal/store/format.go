@@ -9,7 +9,7 @@ import (
 
 const (
 	// FormatVersion is the layout of keys and values that this build writes.
-	FormatVersion = 6
+	FormatVersion = 7
 	// oldestFormatVersion is the first that Migrate converts.
 	oldestFormatVersion = 3
 )

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -14,7 +15,7 @@ const (
 	migrationBatchLength = 4096
 )
 
-// migrationStep converts the rows of formats 3 to 5 that have one prefix. It visits each once, also if the migration is
+// migrationStep converts the rows of earlier formats that have one prefix. It visits each once, also if the migration is
 // interrupted. No event is rewritten, and no step may scan them all: a server of several nodes has no leader meanwhile.
 type migrationStep struct {
 	name, prefix string
@@ -31,13 +32,17 @@ type migration struct {
 	wallTime time.Time
 }
 
-// migrationSteps run in order.
-var migrationSteps = []migrationStep{
+// formatSteps has, for each format, the steps that convert a store of an earlier one. They run in order.
+var formatSteps = [FormatVersion + 1][]migrationStep{6: format6Steps, 7: format7Steps}
+
+var format6Steps = []migrationStep{
 	arrivalStep,
 	{"removal-times", string(prefixLastRemoval), convertLastRemoval},
 	{"join-times", string(prefixExpiry), deleteJoinTimes},
 	{"join-readings", string(prefixJoinRecord), deleteJoinReadings},
 }
+
+var format7Steps = []migrationStep{}
 
 // Migrate converts a store of an earlier format, or completes an interrupted conversion. It must precede each run. Its first
 // batch sets FormatVersion, which earlier releases refuse. On a server of several nodes only the leader calls it, on its overlay.
@@ -58,9 +63,9 @@ func (s *Store) buildMigrationBatch(wallTime time.Time) (*Batch, error) {
 	if version, err := s.ReadFormatVersion(); err != nil {
 		return nil, err
 	} else if version < FormatVersion {
-		return s.beginMigration()
+		return s.beginMigration(version)
 	}
-	for _, step := range migrationSteps {
+	for _, step := range slices.Concat(formatSteps[:]...) {
 		start, err := s.getRow([]byte(migrationPrefix + step.name))
 		if err != nil {
 			return nil, err
@@ -74,10 +79,10 @@ func (s *Store) buildMigrationBatch(wallTime time.Time) (*Batch, error) {
 }
 
 // beginMigration omits the steps without rows, since each batch costs a sync.
-func (s *Store) beginMigration() (_ *Batch, err error) {
+func (s *Store) beginMigration(storedVersion int) (_ *Batch, err error) {
 	batch := s.NewBatch()
 	batch.putRow([]byte(formatVersionKey), []byte(strconv.Itoa(FormatVersion)))
-	for _, step := range migrationSteps {
+	for _, step := range slices.Concat(formatSteps[storedVersion+1:]...) {
 		err = cmp.Or(err, s.scanRows([]byte(step.prefix), []byte(step.prefix), func(key, _ []byte) (bool, error) {
 			batch.putRow([]byte(migrationPrefix+step.name), key)
 			return false, nil

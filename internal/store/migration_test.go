@@ -17,13 +17,16 @@ import (
 
 func TestInterruptedMigrationVisitsEachRowOnce(t *testing.T) {
 	const rowCount = 2*migrationBatchLength + 1
-	steps := migrationSteps
-	defer func() { migrationSteps = steps }()
+	steps := formatSteps
+	defer func() { formatSteps = steps }()
 	appendMark := func(m migration, key, value []byte) error {
 		m.batch.putRow(key, []byte(string(value)+"+"))
 		return nil
 	}
-	migrationSteps = []migrationStep{{"first", "i/a", appendMark}, {"empty", "i/b", appendMark}, {"second", "i/a", appendMark}}
+	formatSteps = [len(steps)][]migrationStep{
+		oldestFormatVersion: {{"applied", "i/a", appendMark}},
+		FormatVersion:       {{"first", "i/a", appendMark}, {"empty", "i/b", appendMark}, {"second", "i/a", appendMark}},
+	}
 	for version := oldestFormatVersion; version < FormatVersion; version++ {
 		fileSystem := vfs.NewCrashableMem()
 		s := openTestStore(t, fileSystem)
