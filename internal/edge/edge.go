@@ -80,6 +80,8 @@ type server struct {
 	// renewedAt is the clock.Time of its last full renewal.
 	renewedAt     atomic.Int64
 	signedRenewal atomic.Pointer[pb.SignedRenewal]
+	// protocolVersion is the last ServerRenewal.protocol_version that was set. It is 0 under a core of release 0.3, also for this server.
+	protocolVersion atomic.Uint32
 	// heldSize is the memory used by its held messages; see hold.go.
 	heldSize atomic.Int64
 	// backloggedUntil is the clock.Time until which it is sent no key request.

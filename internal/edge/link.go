@@ -222,6 +222,9 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 		renewed.renewedAt.Store(int64(convertTime(clock.Time(renewal.RenewedAtUs))))
 		renewed.signedRenewal.Store(renewal.SignedRenewal)
 		renewed.isOverloaded.Store(renewal.IsOverloaded)
+		if renewal.ProtocolVersion != nil {
+			renewed.protocolVersion.Store(*renewal.ProtocolVersion)
+		}
 		e.pushAwaitedConfirmations(renewed)
 	}
 }

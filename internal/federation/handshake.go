@@ -12,6 +12,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -83,7 +84,7 @@ func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *dir
 	hello.ServerName, hello.Incarnation, hello.DirectoryVersion = n.options.ServerName, n.incarnation, current.GetVersion()
 	hello.Version, hello.InstanceId, hello.HasOtherNodes = n.options.Version, n.options.InstanceID, n.options.ConfirmLeadership != nil
 	hello.RoomVersion = event.LatestRoomVersion
-	hello.LogEpoch = n.options.GetLogEpoch()
+	hello.LogEpoch, hello.ProtocolVersion = n.options.GetLogEpoch(), limits.ProtocolVersion
 	boot := n.options.ElapsedSource.GetBoot()
 	hello.BootId, hello.UptimeOffsetUs = boot.ID, boot.UptimeAtEpoch.Microseconds()-int64(clock.Epoch)
 	n.mutex.Lock()

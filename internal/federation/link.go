@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -43,6 +44,14 @@ type Link interface {
 type QueueReporter interface {
 	// GetQueuedSize returns the bytes that wait in the send queue of lane.
 	GetQueuedSize(lane Lane) int
+}
+
+// GetProtocolVersion returns the LinkHello.protocol_version of the peer of link. A Link without a handshake has that of this release.
+func GetProtocolVersion(link Link) uint32 {
+	if versioned, hasHandshake := link.(interface{ GetProtocolVersion() uint32 }); hasHandshake {
+		return versioned.GetProtocolVersion()
+	}
+	return limits.ProtocolVersion
 }
 
 // Message is the payload of one Send, and when that was called.

@@ -91,6 +91,13 @@ func (s *session) boundPeerUptime(now clock.Time) (bootID uint64, uptimeUs int64
 // GetPeerName implements Link.
 func (s *session) GetPeerName() string { return s.peer.name }
 
+// GetProtocolVersion returns the LinkHello.protocol_version of the peer.
+func (s *session) GetProtocolVersion() uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.newest.peerHello.GetProtocolVersion()
+}
+
 // Close implements Link.
 func (s *session) Close(cause error) {
 	if cause == nil {

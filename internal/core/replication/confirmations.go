@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -57,7 +58,11 @@ func (m *Machine) ListRenewals(isComplete bool) (renewals []*pb.ServerRenewal) {
 		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt || p.ledger.Latest != p.publishedRenewal {
 			renewals = append(renewals, &pb.ServerRenewal{
 				ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), RenewedAtUs: int64(p.RenewedAt), SignedRenewal: p.ledger.Latest, IsOverloaded: p.isOverloaded,
+				ProtocolVersion: p.ProtocolVersion,
 			})
+			if p == m.self {
+				renewals[len(renewals)-1].ProtocolVersion = new(uint32(limits.ProtocolVersion))
+			}
 		}
 		p.publishedConfirmedAt, p.publishedRenewal = p.ConfirmedAt, p.ledger.Latest
 	}

@@ -19,6 +19,8 @@ type Peer struct {
 	// ReturnedAt is the time of the last full renewal that the peer got from an earlier run of this server, as the
 	// peer reports it, or zero.
 	ReturnedAt clock.Time
+	// ProtocolVersion is the LinkHello.protocol_version of the latest link, or nil before the first.
+	ProtocolVersion *uint32
 	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
 	incarnation, renewedIncarnation event.Incarnation
 	logIndex                        uint64

@@ -1059,6 +1059,8 @@ type ServerRenewal struct {
 	ConfirmedAtUs int64                  `protobuf:"varint,2,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
 	// The server sheds joins.
 	IsOverloaded bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// The LinkHello.protocol_version of the server's latest link, or the core's own. Unset if the core has had no link with it.
+	ProtocolVersion *uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3,oneof" json:"protocol_version,omitempty"`
 	// The last full renewal.
 	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	// The next leader forwards it if the server is unreachable.
@@ -1116,6 +1118,13 @@ func (x *ServerRenewal) GetIsOverloaded() bool {
 		return x.IsOverloaded
 	}
 	return false
+}
+
+func (x *ServerRenewal) GetProtocolVersion() uint32 {
+	if x != nil && x.ProtocolVersion != nil {
+		return *x.ProtocolVersion
+	}
+	return 0
 }
 
 func (x *ServerRenewal) GetRenewedAtUs() int64 {
@@ -1457,15 +1466,17 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"EntryDates\x12/\n" +
 	"\x13membership_prefixes\x18\x01 \x03(\x06R\x12membershipPrefixes\x12&\n" +
 	"\x0fabsent_since_us\x18\x02 \x01(\x03R\rabsentSinceUs\x12&\n" +
-	"\x0fforwarded_at_us\x18\x03 \x01(\x03R\rforwardedAtUs\"\xe4\x01\n" +
+	"\x0fforwarded_at_us\x18\x03 \x01(\x03R\rforwardedAtUs\"\xa9\x02\n" +
 	"\rServerRenewal\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12#\n" +
-	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12\"\n" +
+	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
+	"\x10protocol_version\x18\x14 \x01(\rH\x00R\x0fprotocolVersion\x88\x01\x01\x12\"\n" +
 	"\rrenewed_at_us\x18\n" +
 	" \x01(\x03R\vrenewedAtUs\x12A\n" +
-	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewal\"\x8b\x02\n" +
+	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewalB\x13\n" +
+	"\x11_protocol_version\"\x8b\x02\n" +
 	"\rSessionOutput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x129\n" +
 	"\n" +
@@ -1573,6 +1584,7 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionInput_Request)(nil),
 		(*SessionInput_Close)(nil),
 	}
+	file_rollcall_v1_edge_proto_msgTypes[13].OneofWrappers = []any{}
 	file_rollcall_v1_edge_proto_msgTypes[14].OneofWrappers = []any{
 		(*SessionOutput_Attachment)(nil),
 		(*SessionOutput_Detachment)(nil),

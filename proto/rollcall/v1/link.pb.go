@@ -121,10 +121,12 @@ type LinkHello struct {
 	UptimeOffsetUs int64  `protobuf:"zigzag64,41,opt,name=uptime_offset_us,json=uptimeOffsetUs,proto3" json:"uptime_offset_us,omitempty"`
 	// The reader's `boot_id` on the writer's previous link with it, and a lower bound of that boot's uptime, had it lasted until now.
 	// A reader that has rebooted counts its downtime from it.
-	PeerBootId    uint64 `protobuf:"fixed64,42,opt,name=peer_boot_id,json=peerBootId,proto3" json:"peer_boot_id,omitempty"`
-	PeerUptimeUs  int64  `protobuf:"zigzag64,43,opt,name=peer_uptime_us,json=peerUptimeUs,proto3" json:"peer_uptime_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerBootId   uint64 `protobuf:"fixed64,42,opt,name=peer_boot_id,json=peerBootId,proto3" json:"peer_boot_id,omitempty"`
+	PeerUptimeUs int64  `protobuf:"zigzag64,43,opt,name=peer_uptime_us,json=peerUptimeUs,proto3" json:"peer_uptime_us,omitempty"`
+	// The additions to the protocol that every node of the writer's server supports. Release 0.3 sends zero.
+	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LinkHello) Reset() {
@@ -328,6 +330,13 @@ func (x *LinkHello) GetPeerBootId() uint64 {
 func (x *LinkHello) GetPeerUptimeUs() int64 {
 	if x != nil {
 		return x.PeerUptimeUs
+	}
+	return 0
+}
+
+func (x *LinkHello) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -738,7 +747,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\x9e\a\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xc9\a\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -772,7 +781,8 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\x10uptime_offset_us\x18) \x01(\x12R\x0euptimeOffsetUs\x12 \n" +
 	"\fpeer_boot_id\x18* \x01(\x06R\n" +
 	"peerBootId\x12$\n" +
-	"\x0epeer_uptime_us\x18+ \x01(\x12R\fpeerUptimeUs\"\x88\x01\n" +
+	"\x0epeer_uptime_us\x18+ \x01(\x12R\fpeerUptimeUs\x12)\n" +
+	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\"\x88\x01\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
