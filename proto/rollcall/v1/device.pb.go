@@ -387,8 +387,11 @@ type Join struct {
 	WriteEpoch *WriteEpoch `protobuf:"bytes,19,opt,name=write_epoch,json=writeEpoch,proto3" json:"write_epoch,omitempty"`
 	// The call's last ServerMessage.rejoin_context, on a resume or a rejoin.
 	RejoinContext []byte `protobuf:"bytes,20,opt,name=rejoin_context,json=rejoinContext,proto3" json:"rejoin_context,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The device opens enrolments and bucket records, and reads frames with `has_short_records`. It must be the same in
+	// every Join of a membership.
+	AcceptsBuckets bool `protobuf:"varint,21,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -552,6 +555,13 @@ func (x *Join) GetRejoinContext() []byte {
 		return x.RejoinContext
 	}
 	return nil
+}
+
+func (x *Join) GetAcceptsBuckets() bool {
+	if x != nil {
+		return x.AcceptsBuckets
+	}
+	return false
 }
 
 // WriteEpoch has the query parameters `client` and `epoch` of a program's API writes.
@@ -762,18 +772,22 @@ func (*KeepAlive) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{7}
 }
 
-// KeyBundle carries one media key, encrypted for each recipient.
+// KeyBundle carries one media key. Its recipients are those of the buckets, then those of the enrolments, and then those
+// of the plain records. A bundle with either of the first two is for step 0, and only for members with `accepts_buckets`.
 type KeyBundle struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	KeyIndex uint64                 `protobuf:"varint,1,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
-	// Member handles.
+	// Member handles. Within a bucket, each but the first is given as its difference from the one before, modulo 2^32.
 	Recipients []uint32 `protobuf:"varint,2,rep,packed,name=recipients,proto3" json:"recipients,omitempty"`
-	// 48 bytes for each recipient, in the same order.
+	// 32 bytes for each bucket and 48 for each other recipient, in the same order.
 	Ciphertexts []byte `protobuf:"bytes,3,opt,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
 	// Non-zero to ask for DeliveryReports, which repeat it.
 	ReportId uint32 `protobuf:"varint,4,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
 	// The reports may wait for the recipients' next keep-alives, which saves messages.
 	CanDeferReport bool `protobuf:"varint,5,opt,name=can_defer_report,json=canDeferReport,proto3" json:"can_defer_report,omitempty"`
+	// The number of recipients of each bucket record, at least 1.
+	BucketSizes    []uint32 `protobuf:"varint,6,rep,packed,name=bucket_sizes,json=bucketSizes,proto3" json:"bucket_sizes,omitempty"`
+	EnrolmentCount uint32   `protobuf:"varint,7,opt,name=enrolment_count,json=enrolmentCount,proto3" json:"enrolment_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -841,6 +855,20 @@ func (x *KeyBundle) GetCanDeferReport() bool {
 		return x.CanDeferReport
 	}
 	return false
+}
+
+func (x *KeyBundle) GetBucketSizes() []uint32 {
+	if x != nil {
+		return x.BucketSizes
+	}
+	return nil
+}
+
+func (x *KeyBundle) GetEnrolmentCount() uint32 {
+	if x != nil {
+		return x.EnrolmentCount
+	}
+	return 0
 }
 
 // KeyRequest asks senders for their current and pending keys. From the server, it lists the members
@@ -1004,8 +1032,11 @@ type ServerFrame struct {
 	// The next bytes of an encoded ServerFrame, which is complete with `is_last_fragment`. Such a frame has no other field.
 	Fragment       []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	IsLastFragment bool   `protobuf:"varint,8,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Each record of `keys` is instead: the sender's handle (varint), generation * 4 + kind (varint), and then for kind 0
+	// (plain) the step (varint) and 48 bytes, for kind 1 (enrolment) 48 bytes, and for kind 2 (bucket record) 32 bytes.
+	HasShortRecords bool `protobuf:"varint,9,opt,name=has_short_records,json=hasShortRecords,proto3" json:"has_short_records,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -1090,6 +1121,13 @@ func (x *ServerFrame) GetFragment() []byte {
 func (x *ServerFrame) GetIsLastFragment() bool {
 	if x != nil {
 		return x.IsLastFragment
+	}
+	return false
+}
+
+func (x *ServerFrame) GetHasShortRecords() bool {
+	if x != nil {
+		return x.HasShortRecords
 	}
 	return false
 }
@@ -1633,8 +1671,10 @@ type Member struct {
 	PublicKey       []byte `protobuf:"bytes,5,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
 	IsSender        bool   `protobuf:"varint,6,opt,name=is_sender,json=isSender,proto3" json:"is_sender,omitempty"`
 	ApplicationData []byte `protobuf:"bytes,7,opt,name=application_data,json=applicationData,proto3" json:"application_data,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Join.accepts_buckets, if the member's home server and this one have passed it on.
+	AcceptsBuckets bool `protobuf:"varint,8,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -1716,6 +1756,13 @@ func (x *Member) GetApplicationData() []byte {
 	return nil
 }
 
+func (x *Member) GetAcceptsBuckets() bool {
+	if x != nil {
+		return x.AcceptsBuckets
+	}
+	return false
+}
+
 // Confirmation says that the device has been sent every leave that `origin` recorded before
 // `confirmed_at_us`. It applies to the origin's members that are in the roster.
 type Confirmation struct {
@@ -1724,9 +1771,11 @@ type Confirmation struct {
 	// On the server's clock; convert it with the frame's stamp. Zero if the origin never confirmed.
 	ConfirmedAtUs int64 `protobuf:"varint,2,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
 	// Changes when keys for this origin may have been lost. Senders then repeat the unconfirmed ones.
-	LinkEpoch     uint32 `protobuf:"varint,3,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LinkEpoch uint32 `protobuf:"varint,3,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
+	// The path to this origin carries only plain records. If it is the device's own origin, that holds for every path.
+	RefusesBuckets bool `protobuf:"varint,4,opt,name=refuses_buckets,json=refusesBuckets,proto3" json:"refuses_buckets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Confirmation) Reset() {
@@ -1778,6 +1827,13 @@ func (x *Confirmation) GetLinkEpoch() uint32 {
 		return x.LinkEpoch
 	}
 	return 0
+}
+
+func (x *Confirmation) GetRefusesBuckets() bool {
+	if x != nil {
+		return x.RefusesBuckets
+	}
+	return false
 }
 
 // RosterVersion names one state of a roster on one node of a server.
@@ -2334,7 +2390,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
-	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\xe0\x05\n" +
+	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\x89\x06\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2359,7 +2415,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10departure_proofs\x18\x12 \x03(\x06R\x0fdepartureProofs\x128\n" +
 	"\vwrite_epoch\x18\x13 \x01(\v2\x17.rollcall.v1.WriteEpochR\n" +
 	"writeEpoch\x12%\n" +
-	"\x0erejoin_context\x18\x14 \x01(\fR\rrejoinContext\"?\n" +
+	"\x0erejoin_context\x18\x14 \x01(\fR\rrejoinContext\x12'\n" +
+	"\x0faccepts_buckets\x18\x15 \x01(\bR\x0eacceptsBuckets\"?\n" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
@@ -2373,7 +2430,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
 	"may_rejoin\x18\x03 \x01(\bR\tmayRejoin\"\v\n" +
-	"\tKeepAlive\"\xb1\x01\n" +
+	"\tKeepAlive\"\xfd\x01\n" +
 	"\tKeyBundle\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\x04R\bkeyIndex\x12\x1e\n" +
 	"\n" +
@@ -2381,7 +2438,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"recipients\x12 \n" +
 	"\vciphertexts\x18\x03 \x01(\fR\vciphertexts\x12\x1b\n" +
 	"\treport_id\x18\x04 \x01(\rR\breportId\x12(\n" +
-	"\x10can_defer_report\x18\x05 \x01(\bR\x0ecanDeferReport\"M\n" +
+	"\x10can_defer_report\x18\x05 \x01(\bR\x0ecanDeferReport\x12!\n" +
+	"\fbucket_sizes\x18\x06 \x03(\rR\vbucketSizes\x12'\n" +
+	"\x0fenrolment_count\x18\a \x01(\rR\x0eenrolmentCount\"M\n" +
 	"\n" +
 	"KeyRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x12%\n" +
@@ -2389,7 +2448,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\xbb\x02\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"\xe7\x02\n" +
 	"\vServerFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
@@ -2398,7 +2457,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\x12,\n" +
 	"\x12redial_interval_ms\x18\x06 \x01(\rR\x10redialIntervalMs\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\"\xb5\x05\n" +
+	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x12*\n" +
+	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xb5\x05\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -2438,7 +2498,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.rollcall.v1.ReceiptH\x00R\areceipt\x12*\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05errorB\b\n" +
-	"\x06result\"\xd5\x01\n" +
+	"\x06result\"\xfe\x01\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x17\n" +
@@ -2447,12 +2507,14 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x05 \x01(\fR\tpublicKey\x12\x1b\n" +
 	"\tis_sender\x18\x06 \x01(\bR\bisSender\x12)\n" +
-	"\x10application_data\x18\a \x01(\fR\x0fapplicationData\"m\n" +
+	"\x10application_data\x18\a \x01(\fR\x0fapplicationData\x12'\n" +
+	"\x0faccepts_buckets\x18\b \x01(\bR\x0eacceptsBuckets\"\x96\x01\n" +
 	"\fConfirmation\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12\x1d\n" +
 	"\n" +
-	"link_epoch\x18\x03 \x01(\rR\tlinkEpoch\"H\n" +
+	"link_epoch\x18\x03 \x01(\rR\tlinkEpoch\x12'\n" +
+	"\x0frefuses_buckets\x18\x04 \x01(\bR\x0erefusesBuckets\"H\n" +
 	"\rRosterVersion\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x18\n" +

@@ -1105,9 +1105,11 @@ type CallEntry struct {
 	Revision     uint64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
 	LeaseDelayMs uint32 `protobuf:"varint,8,opt,name=lease_delay_ms,json=leaseDelayMs,proto3" json:"lease_delay_ms,omitempty"`
 	// How long after its origin's last renewal the entry expires.
-	TtlMs         uint32 `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TtlMs uint32 `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Join.accepts_buckets. A server of release 0.3 ignores it.
+	AcceptsBuckets bool `protobuf:"varint,10,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CallEntry) Reset() {
@@ -1201,6 +1203,13 @@ func (x *CallEntry) GetTtlMs() uint32 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *CallEntry) GetAcceptsBuckets() bool {
+	if x != nil {
+		return x.AcceptsBuckets
+	}
+	return false
 }
 
 // CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -1346,7 +1355,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\vCallRemoval\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12/\n" +
-	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xba\x02\n" +
+	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xe3\x02\n" +
 	"\tCallEntry\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -1357,7 +1366,9 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x10application_data\x18\x06 \x01(\fR\x0fapplicationData\x12\x1a\n" +
 	"\brevision\x18\a \x01(\x04R\brevision\x12$\n" +
 	"\x0elease_delay_ms\x18\b \x01(\rR\fleaseDelayMs\x12\x15\n" +
-	"\x06ttl_ms\x18\t \x01(\rR\x05ttlMs\"y\n" +
+	"\x06ttl_ms\x18\t \x01(\rR\x05ttlMs\x12'\n" +
+	"\x0faccepts_buckets\x18\n" +
+	" \x01(\bR\x0eacceptsBuckets\"y\n" +
 	"\tCallLeave\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +

@@ -28,6 +28,9 @@ const (
 	KeyRouteKind_KEY_ROUTE_KIND_BUNDLE      KeyRouteKind = 1
 	KeyRouteKind_KEY_ROUTE_KIND_REQUEST     KeyRouteKind = 2
 	KeyRouteKind_KEY_ROUTE_KIND_REPORT      KeyRouteKind = 3
+	// Stands for one BUNDLE without a report from each of `sender_prefixes`, all for one target. It has no `membership_id`,
+	// and needs protocol version 1.
+	KeyRouteKind_KEY_ROUTE_KIND_REPLIES KeyRouteKind = 4
 )
 
 // Enum value maps for KeyRouteKind.
@@ -37,12 +40,14 @@ var (
 		1: "KEY_ROUTE_KIND_BUNDLE",
 		2: "KEY_ROUTE_KIND_REQUEST",
 		3: "KEY_ROUTE_KIND_REPORT",
+		4: "KEY_ROUTE_KIND_REPLIES",
 	}
 	KeyRouteKind_value = map[string]int32{
 		"KEY_ROUTE_KIND_UNSPECIFIED": 0,
 		"KEY_ROUTE_KIND_BUNDLE":      1,
 		"KEY_ROUTE_KIND_REQUEST":     2,
 		"KEY_ROUTE_KIND_REPORT":      3,
+		"KEY_ROUTE_KIND_REPLIES":     4,
 	}
 )
 
@@ -87,7 +92,7 @@ type KeyRouteMessage struct {
 	// writing server: DeliveryReport.unconfirmed_members.
 	Targets  []uint64 `protobuf:"fixed64,4,rep,packed,name=targets,proto3" json:"targets,omitempty"`
 	KeyIndex uint64   `protobuf:"varint,5,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
-	// 48 bytes for each target of a BUNDLE, in the same order.
+	// KeyBundle.ciphertexts for the targets of a BUNDLE. In REPLIES, 48 bytes for each sender.
 	Ciphertexts []byte `protobuf:"bytes,6,opt,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
 	// Non-zero in a BUNDLE that asks for a REPORT, and in that REPORT.
 	ReportId uint32 `protobuf:"varint,7,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
@@ -95,8 +100,14 @@ type KeyRouteMessage struct {
 	CanDeferReport bool `protobuf:"varint,8,opt,name=can_defer_report,json=canDeferReport,proto3" json:"can_defer_report,omitempty"`
 	// KeyRequest.is_conditional of a REQUEST.
 	IsConditional bool `protobuf:"varint,9,opt,name=is_conditional,json=isConditional,proto3" json:"is_conditional,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in KeyBundle, for the targets of a BUNDLE. Both need protocol version 1.
+	BucketSizes    []uint32 `protobuf:"varint,10,rep,packed,name=bucket_sizes,json=bucketSizes,proto3" json:"bucket_sizes,omitempty"`
+	EnrolmentCount uint32   `protobuf:"varint,11,opt,name=enrolment_count,json=enrolmentCount,proto3" json:"enrolment_count,omitempty"`
+	// The senders of REPLIES, named like `targets`, and the index of each one's key.
+	SenderPrefixes []uint64 `protobuf:"fixed64,12,rep,packed,name=sender_prefixes,json=senderPrefixes,proto3" json:"sender_prefixes,omitempty"`
+	KeyIndexes     []uint64 `protobuf:"varint,13,rep,packed,name=key_indexes,json=keyIndexes,proto3" json:"key_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *KeyRouteMessage) Reset() {
@@ -192,11 +203,39 @@ func (x *KeyRouteMessage) GetIsConditional() bool {
 	return false
 }
 
+func (x *KeyRouteMessage) GetBucketSizes() []uint32 {
+	if x != nil {
+		return x.BucketSizes
+	}
+	return nil
+}
+
+func (x *KeyRouteMessage) GetEnrolmentCount() uint32 {
+	if x != nil {
+		return x.EnrolmentCount
+	}
+	return 0
+}
+
+func (x *KeyRouteMessage) GetSenderPrefixes() []uint64 {
+	if x != nil {
+		return x.SenderPrefixes
+	}
+	return nil
+}
+
+func (x *KeyRouteMessage) GetKeyIndexes() []uint64 {
+	if x != nil {
+		return x.KeyIndexes
+	}
+	return nil
+}
+
 var File_rollcall_v1_key_route_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1brollcall/v1/key_route.proto\x12\vrollcall.v1\"\xc5\x02\n" +
+	"\x1brollcall/v1/key_route.proto\x12\vrollcall.v1\"\xdb\x03\n" +
 	"\x0fKeyRouteMessage\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.rollcall.v1.KeyRouteKindR\x04kind\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x12#\n" +
@@ -206,12 +245,19 @@ const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\vciphertexts\x18\x06 \x01(\fR\vciphertexts\x12\x1b\n" +
 	"\treport_id\x18\a \x01(\rR\breportId\x12(\n" +
 	"\x10can_defer_report\x18\b \x01(\bR\x0ecanDeferReport\x12%\n" +
-	"\x0eis_conditional\x18\t \x01(\bR\risConditional*\x80\x01\n" +
+	"\x0eis_conditional\x18\t \x01(\bR\risConditional\x12!\n" +
+	"\fbucket_sizes\x18\n" +
+	" \x03(\rR\vbucketSizes\x12'\n" +
+	"\x0fenrolment_count\x18\v \x01(\rR\x0eenrolmentCount\x12'\n" +
+	"\x0fsender_prefixes\x18\f \x03(\x06R\x0esenderPrefixes\x12\x1f\n" +
+	"\vkey_indexes\x18\r \x03(\x04R\n" +
+	"keyIndexes*\x9c\x01\n" +
 	"\fKeyRouteKind\x12\x1e\n" +
 	"\x1aKEY_ROUTE_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15KEY_ROUTE_KIND_BUNDLE\x10\x01\x12\x1a\n" +
 	"\x16KEY_ROUTE_KIND_REQUEST\x10\x02\x12\x19\n" +
-	"\x15KEY_ROUTE_KIND_REPORT\x10\x03B\xa8\x01\n" +
+	"\x15KEY_ROUTE_KIND_REPORT\x10\x03\x12\x1a\n" +
+	"\x16KEY_ROUTE_KIND_REPLIES\x10\x04B\xa8\x01\n" +
 	"\x0fcom.rollcall.v1B\rKeyRouteProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
