@@ -17,7 +17,6 @@ import (
 	"github.com/rollcall/rollcall/client/internal/transport"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
-	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -65,15 +64,9 @@ type connection struct {
 	replaceableAt clock.Time
 	// isWelcomed is set once the server has sent a frame.
 	isWelcomed atomic.Bool
-	// unansweredAt is when the oldest keep-alive was queued that no received byte has followed, or zero.
-	unansweredAt atomic.Int64
-	// isHandlingFrame is set while the reader goroutine processes a frame. It is not reading then, so that time
-	// must not count as silence.
-	isHandlingFrame atomic.Bool
-	// pace and redialInterval are the time.Duration values that the last frame stated.
-	pace, redialInterval atomic.Int64
-	// silenceBackoff adds to the silence timeout for backoffDuration. It is set before the connection becomes active.
-	silenceBackoff time.Duration
+	silence    silenceDetector
+	// redialInterval is the time.Duration that the last frame stated.
+	redialInterval atomic.Int64
 
 	// mutex guards the fields below.
 	mutex      sync.Mutex
@@ -117,7 +110,7 @@ func (c *connection) dial() error {
 	if c.detachSocket() {
 		context.AfterFunc(c.ctx, c.closeWebSocket)
 	}
-	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID}}})
+	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true}}})
 	return nil
 }
 
@@ -151,7 +144,7 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 	return progressConn{c.raw, c}, nil
 }
 
-// readFrame returns a frame that is valid until the next use of decoder.
+// readFrame returns a frame that is valid until the next use of decoder, or nil for a heartbeat.
 func (c *connection) readFrame(decoder *codec.FrameDecoder) (*pb.ServerFrame, clock.Dating, error) {
 	decoder.Input.Reset()
 	if err := c.socket.ReadMessage(&decoder.Input, limits.MaxServerFrameSize); err != nil {
@@ -161,7 +154,13 @@ func (c *connection) readFrame(decoder *codec.FrameDecoder) (*pb.ServerFrame, cl
 	if err != nil {
 		return nil, clock.Dating{}, fmt.Errorf("decode server frame: %w", err)
 	}
-	c.pace.Store(int64(decodePace(frame)))
+	if interval := int64(frame.HeartbeatIntervalMs) * int64(time.Millisecond); c.silence.heartbeatInterval.Swap(interval) != interval {
+		c.owner.scheduleChecks()
+	}
+	if frame.Stamp == nil && frame.HeartbeatIntervalMs != 0 {
+		return nil, clock.Dating{}, nil
+	}
+	c.silence.pace.Store(int64(decodePace(frame)))
 	c.redialInterval.Store(int64(min(time.Duration(frame.RedialIntervalMs)*time.Millisecond, limits.MaxRedialInterval)))
 	now := c.owner.clock.Now()
 	c.mutex.Lock()
@@ -171,19 +170,6 @@ func (c *connection) readFrame(decoder *codec.FrameDecoder) (*pb.ServerFrame, cl
 
 func decodePace(frame *pb.ServerFrame) time.Duration {
 	return min(time.Duration(frame.PaceMs)*time.Millisecond, maxPace)
-}
-
-// progressConn treats any received byte as a sign that the connection is alive. It wraps the socket below TLS,
-// because one TLS record can take seconds to arrive on a slow link.
-type progressConn struct {
-	net.Conn
-	owner *connection
-}
-
-func (c progressConn) Read(chunk []byte) (int, error) {
-	size, err := c.Conn.Read(chunk)
-	c.owner.unansweredAt.Store(0)
-	return size, err
 }
 
 // enqueue adds a message for the next flush. An overflow closes the connection, and the resume that
@@ -218,7 +204,7 @@ func (c *connection) hasOutput() bool {
 
 // queueKeepAlive adds a keep-alive for the next flush.
 func (c *connection) queueKeepAlive(now clock.Time) {
-	c.unansweredAt.CompareAndSwap(0, int64(now))
+	c.silence.unansweredAt.CompareAndSwap(0, int64(now))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isKeepAliveDue = true
@@ -284,28 +270,6 @@ func (c *connection) takeFrame(buffer *bytes.Buffer) (frame []byte, extendsLease
 		c.isKeepAliveDue, extendsLease = false, true
 	}
 	return frame, extendsLease
-}
-
-// getSilenceTime returns when the connection counts as silent unless a byte arrives first.
-func (c *connection) getSilenceTime() clock.Time {
-	unansweredAt := clock.Time(c.unansweredAt.Load())
-	if unansweredAt == 0 || c.isHandlingFrame.Load() {
-		return never
-	}
-	timeout := silenceTimeout + 2*time.Duration(c.pace.Load())
-	if unansweredAt.Sub(c.startedAt) < backoffDuration {
-		timeout += c.silenceBackoff
-	}
-	return unansweredAt.Add(min(timeout, maxSilenceTimeout))
-}
-
-// checkSilence reports whether the answer to a keep-alive is overdue. It is not if unread data waits in the
-// socket: this process is then the one that is late, and another connection would only add to its work.
-func (c *connection) checkSilence(now clock.Time) bool {
-	if now >= c.getSilenceTime() && tcp.HasInput(c.raw) {
-		c.unansweredAt.Store(0)
-	}
-	return now >= c.getSilenceTime()
 }
 
 // explainFailure prefers the reason for which the connection was closed to the I/O error that followed.

@@ -24,14 +24,14 @@ func TestUnreadAnswerIsNotSilence(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer server.Close()
-	opened.unansweredAt.Store(int64(clock.Epoch))
-	if !opened.checkSilence(clock.Epoch.Add(silenceTimeout)) {
+	opened.silence.unansweredAt.Store(int64(clock.Epoch))
+	if !opened.silence.checkSilence(clock.Epoch.Add(silenceTimeout), opened.raw) {
 		t.Error("a connection without an answer is not silent")
 	}
 	for _, err = server.Write([]byte{0}); err == nil && !tcp.HasInput(opened.raw); {
 		time.Sleep(time.Millisecond)
 	}
-	if opened.checkSilence(clock.Epoch.Add(silenceTimeout)) {
+	if opened.silence.checkSilence(clock.Epoch.Add(silenceTimeout), opened.raw) {
 		t.Error("a connection with an unread answer is silent")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"regexp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,13 +28,6 @@ const (
 	// keepAliveGrid aligns keep-alives on the server's clock. They then arrive in bursts, and the
 	// server wakes once for a burst instead of once for each. A coarser grid overflows a limit on packets.
 	keepAliveGrid = 20 * time.Millisecond
-	// silenceTimeout is how long a keep-alive may go unanswered before a second connection is dialled.
-	silenceTimeout = 2500 * time.Millisecond
-	// maxSilenceTimeout bounds what the server's pace and the backoff add to it. P6: it leaves 1 s of limits.ResumeGrace.
-	maxSilenceTimeout = 4 * time.Second
-	// backoffDuration is how long a connection that replaced a silent one has a longer silence timeout. The usual
-	// cause of silence is packet loss, to which each handshake adds.
-	backoffDuration = 30 * time.Second
 	// maxPace bounds the pace that a server can state. P5: a missing key is still requested within 10 s.
 	maxPace = time.Second
 	// firstRedialJitter spreads the first dial after a connection is lost.
@@ -46,9 +40,11 @@ const (
 	// firstDialSpacing replaces limits.HandshakeSpacing without a lease. An overloaded server ends a dial after 7 s.
 	// P5: a dial that a host has lost with its power is replaced in time.
 	firstDialSpacing = 8500 * time.Millisecond
-	// secondLossSpacing replaces limits.HandshakeSpacing for each node after the first that a server may have lost. P8: the
-	// kernel of a paused one accepts connections, and a device needs up to 6.5 s to notice the first.
-	secondLossSpacing = 1500 * time.Millisecond
+	// hungDialTimeout is the silence of a dial that replaces limits.HandshakeSpacing while the server may have lost a further
+	// node. P8: the kernel of a paused one accepts connections.
+	hungDialTimeout = time.Second
+	// nodeDialSpacing replaces dialSpacing before a URL that the call has not tried yet (RFC 8305).
+	nodeDialSpacing = 250 * time.Millisecond
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
 )
@@ -96,7 +92,7 @@ type connector struct {
 	// previous is a silent connection that active replaced. It gets keep-alives until active has
 	// been read from, because a device that only stops reading must keep its lease.
 	previous *connection
-	// dials are the handshakes in progress, oldest first: at most three, and one for each use of secondLossSpacing.
+	// dials are the handshakes in progress, oldest first: at most five, and one for each use of hungDialTimeout.
 	dials []*connection
 	// history has what the call has dialled or lost since a connection last answered.
 	history transport.History
@@ -158,12 +154,15 @@ func (c *connector) sleepUntil(now, at clock.Time) {
 
 // checkConnection sends the keep-alive and starts the dial that are due, and returns when to check again.
 func (c *connector) checkConnection(now clock.Time) clock.Time {
-	isSilent := c.active != nil && c.active.checkSilence(now)
+	isSilent := c.active != nil && c.active.silence.checkSilence(now, c.active.raw)
 	wasSilent := c.isSilent.Swap(isSilent)
 	if wasSilent != isSilent {
 		c.timerAt, c.keepAliveAt = now, min(c.keepAliveAt, now.Add(limits.RedialInterval))
 	}
 	isHealthy := c.active != nil && !isSilent
+	if wasSilent && isHealthy {
+		c.active.silence.startBackoff(now)
+	}
 	if now >= c.keepAliveAt {
 		for _, open := range [...]*connection{c.active, c.previous} {
 			if open != nil {
@@ -179,7 +178,7 @@ func (c *connector) checkConnection(now clock.Time) clock.Time {
 	}
 	if isHealthy {
 		c.cancelDials()
-		return min(c.keepAliveAt, c.active.getSilenceTime())
+		return min(c.keepAliveAt, c.active.silence.getSilenceTime(now))
 	}
 	return min(c.keepAliveAt, c.checkDials(now))
 }
@@ -192,7 +191,7 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	count := len(c.dials)
 	isNewestReached := count > 0 && c.dials[count-1].isReached
 	if isNewestReached {
-		if at := c.dials[count-1].startedAt.Add(c.getHandshakeSpacing(c.dials[count-1])); now < at {
+		if at := c.getHandshakeDeadline(c.dials[count-1]); now < at {
 			return at
 		}
 	}
@@ -220,6 +219,9 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	c.avoidNode(dialled)
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
+	if c.hasUntriedURL() {
+		c.dialAt = now.Add(nodeDialSpacing)
+	}
 	c.goroutines.Go(func() { c.runDial(dialled) })
 	return c.dialAt
 }
@@ -231,20 +233,28 @@ func (c *connector) avoidNode(tried *connection) {
 	c.history = c.history.Append(addresses...)
 }
 
-// getHandshakeSpacing returns how long the newest dial runs alone once it has its TCP connection.
-func (c *connector) getHandshakeSpacing(newest *connection) time.Duration {
-	// A device whose connection was reset has time for one longer wait, and dials together with thousands of others.
-	lostNodeCount, minoritySize := c.hungDialCount, (len(c.addresses.ListURLs())-1)/2
-	if wasReset := c.mayHaveLease && c.active == nil; !wasReset {
+// hasUntriedURL reports whether the server has a URL that the call has neither dialled nor lost since its last answer.
+func (c *connector) hasUntriedURL() bool {
+	return !slices.Contains(c.history, c.addresses.ListURLs(c.history...)[0])
+}
+
+// getHandshakeDeadline returns until when the newest dial runs alone once it has its TCP connection.
+func (c *connector) getHandshakeDeadline(newest *connection) clock.Time {
+	lostNodeCount, minoritySize := c.hungDialCount, len(c.addresses.ListURLs())/2
+	if c.active != nil {
 		lostNodeCount++
 	}
+	// Heartbeats show that a single URL has several nodes, and its load balancer may select the lost one again.
+	hasBalancer := minoritySize == 0 && c.active != nil && c.active.silence.heartbeatInterval.Load() != 0
+	// A device whose connection was reset has time for one longer wait, and dials together with thousands of others.
+	wasReset := c.mayHaveLease && c.active == nil && c.hungDialCount == 0
 	switch {
-	case lostNodeCount > 0 && lostNodeCount < minoritySize:
-		return secondLossSpacing
+	case lostNodeCount < minoritySize && !wasReset, hasBalancer && c.hungDialCount == 0:
+		return min(newest.silence.getLastInputTime().Add(hungDialTimeout), newest.startedAt.Add(limits.HandshakeSpacing))
 	case !c.mayHaveLease && !newest.hasAlternative:
-		return firstDialSpacing
+		return newest.startedAt.Add(firstDialSpacing)
 	}
-	return limits.HandshakeSpacing
+	return newest.startedAt.Add(limits.HandshakeSpacing)
 }
 
 // startConnectTimeout follows the token function and the DNS lookup of dialled, which may each take longer than connectTimeout.
@@ -262,6 +272,7 @@ func (c *connector) recordTCPConnection(reached *connection, ipAddress string, h
 		return
 	}
 	reached.isReached, reached.ipAddress, reached.hasAlternative = true, ipAddress, reached.hasAlternative || hasAlternative
+	reached.silence.recordInput(c.clock.Now())
 	reached.replaceableAt = reached.startedAt.Add(limits.HandshakeSpacing)
 	c.avoidNode(reached)
 	for _, dialled := range c.dials {
@@ -299,6 +310,13 @@ func (c *connector) checkTimer(now clock.Time) clock.Time {
 		})
 	}
 	return c.timerAt
+}
+
+// scheduleChecks has runChecks compute the time of its next run again.
+func (c *connector) scheduleChecks() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.wakeBy(c.clock.Now())
 }
 
 // wakeBy needs c.mutex.
@@ -352,7 +370,7 @@ func (c *connector) cancelRetryHint(now clock.Time) {
 func (c *connector) requestKeepAlive(now clock.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.active != nil && c.active.unansweredAt.Load() != 0 {
+	if c.active != nil && c.active.silence.unansweredAt.Load() != 0 {
 		return
 	}
 	c.keepAliveAt = now
@@ -432,8 +450,8 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.cancelDials()
 	replaced := c.active
 	c.mayHaveLease = true
-	if span := maxSilenceTimeout - silenceTimeout; replaced != nil {
-		opened.silenceBackoff = span - rand.N(span/2)
+	if replaced != nil {
+		opened.silence.startBackoff(opened.startedAt)
 	}
 	if replaced != nil && replaced.isWelcomed.Load() && c.previous == nil {
 		c.previous = replaced
@@ -441,14 +459,14 @@ func (c *connector) activateConnection(opened *connection) bool {
 		replaced.close(errSilent)
 	}
 	now := c.clock.Now()
-	opened.unansweredAt.Store(int64(now))
+	opened.silence.unansweredAt.Store(int64(now))
 	c.isSilent.Store(false)
 	// The call's Join extends the lease, so the first keep-alive can wait.
 	c.active = opened
 	if c.previous == nil {
 		c.keepAliveAt = drawKeepAliveTime(now)
 	}
-	c.wakeBy(opened.getSilenceTime())
+	c.wakeBy(opened.silence.getSilenceTime(now))
 	c.mutex.Unlock()
 
 	observer := c.observer.Load()
@@ -473,7 +491,7 @@ func (c *connector) readFrames(source *connection) error {
 		if err != nil {
 			return err
 		}
-		source.isHandlingFrame.Store(true)
+		source.silence.isHandlingFrame.Store(true)
 		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() {
 			c.recordAnswer(source)
 			// P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late.
@@ -481,10 +499,12 @@ func (c *connector) readFrames(source *connection) error {
 				c.requestKeepAlive(now)
 			}
 		}
-		c.handler.handleFrame(source, frame, dating)
+		if frame != nil {
+			c.handler.handleFrame(source, frame, dating)
+		}
 		decoder.Release()
-		source.unansweredAt.Store(0)
-		source.isHandlingFrame.Store(false)
+		source.silence.recordInput(c.clock.Now())
+		source.silence.isHandlingFrame.Store(false)
 	}
 }
 
@@ -525,7 +545,7 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 	if remaining := removeElement(c.dials, ended); len(remaining) < len(c.dials) {
 		c.dials, c.lastErr, c.timerAt = remaining, cause, now
 		// The path works, so the next dial is in time for a server that starts.
-		if ended.isReached || errors.Is(cause, syscall.ECONNREFUSED) {
+		if (ended.isReached || errors.Is(cause, syscall.ECONNREFUSED)) && !c.hasUntriedURL() {
 			c.dialAt = max(c.dialAt, ended.startedAt.Add(c.drawRedialDelay(ended)))
 		}
 		// An overloaded server pays for each accept, so waiting joiners must dial less as they become more.

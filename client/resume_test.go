@@ -133,10 +133,10 @@ func TestSilenceTimeoutStretches(t *testing.T) {
 		{0, time.Second, 0, 3500 * time.Millisecond},
 		{0, time.Second, time.Minute, 2500 * time.Millisecond},
 	} {
-		opened := &connection{startedAt: clock.Epoch.Add(-test.age), silenceBackoff: test.backoff}
+		opened := &silenceDetector{backoffEndsAt: clock.Epoch.Add(backoffDuration - test.age), backoff: test.backoff}
 		opened.pace.Store(int64(test.pace))
 		opened.unansweredAt.Store(int64(clock.Epoch))
-		if timeout := opened.getSilenceTime().Sub(clock.Epoch); timeout != test.expected {
+		if timeout := opened.getSilenceTime(clock.Epoch).Sub(clock.Epoch); timeout != test.expected {
 			t.Errorf("%+v: the timeout is %v", test, timeout)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/gobwas/ws"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -38,16 +39,20 @@ var codecs = map[string]codec{binarySubprotocol: binaryCodec{}, jsonSubprotocol:
 
 var errTooManyMessages = newTooLargeError("the frame has more than %d messages", maxFrameMessageCount)
 
-// outboundFrame is a stamped Frame.
+// outboundFrame is a stamped Frame, or a heartbeat if sentAt is zero.
 type outboundFrame struct {
 	Frame
 	sentAt, notBefore int64
+	heartbeatInterval time.Duration
 }
 
 // listParts returns the binary form in pieces, some of which are in scratch. The fields are in ascending order,
 // which the SDKs decode fastest.
 func (f outboundFrame) listParts(scratch []byte) [5][]byte {
-	stamp := wire.AppendStamp(scratch, f.sentAt, f.notBefore)
+	stamp := scratch
+	if f.sentAt != 0 {
+		stamp = wire.AppendStamp(scratch, f.sentAt, f.notBefore)
+	}
 	keysHeader := stamp[len(stamp):]
 	if len(f.Keys) > 0 {
 		keysHeader = wire.AppendHeader(keysHeader, wire.KeysField, len(f.Keys))
@@ -57,7 +62,8 @@ func (f outboundFrame) listParts(scratch []byte) [5][]byte {
 		flags = wire.AppendVarint(flags, wire.AcknowledgeKeysField, 1)
 	}
 	flags = wire.AppendVarint(flags, wire.PaceField, uint64(f.Pace.Milliseconds()))
-	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, wire.AppendVarint(flags, wire.RedialIntervalField, uint64(f.RedialInterval.Milliseconds()))}
+	flags = wire.AppendVarint(flags, wire.RedialIntervalField, uint64(f.RedialInterval.Milliseconds()))
+	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, wire.AppendVarint(flags, wire.HeartbeatIntervalField, uint64(f.heartbeatInterval.Milliseconds()))}
 }
 
 func checkFrameSize(size int) error {

@@ -37,7 +37,7 @@ type Options struct {
 	Authenticator *auth.Authenticator
 	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.
 	MarkSecret []byte
-	// Budget paces the handshakes of new connections.
+	// Budget paces heartbeats, and the handshakes of new connections.
 	Budget Budget
 	// HasLocalSocket also serves the API to this machine, under Config.GetLocalSocketName.
 	HasLocalSocket bool
@@ -72,6 +72,7 @@ type Gateway struct {
 	marks           *markAuthority
 	memberAddresses memberAddressTable
 	cpu             cpuQueues
+	heartbeats      heartbeatWheel
 	poller          tcp.Poller
 	// nodeTransport is nil for a server of one node.
 	nodeTransport *http.Transport
@@ -134,6 +135,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		g.nodeTransport = NewNodeTransport(func(_ context.Context, address string) (net.Conn, error) { return g.options.Nodes.Dial(ctx, address) })
 		defer g.nodeTransport.CloseIdleConnections()
 		g.tasks.Go(func() { g.serveForwardedRequests(ctx, server.Handler) })
+		g.tasks.Go(func() { g.runHeartbeats(ctx) })
 	}
 	if g.options.HasLocalSocket {
 		g.tasks.Go(func() { g.serveLocalCommands(ctx, server.Handler) })

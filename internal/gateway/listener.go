@@ -33,11 +33,12 @@ const (
 	maxFirstInputSize = 4096
 )
 
-// Budget is the part of budget.Budget that paces handshakes.
+// Budget is the part of budget.Budget that paces handshakes and heartbeats.
 type Budget interface {
 	Wait(ctx context.Context, class budget.Class, cost int) error
 	Spend(packetCount int)
 	IsCPUExhausted() bool
+	GetHeartbeatInterval(connectionCount int) time.Duration
 	ObserveWrite(account string, socket budget.Socket, now clock.Time)
 }
 

@@ -26,6 +26,7 @@ type metrics struct {
 	closes, refusals           *prometheus.CounterVec
 	framesReceived, framesSent prometheus.Counter
 	bytesReceived, bytesSent   prometheus.Counter
+	heartbeats                 prometheus.Counter
 	markedConnections          prometheus.Counter
 	throttledSeconds           prometheus.Counter
 }
@@ -43,6 +44,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals:          newCounters("rollcall_gateway_refusals_total", "Device messages and API calls that were answered with an error.", "code"),
 		throttledSeconds:  newCounters("rollcall_gateway_throttled_seconds_total", "Time for which flooding WebSockets were not read.").WithLabelValues(),
 		markedConnections: newCounters("rollcall_gateway_marked_connections_total", "Connections that got priority by a resume mark.").WithLabelValues(),
+		heartbeats:        newCounters("rollcall_gateway_heartbeats_total", "Heartbeats that were written to devices.").WithLabelValues(),
 		framesReceived:    frames.WithLabelValues("received"),
 		framesSent:        frames.WithLabelValues("sent"),
 		bytesReceived:     bytes.WithLabelValues("received"),

@@ -292,6 +292,9 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true}
 	welcome.SendsFragments = hello.GetAcceptsFragments() && r.enableFragments()
+	if hello.GetAcceptsHeartbeats() {
+		r.enableHeartbeats()
+	}
 	if options.Nodes != nil {
 		r.nodeURLs = options.Nodes.ListURLs()
 		welcome.NodeUrls, welcome.OwnNodeUrl = r.nodeURLs, options.Config.Nodes.DeviceURL

@@ -37,6 +37,8 @@ type writer struct {
 	// lastCreatedAt is the stamp of the last frame. P3: a later stamp on the closing error would make the device apply
 	// the late frames that it has buffered, although the leaves since then will never follow.
 	lastCreatedAt clock.Time
+	// heartbeatDueAt is when the interval of the last frame ends, or zero without heartbeats.
+	heartbeatDueAt clock.Time
 	// handleWritable is nil until the session is open.
 	handleWritable func()
 }
@@ -109,6 +111,9 @@ func (c *connection) writeOutput(encode func(*bytes.Buffer) error) {
 
 // startWrite needs outputMutex.
 func (c *connection) startWrite(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
 	if c.raw != nil && !c.isDraining && !c.isSealed && len(data) <= maxChunkSize {
 		if err := c.writeSocket(data); err != nil {
 			return err
@@ -194,6 +199,7 @@ func (c *connection) discardOutput() {
 
 func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 	now := c.gateway.options.Clock.Now()
+	heartbeatInterval := c.renewHeartbeat(now)
 	c.timingMutex.Lock()
 	notBefore := c.echo.BoundPeerTime(now)
 	c.timingMutex.Unlock()
@@ -201,7 +207,7 @@ func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 		now, notBefore = frame.CreatedAt, clock.Dating{WrittenAt: notBefore, PeerSentAt: now}.ConvertTime(frame.CreatedAt)
 	}
 	c.lastCreatedAt = now
-	size, err := c.codec.writeFrame(output, outboundFrame{Frame: frame, sentAt: int64(now), notBefore: int64(notBefore)})
+	size, err := c.codec.writeFrame(output, outboundFrame{Frame: frame, sentAt: int64(now), notBefore: int64(notBefore), heartbeatInterval: heartbeatInterval})
 	if err == nil {
 		c.gateway.metrics.framesSent.Inc()
 		c.gateway.metrics.bytesSent.Add(float64(size))

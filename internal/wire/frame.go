@@ -8,12 +8,13 @@ import (
 
 // Field numbers of ServerFrame. ClientFrame has the first two.
 const (
-	stampField           protowire.Number = 1
-	MessagesField        protowire.Number = 2
-	KeysField            protowire.Number = 3
-	AcknowledgeKeysField protowire.Number = 4
-	RedialIntervalField  protowire.Number = 6
-	PaceField            protowire.Number = 5
+	stampField             protowire.Number = 1
+	MessagesField          protowire.Number = 2
+	KeysField              protowire.Number = 3
+	AcknowledgeKeysField   protowire.Number = 4
+	RedialIntervalField    protowire.Number = 6
+	HeartbeatIntervalField protowire.Number = 10
+	PaceField              protowire.Number = 5
 )
 
 // Field numbers of ClientMessage.

@@ -48,6 +48,8 @@ func (d *FrameDecoder) Release() { frameDecoders.Put(d) }
 // its application data and its messages without a roster stay valid.
 func (d *FrameDecoder) DecodeFrame() (*pb.ServerFrame, error) {
 	fields := wire.Fields(d.Input.Bytes())
+	number, _, _ := protowire.ConsumeTag(fields)
+	isHeartbeat := number == wire.HeartbeatIntervalField
 	hasStamp := fields.ReadStamp(&d.stamp)
 	d.frame = pb.ServerFrame{Stamp: &d.stamp, Messages: d.frame.Messages[:0]}
 	d.rosters, d.removals, d.members, d.confirmations = d.rosters[:0], d.removals[:0], d.members[:0], d.confirmations[:0]
@@ -63,7 +65,11 @@ func (d *FrameDecoder) DecodeFrame() (*pb.ServerFrame, error) {
 	}
 	d.frame.Keys, d.frame.AcknowledgeKeys = fields.ReadBytes(wire.KeysField), fields.ReadVarint(wire.AcknowledgeKeysField) != 0
 	d.frame.PaceMs, d.frame.RedialIntervalMs = uint32(fields.ReadVarint(wire.PaceField)), uint32(fields.ReadVarint(wire.RedialIntervalField))
-	if hasStamp && len(fields) == 0 {
+	d.frame.HeartbeatIntervalMs = uint32(fields.ReadVarint(wire.HeartbeatIntervalField))
+	if isHeartbeat {
+		d.frame.Stamp = nil
+	}
+	if (hasStamp || isHeartbeat) && len(fields) == 0 {
 		return &d.frame, nil
 	}
 	frame := new(pb.ServerFrame)

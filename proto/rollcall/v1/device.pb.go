@@ -283,8 +283,10 @@ type Hello struct {
 	DeviceId string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
 	// Asks for large frames as fragments, for a client on a slow link that sees only whole WebSocket messages.
 	AcceptsFragments bool `protobuf:"varint,3,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks a server of several nodes for `ServerFrame.heartbeat_interval_ms`.
+	AcceptsHeartbeats bool `protobuf:"varint,4,opt,name=accepts_heartbeats,json=acceptsHeartbeats,proto3" json:"accepts_heartbeats,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -334,6 +336,13 @@ func (x *Hello) GetDeviceId() string {
 func (x *Hello) GetAcceptsFragments() bool {
 	if x != nil {
 		return x.AcceptsFragments
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsHeartbeats() bool {
+	if x != nil {
+		return x.AcceptsHeartbeats
 	}
 	return false
 }
@@ -1032,6 +1041,9 @@ type ServerFrame struct {
 	// The next bytes of an encoded ServerFrame, which is complete with `is_last_fragment`. Such a frame has no other field.
 	Fragment       []byte `protobuf:"bytes,7,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	IsLastFragment bool   `protobuf:"varint,8,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	// Unless zero, the next frame follows within this time. If the server has nothing else to send, that is a heartbeat: a
+	// frame with only this field, which dates nothing and changes no other stated value.
+	HeartbeatIntervalMs uint32 `protobuf:"varint,10,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// Each record of `keys` is instead: the sender's handle (varint), generation * 4 + kind (varint), and then for kind 0
 	// (plain) the step (varint) and 48 bytes, for kind 1 (enrolment) 48 bytes, and for kind 2 (bucket record) 32 bytes.
 	HasShortRecords bool `protobuf:"varint,9,opt,name=has_short_records,json=hasShortRecords,proto3" json:"has_short_records,omitempty"`
@@ -1123,6 +1135,13 @@ func (x *ServerFrame) GetIsLastFragment() bool {
 		return x.IsLastFragment
 	}
 	return false
+}
+
+func (x *ServerFrame) GetHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalMs
+	}
+	return 0
 }
 
 func (x *ServerFrame) GetHasShortRecords() bool {
@@ -2386,11 +2405,12 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x13key_acknowledgement\x18\t \x01(\v2\x1f.rollcall.v1.KeyAcknowledgementH\x00R\x12keyAcknowledgement\x12I\n" +
 	"\x10identity_request\x18\n" +
 	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequestB\x06\n" +
-	"\x04body\"g\n" +
+	"\x04body\"\x96\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
-	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\"\x89\x06\n" +
+	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
+	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\"\x89\x06\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2448,7 +2468,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\xe7\x02\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"\x9b\x03\n" +
 	"\vServerFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
@@ -2457,7 +2477,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\apace_ms\x18\x05 \x01(\rR\x06paceMs\x12,\n" +
 	"\x12redial_interval_ms\x18\x06 \x01(\rR\x10redialIntervalMs\x12\x1a\n" +
 	"\bfragment\x18\a \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x12*\n" +
+	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x122\n" +
+	"\x15heartbeat_interval_ms\x18\n" +
+	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
 	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xb5\x05\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
