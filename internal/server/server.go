@@ -101,12 +101,18 @@ type server struct {
 }
 
 // Run serves until ctx ends, and then returns nil. It returns an error if the server cannot start.
-func Run(ctx context.Context, options Options) error {
+func Run(ctx context.Context, options Options) error { return newServer(options).serve(ctx) }
+
+func newServer(options Options) *server {
+	s := &server{Options: options, loaded: make(chan struct{})}
+	s.secrets.Store(options.Secrets)
+	return s
+}
+
+func (s *server) serve(ctx context.Context) error {
 	servingContext, stop := context.WithCancel(ctx)
 	defer stop()
 	group, groupContext := errgroup.WithContext(servingContext)
-	s := &server{Options: options, loaded: make(chan struct{})}
-	s.secrets.Store(options.Secrets)
 	budgetOptions := budget.Options{MaxRate: s.Config.Limits.MaxPacketsPerSecond, ReadCPUUsage: s.ReadCPUUsage}
 	// The monitor waits for the operating system's poller, which another network does not use.
 	hasSystemNetwork := s.Listen == nil
