@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 
@@ -15,10 +16,10 @@ type reportCommand struct {
 
 func (c *reportCommand) Run() error {
 	result, err := report.MergeDirectories(c.Directories)
-	if err != nil {
+	if result == nil {
 		return err
 	}
-	return presentResult(result, outputPaths{Report: c.Report, Plot: c.Plot})
+	return cmp.Or(err, presentResult(result, outputPaths{Report: c.Report, Plot: c.Plot}))
 }
 
 // outputPaths names the files to write. An empty path writes none.

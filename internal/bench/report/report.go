@@ -13,6 +13,7 @@ type Report struct {
 	Scenario                  string                  `json:"scenario"`
 	Seed                      int64                   `json:"seed"`
 	MeasuredS                 float64                 `json:"measured_s"`
+	MissingLoadHosts          []int                   `json:"missing_load_hosts,omitempty"`
 	Violations                map[check.Promise]int64 `json:"violations"`
 	ViolationsByRule          map[check.Rule]int64    `json:"violations_by_rule"`
 	ViolationExamples         []check.Example         `json:"violation_examples"`
@@ -113,6 +114,7 @@ func (r *Result) BuildReport() *Report {
 		Scenario:         r.ScenarioName,
 		Seed:             r.Seed,
 		MeasuredS:        r.MeasuredS,
+		MissingLoadHosts: r.missingLoadHosts,
 		Violations:       map[check.Promise]int64{},
 		ViolationsByRule: map[check.Rule]int64{},
 		Checks:           map[check.Promise]int64{},

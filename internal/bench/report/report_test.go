@@ -73,6 +73,15 @@ func TestMergeRefusesAnInconsistentSet(t *testing.T) {
 	}
 }
 
+func TestMergeWithoutALoadHostDoesNotPass(t *testing.T) {
+	merged, mergeErr := MergeDirectories([]string{writeHostResult(t, "run", 0, time.Second, 0)})
+	var summary strings.Builder
+	if err := merged.BuildReport().WriteSummary(&summary); mergeErr == nil || err != nil || strings.Contains(summary.String(), "PASS") ||
+		!strings.Contains(summary.String(), "INCOMPLETE: no violation, but load hosts [1] are missing") {
+		t.Errorf("got the errors %v and %v, expected one of the merge and an incomplete summary:\n%s", mergeErr, err, &summary)
+	}
+}
+
 func FuzzParseResult(f *testing.F) {
 	group := &driver.GroupResult{}
 	group.Check.JoinToDecrypt.Add(time.Second)

@@ -36,6 +36,8 @@ type Result struct {
 	// SentByteCounts is the federation traffic that the hosts' proxies saw from each server, which
 	// may run elsewhere.
 	SentByteCounts map[int]int64
+	// missingLoadHosts is set by MergeDirectories.
+	missingLoadHosts []int
 }
 
 // Server is the cost of one process or, in a Report, of all the Nodes of a server that has several.
@@ -108,7 +110,7 @@ func (r *Result) hasHost(index int) bool {
 }
 
 // MergeDirectories merges the results in output directories. It fails if a load host is missing,
-// because its violations would be too.
+// because its violations would be too, but then returns the others' results with the error.
 func MergeDirectories(directories []string) (*Result, error) {
 	var merged *Result
 	for _, directory := range directories {
@@ -130,8 +132,8 @@ func MergeDirectories(directories []string) (*Result, error) {
 	if merged == nil {
 		return nil, errors.New("no output directory was given")
 	}
-	if missing := slices.DeleteFunc(slices.Clone(merged.LoadHosts), merged.hasHost); len(missing) > 0 {
-		return nil, fmt.Errorf("the results of load hosts %v are missing", missing)
+	if merged.missingLoadHosts = slices.DeleteFunc(slices.Clone(merged.LoadHosts), merged.hasHost); len(merged.missingLoadHosts) > 0 {
+		return merged, fmt.Errorf("the results of load hosts %v are missing", merged.missingLoadHosts)
 	}
 	return merged, nil
 }

@@ -56,6 +56,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	if violationCount := r.CountViolations(); violationCount > 0 {
 		fmt.Fprintf(table, "\nFAIL: %d violations\n", violationCount)
+	} else if len(r.MissingLoadHosts) > 0 {
+		fmt.Fprintf(table, "\nINCOMPLETE: no violation, but load hosts %v are missing\n", r.MissingLoadHosts)
 	} else {
 		fmt.Fprintln(table, "\nPASS: no violation")
 	}
