@@ -68,10 +68,13 @@ func (r *Ring) HandleReport(reportID uint32, origins, unconfirmedHandles []uint3
 	}
 }
 
-func (d *delivery) applyReport(reportID uint32, isConfirmed bool) {
+func (m *member) applyReport(reportID uint32, isConfirmed bool) {
+	if m.enrolmentReportID == reportID {
+		m.enrolmentReportID, m.isEnrolmentConfirmed = 0, isConfirmed
+	}
 	for generationSlot := range generationSlotCount {
-		if d.reportIDs[generationSlot] == reportID {
-			d.reportIDs[generationSlot], d.isConfirmed[generationSlot] = 0, isConfirmed
+		if m.reportIDs[generationSlot] == reportID {
+			m.reportIDs[generationSlot], m.isConfirmed[generationSlot] = 0, isConfirmed
 		}
 	}
 }

@@ -10,13 +10,14 @@ import (
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/kdf"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/sframe"
 )
 
 const (
 	pairwiseLabel = "rollcall.v1 pairwise key"
-	stepBitCount  = 16
+	stepBitCount  = keyrecord.StepBitCount
 )
 
 // Index names a key of one sender: its generation times 65,536 plus its ratchet step. It is the
@@ -73,8 +74,8 @@ func ComputePublicKey(privateKey [32]byte) (publicKey [32]byte) {
 	return publicKey
 }
 
-// pairwiseKey encrypts media keys in one direction between two memberships.
-type pairwiseKey [16]byte
+// aesKey encrypts media keys: in one direction between two memberships, or for one bucket.
+type aesKey [16]byte
 
 type agreementState uint8
 
@@ -114,51 +115,58 @@ func (r *Ring) runAgreements(queue []*member) {
 	})
 }
 
-func derivePairwiseKey(secret *kdf.Key, roomID string, senderID, recipientID *event.MembershipID) pairwiseKey {
+func derivePairwiseKey(secret *kdf.Key, roomID string, senderID, recipientID *event.MembershipID) aesKey {
 	info := append(make([]byte, 0, 512), pairwiseLabel...)
 	info = append(binary.BigEndian.AppendUint16(info, uint16(len(roomID))), roomID...)
 	info = append(append(info, senderID[:]...), recipientID[:]...)
 	output := kdf.Expand(secret, info)
-	return pairwiseKey(output[:])
+	return aesKey(output[:])
 }
 
-func (k *pairwiseKey) newCipher() cipher.AEAD {
+func (k *aesKey) newCipher() cipher.AEAD {
 	return requireValue(cipher.NewGCM(requireValue(aes.NewCipher(k[:]))))
 }
 
-type direction int
+// keyUse names one of the keys that the ring shares with a member.
+type keyUse int
 
 const (
-	directionSend direction = iota
-	directionReceive
+	useSend keyUse = iota
+	useReceive
+	useBucket
+	keyUseCount
 )
 
-// getPairwiseCipher returns the cipher for keys to or from peer. It is cached only in a large call, which rotates
+// getKeyCipher returns the cipher for keys to or from peer. It is cached only in a large call, which rotates
 // every few seconds, because AES key expansion costs more than one encryption; see journal/sdk-memory.md.
-func (r *Ring) getPairwiseCipher(peer *member, towards direction) cipher.AEAD {
-	key := &peer.sendKey
-	if towards == directionReceive {
-		key = &peer.receiveKey
-	}
+func (r *Ring) getKeyCipher(peer *member, use keyUse) cipher.AEAD {
+	key := [keyUseCount]*aesKey{&peer.sendKey, &peer.receiveKey, &peer.bucketKey}[use]
 	if r.GetMemberCount() <= maxSmallCallSize {
-		r.pairwiseCiphers = nil
+		r.keyCiphers = nil
 		return key.newCipher()
 	}
-	for len(r.pairwiseCiphers) <= int(peer.slot) {
-		r.pairwiseCiphers = extendTable(r.pairwiseCiphers)
+	for len(r.keyCiphers) <= int(peer.slot) {
+		r.keyCiphers = extendTable(r.keyCiphers)
 	}
-	cached := &r.pairwiseCiphers[peer.slot][towards]
+	cached := &r.keyCiphers[peer.slot][use]
 	if *cached == nil {
 		*cached = key.newCipher()
 	}
 	return *cached
 }
 
-// keyNonce is four zero bytes and a key index. An index names one secret for the life of a
-// membership, so no nonce covers two plaintexts.
+// keyNonce is a key index after four bytes, which are 1 for an enrolment and otherwise 0. An index names one secret
+// for the life of a membership, and a member is enrolled at most once in a generation, so no key and nonce cover two
+// plaintexts.
 type keyNonce [12]byte
 
-func (n *keyNonce) setIndex(index Index) { binary.BigEndian.PutUint64(n[4:], uint64(index)) }
+func newNonce(kind keyrecord.Kind, index Index) (nonce keyNonce) {
+	if kind == keyrecord.Enrolment {
+		nonce[3] = 1
+	}
+	binary.BigEndian.PutUint64(nonce[4:], uint64(index))
+	return nonce
+}
 
 // requireValue unwraps a result that fails only for key sizes that this package never uses.
 func requireValue[T any](value T, err error) T {

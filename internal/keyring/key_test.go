@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
@@ -174,8 +175,7 @@ func BenchmarkListenerRosterChange(b *testing.B) {
 // newRotation returns the records that a ring receives when every other member rotates.
 func newRotation(ring *Ring, number uint64) (records []byte) {
 	bundle := Bundle{Index: Index(number << stepBitCount)}
-	var nonce keyNonce
-	nonce.setIndex(bundle.Index)
+	nonce := newNonce(keyrecord.Plain, bundle.Index)
 	for slot := 1; slot < len(ring.members); slot++ {
 		peer := &ring.members[slot]
 		bundle.Ciphertexts = peer.receiveKey.newCipher().Seal(nil, nonce[:], make([]byte, 32), nil)

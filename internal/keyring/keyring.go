@@ -20,6 +20,7 @@ import (
 	"math"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -70,10 +71,12 @@ func New(options Options) *Ring {
 // Bundle is one key, encrypted for each recipient.
 type Bundle struct {
 	Index Index
-	// Recipients are member handles in ascending order.
-	Recipients []uint32
-	// Ciphertexts has limits.KeyCiphertextSize bytes for each recipient.
+	// Recipients are member handles. They ascend within each bucket, the enrolments and the plain records.
+	Recipients  []uint32
 	Ciphertexts []byte
+	keyrecord.Layout
+	// BucketUses has an element for each bucket record and each new bucket.
+	BucketUses []BucketUse
 	// ReportID is non-zero if the ring waits for delivery reports.
 	ReportID uint32
 	// CanDeferReport is true if the reports are not urgent.

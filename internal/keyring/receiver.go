@@ -1,11 +1,9 @@
 package keyring
 
 import (
-	"encoding/binary"
-	"slices"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -61,35 +59,43 @@ func newReceiver() receiver {
 	return receiver{keys: make([]heldKey, 1), ciphers: make([]cachedCipher, 1)}
 }
 
-// ReceiveKeys installs whole key records of limits.KeyRecordSize bytes, and calls observe, unless it
-// is nil, for each that authenticates. Records of unknown handles are dropped: the server sends a key
-// only after its sender's entry.
+// ReceiveKeys is ReceiveRecords for the records of release 0.3, which have limits.KeyRecordSize bytes.
 func (r *Ring) ReceiveKeys(now clock.Time, records []byte, observe func(Key)) {
-	records = records[:len(records)-len(records)%limits.KeyRecordSize]
+	r.ReceiveRecords(now, keyrecord.ShortenRecords(records), observe)
+}
+
+// ReceiveRecords installs short key records, and calls observe, unless it is nil, for each that authenticates. Records
+// of unknown handles are dropped: the server sends a key only after its sender's entry.
+func (r *Ring) ReceiveRecords(now clock.Time, records []byte, observe func(Key)) {
 	var queue []*member
-	for record := range slices.Chunk(records, limits.KeyRecordSize) {
-		if source := r.findByHandle(binary.BigEndian.Uint32(record)); source != nil && source.ID != r.options.ID {
+	for record := range keyrecord.ListRecords(records) {
+		if record.Kind == keyrecord.Bucket {
+			continue
+		}
+		if source := r.findByHandle(record.Handle); source != nil && source.ID != r.options.ID {
 			queue = r.queueAgreement(queue, source)
 		}
 	}
 	r.runAgreements(queue)
 
-	var scratch struct {
-		nonce  keyNonce
-		secret [32]byte
-	}
-	for record := range slices.Chunk(records, limits.KeyRecordSize) {
-		source, index := r.findByHandle(binary.BigEndian.Uint32(record)), Index(binary.BigEndian.Uint64(record[4:]))
-		if source == nil || source.agreement != agreementComplete {
+	var opener recordOpener
+	for record := range keyrecord.ListRecords(records) {
+		source, index := r.findByHandle(record.Handle), Index(record.Index)
+		if source == nil || source.agreement != agreementComplete && record.Kind != keyrecord.Bucket {
 			continue
 		}
-		scratch.nonce.setIndex(index)
-		if _, err := r.getPairwiseCipher(source, directionReceive).Open(scratch.secret[:0], scratch.nonce[:], record[12:], nil); err != nil {
+		secret, isAuthentic := r.openRecord(&opener, source, record)
+		if !isAuthentic {
+			if record.Kind == keyrecord.Bucket && index.GetGeneration() > source.bucketGeneration {
+				// The device acknowledges the record anyway, so its sender will soon switch to a key that is missing here.
+				source.requestableAt = 0
+				r.requestKeys(now, source)
+			}
 			continue
 		}
-		r.installKey(now, source, index, &scratch.secret)
+		r.installKey(now, source, index, &secret)
 		if observe != nil {
-			observe(Key{Sender: source.ID, Index: index, Secret: scratch.secret, ValidUntil: Never})
+			observe(Key{Sender: source.ID, Index: index, Secret: secret, ValidUntil: Never})
 		}
 	}
 }

@@ -18,6 +18,8 @@ type Member struct {
 	IsSender       bool
 	// IsBlocked withholds keys from the member and refuses its frames.
 	IsBlocked bool
+	// AcceptsBuckets is true if the member opens enrolments and bucket records.
+	AcceptsBuckets bool
 }
 
 // Confirmation says that every leave that Origin recorded before ConfirmedAt has been applied.
@@ -25,6 +27,8 @@ type Confirmation struct {
 	Origin      uint32
 	ConfirmedAt clock.Time
 	LinkEpoch   uint32
+	// RefusesBuckets is true if the path to Origin carries only plain records.
+	RefusesBuckets bool
 }
 
 // Removal takes a member out of the roster.
@@ -48,10 +52,12 @@ type Update struct {
 // member has no pointers, so the garbage collector does not scan the table.
 type member struct {
 	Member
-	sendKey, receiveKey pairwiseKey
+	sendKey, receiveKey aesKey
+	receivedBucket
 	// heldGenerations has, for each generation slot, the number of the last generation encrypted for the member.
 	heldGenerations [generationSlotCount]uint64
 	delivery
+	enrolment
 	// droppedGeneration is the highest generation of the member that the ring no longer accepts.
 	droppedGeneration uint64
 	// expiresAt is Never while the member is in the roster, the end of its keys' retention after it
@@ -81,9 +87,10 @@ func (m *member) isPresent() bool { return m.expiresAt == Never }
 
 type origin struct {
 	// confirmedAt never decreases between two snapshots.
-	confirmedAt  clock.Time
-	linkEpoch    uint32
-	hasLinkEpoch bool
+	confirmedAt    clock.Time
+	linkEpoch      uint32
+	hasLinkEpoch   bool
+	refusesBuckets bool
 	// isSilent is true if the home server itself had no recent confirmation from this origin. It then sends the
 	// next one without waiting for a keep-alive.
 	isSilent    bool
@@ -116,12 +123,12 @@ type roster struct {
 	// members is indexed by slot. It includes departed members until their keys expire.
 	members   []member
 	freeSlots []int32
-	// pairwiseCiphers is indexed by slot and direction, and may be shorter than members.
-	pairwiseCiphers [][2]cipher.AEAD
-	origins         []origin
-	ownSlot         int32
-	senderCount     int
-	hasSnapshot     bool
+	// keyCiphers is indexed by slot and keyUse, and may be shorter than members.
+	keyCiphers  [][keyUseCount]cipher.AEAD
+	origins     []origin
+	ownSlot     int32
+	senderCount int
+	hasSnapshot bool
 	// resumedAt is the time of the last resume, or zero. renewedAt is a lower bound of
 	// the home server's last renewal.
 	resumedAt, renewedAt clock.Time
@@ -373,6 +380,7 @@ func (r *Ring) linkOrigin(linked *member, originHandle uint32) {
 }
 
 func (r *Ring) updateMember(now clock.Time, updated *member, entry Member) {
+	updated.AcceptsBuckets = entry.AcceptsBuckets
 	r.setSender(updated, entry.IsSender)
 	r.SetBlocked(now, updated.Handle, entry.IsBlocked)
 	r.awaitKey(now, updated)
@@ -390,6 +398,7 @@ func (r *Ring) setSender(updated *member, isSender bool) {
 		r.isSender = isSender
 		if !isSender {
 			r.current, r.pending, r.generations = nil, nil, [generationSlotCount]generation{}
+			r.buckets.byNumber = nil
 		}
 	}
 }
@@ -433,8 +442,8 @@ func (r *Ring) freeMember(slot int32) {
 	r.dropKeys(freed, &freed.newestKey)
 	r.slotsByID.removeSlot(hashID(&freed.ID), slot)
 	*freed = member{}
-	if int(slot) < len(r.pairwiseCiphers) {
-		clear(r.pairwiseCiphers[slot][:])
+	if int(slot) < len(r.keyCiphers) {
+		clear(r.keyCiphers[slot][:])
 	}
 	r.freeSlots = append(r.freeSlots, slot)
 }
@@ -448,7 +457,7 @@ func (r *Ring) applyConfirmations(update Update) {
 		if confirmed.hasLinkEpoch && confirmed.linkEpoch != confirmation.LinkEpoch {
 			confirmed.owed = owedBoth
 		}
-		confirmed.linkEpoch, confirmed.hasLinkEpoch = confirmation.LinkEpoch, true
+		confirmed.linkEpoch, confirmed.hasLinkEpoch, confirmed.refusesBuckets = confirmation.LinkEpoch, true, confirmation.RefusesBuckets
 	}
 	for extended := range r.listGenerations {
 		oldest := r.getOwnOrigin().confirmedAt

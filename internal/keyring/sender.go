@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/sframe"
@@ -69,6 +70,7 @@ type sender struct {
 	hasStaleJoiner bool
 	// generations is indexed by generation slot.
 	generations [generationSlotCount]generation
+	buckets     bucketTable
 }
 
 func (s *sender) listGenerations(yield func(*generation) bool) {
@@ -213,7 +215,11 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 		// Receivers drop a generation supersededRetention after they get a later one.
 		r.current.frozenUntil = min(r.current.frozenUntil, now.Add(limits.KeyValidity))
 	}
+	isSeeded := r.seedGeneration(&created, cmp.Or(r.pending, r.current))
 	r.generations[created.generationSlot], r.pending = created, &r.generations[created.generationSlot]
+	if isSeeded {
+		r.buckets.drawn = r.pending
+	}
 	for index := range r.origins {
 		r.origins[index].holderCounts[created.generationSlot] = 0
 	}
@@ -287,6 +293,7 @@ func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
 		bundles, pendingReportID = append(bundles, bundle), bundle.ReportID
 	}
 	r.clearOwedOrigins(now, pendingReportID)
+	r.buckets.forgetSeed()
 	return bundles
 }
 
@@ -383,8 +390,6 @@ func (r *Ring) sealBundle(sealed *generation, recipients []*member, needsReports
 		r.lastReportID++
 		bundle.ReportID = r.lastReportID
 	}
-	var nonce keyNonce
-	nonce.setIndex(sealed.index)
 	for _, recipient := range recipients {
 		if !sealed.isHeldBy(recipient) {
 			home := &r.origins[recipient.originIndex]
@@ -396,8 +401,16 @@ func (r *Ring) sealBundle(sealed *generation, recipients []*member, needsReports
 		if needsReports {
 			r.expectReport(recipient, sealed.generationSlot, bundle.ReportID)
 		}
+	}
+	if sealed == r.buckets.drawn {
+		recipients = r.sealForBuckets(&bundle, recipients)
+	}
+	nonce := newNonce(keyrecord.Plain, sealed.index)
+	for _, recipient := range recipients {
+		// Whatever made this record necessary may have cost the recipient its bucket key too (P5).
+		recipient.enrolment = enrolment{}
 		bundle.Recipients = append(bundle.Recipients, recipient.Handle)
-		bundle.Ciphertexts = r.getPairwiseCipher(recipient, directionSend).Seal(bundle.Ciphertexts, nonce[:], sealed.secret[:], nil)
+		bundle.Ciphertexts = r.getKeyCipher(recipient, useSend).Seal(bundle.Ciphertexts, nonce[:], sealed.secret[:], nil)
 	}
 	return bundle
 }
