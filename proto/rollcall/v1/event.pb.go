@@ -382,6 +382,7 @@ type Event struct {
 	//	*Event_CallEntry
 	//	*Event_CallLeave
 	//	*Event_RoomUpgrade
+	//	*Event_RoomSetting
 	Content       isEvent_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -624,6 +625,15 @@ func (x *Event) GetRoomUpgrade() *RoomUpgrade {
 	return nil
 }
 
+func (x *Event) GetRoomSetting() *RoomSetting {
+	if x != nil {
+		if x, ok := x.Content.(*Event_RoomSetting); ok {
+			return x.RoomSetting
+		}
+	}
+	return nil
+}
+
 type isEvent_Content interface {
 	isEvent_Content()
 }
@@ -664,6 +674,10 @@ type Event_RoomUpgrade struct {
 	RoomUpgrade *RoomUpgrade `protobuf:"bytes,24,opt,name=room_upgrade,json=roomUpgrade,proto3,oneof"`
 }
 
+type Event_RoomSetting struct {
+	RoomSetting *RoomSetting `protobuf:"bytes,26,opt,name=room_setting,json=roomSetting,proto3,oneof"`
+}
+
 func (*Event_Create) isEvent_Content() {}
 
 func (*Event_PowerLevels) isEvent_Content() {}
@@ -682,10 +696,12 @@ func (*Event_CallLeave) isEvent_Content() {}
 
 func (*Event_RoomUpgrade) isEvent_Content() {}
 
+func (*Event_RoomSetting) isEvent_Content() {}
+
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 3, or 2 while a server of the federation lacks that version. A room of version 1 rejects every event.
+	// 3 or 4. Release 0.3 also creates rooms of version 2. A room of version 1 rejects every event.
 	RoomVersion uint32 `protobuf:"varint,1,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// Makes the event ID, and so the room ID, unique.
 	Nonce         []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -737,11 +753,11 @@ func (x *RoomCreate) GetNonce() []byte {
 	return nil
 }
 
-// RoomUpgrade moves a room from version 2 to the state resolution of version 3, and changes no value of its
-// state. A server writes it by itself, in the name of one of its joined users.
+// RoomUpgrade moves a room to the next version, and changes no value of its state. Any joined user may send it. A server
+// writes the one to version 3 by itself.
 type RoomUpgrade struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Always 3.
+	// 3 or 4.
 	RoomVersion   uint32 `protobuf:"varint,1,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -784,6 +800,128 @@ func (x *RoomUpgrade) GetRoomVersion() uint32 {
 	return 0
 }
 
+// RoomSetting is m.room.setting, from room version 4 on. Its state key is `name`, and it needs level 50. Of concurrent
+// values the greater level or number wins, and then the later event. Servers store, relay and resolve unknown names.
+type RoomSetting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 64 characters of a-z, 0-9 and "_".
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Absent to restore the default.
+	//
+	// Types that are valid to be assigned to Value:
+	//
+	//	*RoomSetting_Level
+	//	*RoomSetting_Number
+	//	*RoomSetting_Text
+	Value isRoomSetting_Value `protobuf_oneof:"value"`
+	// A server that does not know the name or the value keeps its users out of the call.
+	IsCritical    bool `protobuf:"varint,5,opt,name=is_critical,json=isCritical,proto3" json:"is_critical,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomSetting) Reset() {
+	*x = RoomSetting{}
+	mi := &file_rollcall_v1_event_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomSetting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomSetting) ProtoMessage() {}
+
+func (x *RoomSetting) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_event_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomSetting.ProtoReflect.Descriptor instead.
+func (*RoomSetting) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RoomSetting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RoomSetting) GetValue() isRoomSetting_Value {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *RoomSetting) GetLevel() int64 {
+	if x != nil {
+		if x, ok := x.Value.(*RoomSetting_Level); ok {
+			return x.Level
+		}
+	}
+	return 0
+}
+
+func (x *RoomSetting) GetNumber() int64 {
+	if x != nil {
+		if x, ok := x.Value.(*RoomSetting_Number); ok {
+			return x.Number
+		}
+	}
+	return 0
+}
+
+func (x *RoomSetting) GetText() string {
+	if x != nil {
+		if x, ok := x.Value.(*RoomSetting_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+func (x *RoomSetting) GetIsCritical() bool {
+	if x != nil {
+		return x.IsCritical
+	}
+	return false
+}
+
+type isRoomSetting_Value interface {
+	isRoomSetting_Value()
+}
+
+type RoomSetting_Level struct {
+	// A power level, which must not exceed the sender's.
+	Level int64 `protobuf:"zigzag64,2,opt,name=level,proto3,oneof"`
+}
+
+type RoomSetting_Number struct {
+	Number int64 `protobuf:"zigzag64,3,opt,name=number,proto3,oneof"`
+}
+
+type RoomSetting_Text struct {
+	// At most 512 bytes.
+	Text string `protobuf:"bytes,4,opt,name=text,proto3,oneof"`
+}
+
+func (*RoomSetting_Level) isRoomSetting_Value() {}
+
+func (*RoomSetting_Number) isRoomSetting_Value() {}
+
+func (*RoomSetting_Text) isRoomSetting_Value() {}
+
 // PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
 // only `users` may be set.
 type PowerLevels struct {
@@ -802,7 +940,7 @@ type PowerLevels struct {
 
 func (x *PowerLevels) Reset() {
 	*x = PowerLevels{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[4]
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +952,7 @@ func (x *PowerLevels) String() string {
 func (*PowerLevels) ProtoMessage() {}
 
 func (x *PowerLevels) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[4]
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +965,7 @@ func (x *PowerLevels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerLevels.ProtoReflect.Descriptor instead.
 func (*PowerLevels) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PowerLevels) GetUsers() map[string]int64 {
@@ -881,15 +1019,18 @@ func (x *PowerLevels) GetBan() int64 {
 
 // JoinRules is m.room.join_rules.
 type JoinRules struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JoinRule      JoinRule               `protobuf:"varint,1,opt,name=join_rule,json=joinRule,proto3,enum=rollcall.v1.JoinRule" json:"join_rule,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	JoinRule JoinRule               `protobuf:"varint,1,opt,name=join_rule,json=joinRule,proto3,enum=rollcall.v1.JoinRule" json:"join_rule,omitempty"`
+	// Only in a lock of room version 4: the attendees that it keeps, and the salt of their hashes.
+	KeptAttendees []*KeptAttendees `protobuf:"bytes,2,rep,name=kept_attendees,json=keptAttendees,proto3" json:"kept_attendees,omitempty"`
+	Salt          uint64           `protobuf:"fixed64,3,opt,name=salt,proto3" json:"salt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRules) Reset() {
 	*x = JoinRules{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1042,7 @@ func (x *JoinRules) String() string {
 func (*JoinRules) ProtoMessage() {}
 
 func (x *JoinRules) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1055,7 @@ func (x *JoinRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRules.ProtoReflect.Descriptor instead.
 func (*JoinRules) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JoinRules) GetJoinRule() JoinRule {
@@ -922,6 +1063,74 @@ func (x *JoinRules) GetJoinRule() JoinRule {
 		return x.JoinRule
 	}
 	return JoinRule_JOIN_RULE_UNSPECIFIED
+}
+
+func (x *JoinRules) GetKeptAttendees() []*KeptAttendees {
+	if x != nil {
+		return x.KeptAttendees
+	}
+	return nil
+}
+
+func (x *JoinRules) GetSalt() uint64 {
+	if x != nil {
+		return x.Salt
+	}
+	return 0
+}
+
+// KeptAttendees is the users of one server who stay in a locked room without a member event.
+type KeptAttendees struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ServerName string                 `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	// The first 8 bytes, big-endian, of the SHA-256 of "rollcall.v1 attendee", the salt in 8 big-endian bytes, and the user ID.
+	UserHashes    []uint64 `protobuf:"fixed64,2,rep,packed,name=user_hashes,json=userHashes,proto3" json:"user_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptAttendees) Reset() {
+	*x = KeptAttendees{}
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptAttendees) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptAttendees) ProtoMessage() {}
+
+func (x *KeptAttendees) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptAttendees.ProtoReflect.Descriptor instead.
+func (*KeptAttendees) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *KeptAttendees) GetServerName() string {
+	if x != nil {
+		return x.ServerName
+	}
+	return ""
+}
+
+func (x *KeptAttendees) GetUserHashes() []uint64 {
+	if x != nil {
+		return x.UserHashes
+	}
+	return nil
 }
 
 // RoomMember is m.room.member. A kick or an unban is a LEAVE sent by another user.
@@ -936,7 +1145,7 @@ type RoomMember struct {
 
 func (x *RoomMember) Reset() {
 	*x = RoomMember{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1157,7 @@ func (x *RoomMember) String() string {
 func (*RoomMember) ProtoMessage() {}
 
 func (x *RoomMember) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1170,7 @@ func (x *RoomMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomMember.ProtoReflect.Descriptor instead.
 func (*RoomMember) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoomMember) GetUserId() string {
@@ -995,7 +1204,7 @@ type RoomName struct {
 
 func (x *RoomName) Reset() {
 	*x = RoomName{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1216,7 @@ func (x *RoomName) String() string {
 func (*RoomName) ProtoMessage() {}
 
 func (x *RoomName) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1229,7 @@ func (x *RoomName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomName.ProtoReflect.Descriptor instead.
 func (*RoomName) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoomName) GetName() string {
@@ -1047,7 +1256,7 @@ type CallRemoval struct {
 
 func (x *CallRemoval) Reset() {
 	*x = CallRemoval{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1268,7 @@ func (x *CallRemoval) String() string {
 func (*CallRemoval) ProtoMessage() {}
 
 func (x *CallRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1281,7 @@ func (x *CallRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRemoval.ProtoReflect.Descriptor instead.
 func (*CallRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallRemoval) GetUserId() string {
@@ -1114,7 +1323,7 @@ type CallEntry struct {
 
 func (x *CallEntry) Reset() {
 	*x = CallEntry{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1335,7 @@ func (x *CallEntry) String() string {
 func (*CallEntry) ProtoMessage() {}
 
 func (x *CallEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1348,7 @@ func (x *CallEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEntry.ProtoReflect.Descriptor instead.
 func (*CallEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallEntry) GetDeviceId() string {
@@ -1225,7 +1434,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
+	mi := &file_rollcall_v1_event_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1446,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
+	mi := &file_rollcall_v1_event_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1459,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -1282,7 +1491,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
-	"\x12removal_elapsed_us\x18\x03 \x01(\x03R\x10removalElapsedUs\"\xe8\b\n" +
+	"\x12removal_elapsed_us\x18\x03 \x01(\x03R\x10removalElapsedUs\"\xa7\t\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1314,14 +1523,23 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"call_entry\x18\x16 \x01(\v2\x16.rollcall.v1.CallEntryH\x00R\tcallEntry\x127\n" +
 	"\n" +
 	"call_leave\x18\x17 \x01(\v2\x16.rollcall.v1.CallLeaveH\x00R\tcallLeave\x12=\n" +
-	"\froom_upgrade\x18\x18 \x01(\v2\x18.rollcall.v1.RoomUpgradeH\x00R\vroomUpgradeB\t\n" +
+	"\froom_upgrade\x18\x18 \x01(\v2\x18.rollcall.v1.RoomUpgradeH\x00R\vroomUpgrade\x12=\n" +
+	"\froom_setting\x18\x1a \x01(\v2\x18.rollcall.v1.RoomSettingH\x00R\vroomSettingB\t\n" +
 	"\acontent\"E\n" +
 	"\n" +
 	"RoomCreate\x12!\n" +
 	"\froom_version\x18\x01 \x01(\rR\vroomVersion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"0\n" +
 	"\vRoomUpgrade\x12!\n" +
-	"\froom_version\x18\x01 \x01(\rR\vroomVersion\"\xdc\x03\n" +
+	"\froom_version\x18\x01 \x01(\rR\vroomVersion\"\x93\x01\n" +
+	"\vRoomSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x05level\x18\x02 \x01(\x12H\x00R\x05level\x12\x18\n" +
+	"\x06number\x18\x03 \x01(\x12H\x00R\x06number\x12\x14\n" +
+	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x12\x1f\n" +
+	"\vis_critical\x18\x05 \x01(\bR\n" +
+	"isCriticalB\a\n" +
+	"\x05value\"\xdc\x03\n" +
 	"\vPowerLevels\x129\n" +
 	"\x05users\x18\x01 \x03(\v2#.rollcall.v1.PowerLevels.UsersEntryR\x05users\x12(\n" +
 	"\rusers_default\x18\x02 \x01(\x03H\x00R\fusersDefault\x88\x01\x01\x12<\n" +
@@ -1341,9 +1559,16 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x0e_state_defaultB\t\n" +
 	"\a_inviteB\a\n" +
 	"\x05_kickB\x06\n" +
-	"\x04_ban\"?\n" +
+	"\x04_ban\"\x96\x01\n" +
 	"\tJoinRules\x122\n" +
-	"\tjoin_rule\x18\x01 \x01(\x0e2\x15.rollcall.v1.JoinRuleR\bjoinRule\"z\n" +
+	"\tjoin_rule\x18\x01 \x01(\x0e2\x15.rollcall.v1.JoinRuleR\bjoinRule\x12A\n" +
+	"\x0ekept_attendees\x18\x02 \x03(\v2\x1a.rollcall.v1.KeptAttendeesR\rkeptAttendees\x12\x12\n" +
+	"\x04salt\x18\x03 \x01(\x06R\x04salt\"Q\n" +
+	"\rKeptAttendees\x12\x1f\n" +
+	"\vserver_name\x18\x01 \x01(\tR\n" +
+	"serverName\x12\x1f\n" +
+	"\vuser_hashes\x18\x02 \x03(\x06R\n" +
+	"userHashes\"z\n" +
 	"\n" +
 	"RoomMember\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12;\n" +
@@ -1416,47 +1641,51 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_rollcall_v1_event_proto_goTypes = []any{
-	(Intent)(0),         // 0: rollcall.v1.Intent
-	(JoinRule)(0),       // 1: rollcall.v1.JoinRule
-	(RoomMembership)(0), // 2: rollcall.v1.RoomMembership
-	(LeaveReason)(0),    // 3: rollcall.v1.LeaveReason
-	(*SignedEvent)(nil), // 4: rollcall.v1.SignedEvent
-	(*Event)(nil),       // 5: rollcall.v1.Event
-	(*RoomCreate)(nil),  // 6: rollcall.v1.RoomCreate
-	(*RoomUpgrade)(nil), // 7: rollcall.v1.RoomUpgrade
-	(*PowerLevels)(nil), // 8: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),   // 9: rollcall.v1.JoinRules
-	(*RoomMember)(nil),  // 10: rollcall.v1.RoomMember
-	(*RoomName)(nil),    // 11: rollcall.v1.RoomName
-	(*CallRemoval)(nil), // 12: rollcall.v1.CallRemoval
-	(*CallEntry)(nil),   // 13: rollcall.v1.CallEntry
-	(*CallLeave)(nil),   // 14: rollcall.v1.CallLeave
-	nil,                 // 15: rollcall.v1.PowerLevels.UsersEntry
-	nil,                 // 16: rollcall.v1.PowerLevels.EventsEntry
+	(Intent)(0),           // 0: rollcall.v1.Intent
+	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
+	(RoomMembership)(0),   // 2: rollcall.v1.RoomMembership
+	(LeaveReason)(0),      // 3: rollcall.v1.LeaveReason
+	(*SignedEvent)(nil),   // 4: rollcall.v1.SignedEvent
+	(*Event)(nil),         // 5: rollcall.v1.Event
+	(*RoomCreate)(nil),    // 6: rollcall.v1.RoomCreate
+	(*RoomUpgrade)(nil),   // 7: rollcall.v1.RoomUpgrade
+	(*RoomSetting)(nil),   // 8: rollcall.v1.RoomSetting
+	(*PowerLevels)(nil),   // 9: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),     // 10: rollcall.v1.JoinRules
+	(*KeptAttendees)(nil), // 11: rollcall.v1.KeptAttendees
+	(*RoomMember)(nil),    // 12: rollcall.v1.RoomMember
+	(*RoomName)(nil),      // 13: rollcall.v1.RoomName
+	(*CallRemoval)(nil),   // 14: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),     // 15: rollcall.v1.CallEntry
+	(*CallLeave)(nil),     // 16: rollcall.v1.CallLeave
+	nil,                   // 17: rollcall.v1.PowerLevels.UsersEntry
+	nil,                   // 18: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
 	6,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
-	8,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
-	9,  // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
-	10, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
-	11, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
-	12, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	13, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	14, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	9,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
+	10, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
+	12, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
+	13, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
+	14, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
+	15, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	16, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
 	7,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
-	15, // 10: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	16, // 11: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
-	1,  // 12: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
-	2,  // 13: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	3,  // 14: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
+	17, // 11: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	18, // 12: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	1,  // 13: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
+	11, // 14: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
+	2,  // 15: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
+	3,  // 16: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1474,15 +1703,21 @@ func file_rollcall_v1_event_proto_init() {
 		(*Event_CallEntry)(nil),
 		(*Event_CallLeave)(nil),
 		(*Event_RoomUpgrade)(nil),
+		(*Event_RoomSetting)(nil),
 	}
-	file_rollcall_v1_event_proto_msgTypes[4].OneofWrappers = []any{}
+	file_rollcall_v1_event_proto_msgTypes[4].OneofWrappers = []any{
+		(*RoomSetting_Level)(nil),
+		(*RoomSetting_Number)(nil),
+		(*RoomSetting_Text)(nil),
+	}
+	file_rollcall_v1_event_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

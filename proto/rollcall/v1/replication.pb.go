@@ -516,7 +516,9 @@ type EventBatch struct {
 	// In a history page: every deletion in the room of each origin that the page serves. They apply before `events`.
 	Deletions []*StreamDeletion `protobuf:"bytes,3,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	// In a history page for a former server: the cursors whose next event is beyond its read limit, but may precede its exit.
-	Withheld      []*StreamMark `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
+	Withheld []*StreamMark `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
+	// In a history page, if the request accepts it: `events` in the form of package event/pack.
+	PackedEvents  []byte `protobuf:"bytes,5,opt,name=packed_events,json=packedEvents,proto3" json:"packed_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +577,13 @@ func (x *EventBatch) GetDeletions() []*StreamDeletion {
 func (x *EventBatch) GetWithheld() []*StreamMark {
 	if x != nil {
 		return x.Withheld
+	}
+	return nil
+}
+
+func (x *EventBatch) GetPackedEvents() []byte {
+	if x != nil {
+		return x.PackedEvents
 	}
 	return nil
 }
@@ -1615,9 +1624,10 @@ type HistoryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cursors []*StreamMark          `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// Without it, the receiver does not serve a stream that has a deleted event after the cursor.
-	AcceptsDeletions bool `protobuf:"varint,2,opt,name=accepts_deletions,json=acceptsDeletions,proto3" json:"accepts_deletions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	AcceptsDeletions    bool `protobuf:"varint,2,opt,name=accepts_deletions,json=acceptsDeletions,proto3" json:"accepts_deletions,omitempty"`
+	AcceptsPackedEvents bool `protobuf:"varint,3,opt,name=accepts_packed_events,json=acceptsPackedEvents,proto3" json:"accepts_packed_events,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
@@ -1660,6 +1670,13 @@ func (x *HistoryRequest) GetCursors() []*StreamMark {
 func (x *HistoryRequest) GetAcceptsDeletions() bool {
 	if x != nil {
 		return x.AcceptsDeletions
+	}
+	return false
+}
+
+func (x *HistoryRequest) GetAcceptsPackedEvents() bool {
+	if x != nil {
+		return x.AcceptsPackedEvents
 	}
 	return false
 }
@@ -3097,7 +3114,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
 	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
-	"\x04body\"\xe7\x01\n" +
+	"\x04body\"\x8c\x02\n" +
 	"\n" +
 	"EventBatch\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x127\n" +
@@ -3105,7 +3122,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"checkpoint\x18\x02 \x03(\v2\x17.rollcall.v1.StreamMarkR\n" +
 	"checkpoint\x129\n" +
 	"\tdeletions\x18\x03 \x03(\v2\x1b.rollcall.v1.StreamDeletionR\tdeletions\x123\n" +
-	"\bwithheld\x18\x04 \x03(\v2\x17.rollcall.v1.StreamMarkR\bwithheld\"\xde\x01\n" +
+	"\bwithheld\x18\x04 \x03(\v2\x17.rollcall.v1.StreamMarkR\bwithheld\x12#\n" +
+	"\rpacked_events\x18\x05 \x01(\fR\fpackedEvents\"\xde\x01\n" +
 	"\x0eStreamDeletion\x12/\n" +
 	"\x06anchor\x18\x01 \x01(\v2\x17.rollcall.v1.StreamMarkR\x06anchor\x12\x10\n" +
 	"\x03tip\x18\x02 \x01(\fR\x03tip\x12)\n" +
@@ -3184,10 +3202,11 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"RoomDigest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"p\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa4\x01\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\x12+\n" +
-	"\x11accepts_deletions\x18\x02 \x01(\bR\x10acceptsDeletions\",\n" +
+	"\x11accepts_deletions\x18\x02 \x01(\bR\x10acceptsDeletions\x122\n" +
+	"\x15accepts_packed_events\x18\x03 \x01(\bR\x13acceptsPackedEvents\",\n" +
 	"\rParentRequest\x12\x1b\n" +
 	"\tevent_ids\x18\x01 \x03(\fR\beventIds\"\x97\x01\n" +
 	"\fProofRequest\x12\x1b\n" +

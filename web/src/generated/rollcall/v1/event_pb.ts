@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/event.proto.
  */
 export const file_rollcall_v1_event: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiSgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSGgoScmVtb3ZhbF9lbGFwc2VkX3VzGAMgASgDIrQGCgVFdmVudBIPCgdyb29tX2lkGAEgASgJEg4KBm9yaWdpbhgCIAEoCRIOCgZrZXlfaWQYAyABKAcSEwoLaW5jYXJuYXRpb24YBCABKAwSEAoIc2VxdWVuY2UYBSABKAQSFgoOcHJldmlvdXNfZXZlbnQYBiABKAwSFwoPY29udHJvbF9wYXJlbnRzGAcgAygMEg4KBnNlbmRlchgIIAEoCRIVCg1jcmVhdGVkX2F0X21zGAkgASgDEiMKBmludGVudBgKIAEoDjITLnJvbGxjYWxsLnYxLkludGVudBIWCg5pbnRlbnRfdXNlcl9pZBgLIAEoDBIYChBlcmFzZWRfYmVmb3JlX21zGA8gASgDEhcKD2NvbmZpcm1lZF9hdF9tcxgOIAEoAxIbChNpc19kYXRlX3VuY29uZmlybWVkGB4gASgIEhkKEWlzX2RhdGVfY29uZmlybWVkGB8gASgIEhMKC2lzX2Jhc2VsaW5lGA0gASgIEhYKDnJlcGVhdGVkX2V2ZW50GBkgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSABCCQoHY29udGVudCIxCgpSb29tQ3JlYXRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDRINCgVub25jZRgCIAEoDCIjCgtSb29tVXBncmFkZRIUCgxyb29tX3ZlcnNpb24YASABKA0ihgMKC1Bvd2VyTGV2ZWxzEjIKBXVzZXJzGAEgAygLMiMucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuVXNlcnNFbnRyeRIaCg11c2Vyc19kZWZhdWx0GAIgASgDSACIAQESNAoGZXZlbnRzGAMgAygLMiQucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuRXZlbnRzRW50cnkSGgoNc3RhdGVfZGVmYXVsdBgEIAEoA0gBiAEBEhMKBmludml0ZRgFIAEoA0gCiAEBEhEKBGtpY2sYBiABKANIA4gBARIQCgNiYW4YByABKANIBIgBARosCgpVc2Vyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEaLQoLRXZlbnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIQCg5fdXNlcnNfZGVmYXVsdEIQCg5fc3RhdGVfZGVmYXVsdEIJCgdfaW52aXRlQgcKBV9raWNrQgYKBF9iYW4iNQoJSm9pblJ1bGVzEigKCWpvaW5fcnVsZRgBIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIl4KClJvb21NZW1iZXISDwoHdXNlcl9pZBgBIAEoCRIvCgptZW1iZXJzaGlwGAIgASgOMhsucm9sbGNhbGwudjEuUm9vbU1lbWJlcnNoaXASDgoGcmVhc29uGAMgASgJIhgKCFJvb21OYW1lEgwKBG5hbWUYASABKAkiQQoLQ2FsbFJlbW92YWwSDwoHdXNlcl9pZBgBIAEoCRIbChNtZW1iZXJzaGlwX3ByZWZpeGVzGAIgAygGSgQIAxAEIuQBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0SFwoPYWNjZXB0c19idWNrZXRzGAogASgIIlwKCUNhbGxMZWF2ZRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIoCgZyZWFzb24YAyABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbipqCgZJbnRlbnQSFgoSSU5URU5UX1VOU1BFQ0lGSUVEEAASEgoOSU5URU5UX1BST01PVEUQARIRCg1JTlRFTlRfREVNT1RFEAISEAoMSU5URU5UX1VOQkFOEAMSDwoLSU5URU5UX0tJQ0sQBCpRCghKb2luUnVsZRIZChVKT0lOX1JVTEVfVU5TUEVDSUZJRUQQABIUChBKT0lOX1JVTEVfUFVCTElDEAESFAoQSk9JTl9SVUxFX0lOVklURRACKpsBCg5Sb29tTWVtYmVyc2hpcBIfChtST09NX01FTUJFUlNISVBfVU5TUEVDSUZJRUQQABIaChZST09NX01FTUJFUlNISVBfSU5WSVRFEAESGAoUUk9PTV9NRU1CRVJTSElQX0pPSU4QAhIZChVST09NX01FTUJFUlNISVBfTEVBVkUQAxIXChNST09NX01FTUJFUlNISVBfQkFOEAQqpgIKC0xlYXZlUmVhc29uEhwKGExFQVZFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhgKFExFQVZFX1JFQVNPTl9IQU5HX1VQEAESHgoaTEVBVkVfUkVBU09OX0xFQVNFX0VYUElSRUQQAhIZChVMRUFWRV9SRUFTT05fUkVQTEFDRUQQAxIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX1JPT00QBBIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX0NBTEwQBRIbChdMRUFWRV9SRUFTT05fQ0FMTF9FTkRFRBAGEh8KG0xFQVZFX1JFQVNPTl9BQ0NFU1NfUkVWT0tFRBAHEh4KGkxFQVZFX1JFQVNPTl9FTlRSWV9FWFBJUkVEEAhiBnByb3RvMw");
+  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiSgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSGgoScmVtb3ZhbF9lbGFwc2VkX3VzGAMgASgDIuYGCgVFdmVudBIPCgdyb29tX2lkGAEgASgJEg4KBm9yaWdpbhgCIAEoCRIOCgZrZXlfaWQYAyABKAcSEwoLaW5jYXJuYXRpb24YBCABKAwSEAoIc2VxdWVuY2UYBSABKAQSFgoOcHJldmlvdXNfZXZlbnQYBiABKAwSFwoPY29udHJvbF9wYXJlbnRzGAcgAygMEg4KBnNlbmRlchgIIAEoCRIVCg1jcmVhdGVkX2F0X21zGAkgASgDEiMKBmludGVudBgKIAEoDjITLnJvbGxjYWxsLnYxLkludGVudBIWCg5pbnRlbnRfdXNlcl9pZBgLIAEoDBIYChBlcmFzZWRfYmVmb3JlX21zGA8gASgDEhcKD2NvbmZpcm1lZF9hdF9tcxgOIAEoAxIbChNpc19kYXRlX3VuY29uZmlybWVkGB4gASgIEhkKEWlzX2RhdGVfY29uZmlybWVkGB8gASgIEhMKC2lzX2Jhc2VsaW5lGA0gASgIEhYKDnJlcGVhdGVkX2V2ZW50GBkgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSAASMAoMcm9vbV9zZXR0aW5nGBogASgLMhgucm9sbGNhbGwudjEuUm9vbVNldHRpbmdIAEIJCgdjb250ZW50IjEKClJvb21DcmVhdGUSFAoMcm9vbV92ZXJzaW9uGAEgASgNEg0KBW5vbmNlGAIgASgMIiMKC1Jvb21VcGdyYWRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDSJsCgtSb29tU2V0dGluZxIMCgRuYW1lGAEgASgJEg8KBWxldmVsGAIgASgSSAASEAoGbnVtYmVyGAMgASgSSAASDgoEdGV4dBgEIAEoCUgAEhMKC2lzX2NyaXRpY2FsGAUgASgIQgcKBXZhbHVlIoYDCgtQb3dlckxldmVscxIyCgV1c2VycxgBIAMoCzIjLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzLlVzZXJzRW50cnkSGgoNdXNlcnNfZGVmYXVsdBgCIAEoA0gAiAEBEjQKBmV2ZW50cxgDIAMoCzIkLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzLkV2ZW50c0VudHJ5EhoKDXN0YXRlX2RlZmF1bHQYBCABKANIAYgBARITCgZpbnZpdGUYBSABKANIAogBARIRCgRraWNrGAYgASgDSAOIAQESEAoDYmFuGAcgASgDSASIAQEaLAoKVXNlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBGi0KC0V2ZW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAFCEAoOX3VzZXJzX2RlZmF1bHRCEAoOX3N0YXRlX2RlZmF1bHRCCQoHX2ludml0ZUIHCgVfa2lja0IGCgRfYmFuIncKCUpvaW5SdWxlcxIoCglqb2luX3J1bGUYASABKA4yFS5yb2xsY2FsbC52MS5Kb2luUnVsZRIyCg5rZXB0X2F0dGVuZGVlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLktlcHRBdHRlbmRlZXMSDAoEc2FsdBgDIAEoBiI5Cg1LZXB0QXR0ZW5kZWVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEhMKC3VzZXJfaGFzaGVzGAIgAygGIl4KClJvb21NZW1iZXISDwoHdXNlcl9pZBgBIAEoCRIvCgptZW1iZXJzaGlwGAIgASgOMhsucm9sbGNhbGwudjEuUm9vbU1lbWJlcnNoaXASDgoGcmVhc29uGAMgASgJIhgKCFJvb21OYW1lEgwKBG5hbWUYASABKAkiQQoLQ2FsbFJlbW92YWwSDwoHdXNlcl9pZBgBIAEoCRIbChNtZW1iZXJzaGlwX3ByZWZpeGVzGAIgAygGSgQIAxAEIuQBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0SFwoPYWNjZXB0c19idWNrZXRzGAogASgIIlwKCUNhbGxMZWF2ZRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIoCgZyZWFzb24YAyABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbipqCgZJbnRlbnQSFgoSSU5URU5UX1VOU1BFQ0lGSUVEEAASEgoOSU5URU5UX1BST01PVEUQARIRCg1JTlRFTlRfREVNT1RFEAISEAoMSU5URU5UX1VOQkFOEAMSDwoLSU5URU5UX0tJQ0sQBCpRCghKb2luUnVsZRIZChVKT0lOX1JVTEVfVU5TUEVDSUZJRUQQABIUChBKT0lOX1JVTEVfUFVCTElDEAESFAoQSk9JTl9SVUxFX0lOVklURRACKpsBCg5Sb29tTWVtYmVyc2hpcBIfChtST09NX01FTUJFUlNISVBfVU5TUEVDSUZJRUQQABIaChZST09NX01FTUJFUlNISVBfSU5WSVRFEAESGAoUUk9PTV9NRU1CRVJTSElQX0pPSU4QAhIZChVST09NX01FTUJFUlNISVBfTEVBVkUQAxIXChNST09NX01FTUJFUlNISVBfQkFOEAQqpgIKC0xlYXZlUmVhc29uEhwKGExFQVZFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhgKFExFQVZFX1JFQVNPTl9IQU5HX1VQEAESHgoaTEVBVkVfUkVBU09OX0xFQVNFX0VYUElSRUQQAhIZChVMRUFWRV9SRUFTT05fUkVQTEFDRUQQAxIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX1JPT00QBBIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX0NBTEwQBRIbChdMRUFWRV9SRUFTT05fQ0FMTF9FTkRFRBAGEh8KG0xFQVZFX1JFQVNPTl9BQ0NFU1NfUkVWT0tFRBAHEh4KGkxFQVZFX1JFQVNPTl9FTlRSWV9FWFBJUkVEEAhiBnByb3RvMw");
 
 /**
  * SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -238,6 +238,12 @@ export type Event = Message<"rollcall.v1.Event"> & {
      */
     value: RoomUpgrade;
     case: "roomUpgrade";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.RoomSetting room_setting = 26;
+     */
+    value: RoomSetting;
+    case: "roomSetting";
   } | { case: undefined; value?: undefined };
 };
 
@@ -255,7 +261,7 @@ export const EventSchema: GenMessage<Event> = /*@__PURE__*/
  */
 export type RoomCreate = Message<"rollcall.v1.RoomCreate"> & {
   /**
-   * 3, or 2 while a server of the federation lacks that version. A room of version 1 rejects every event.
+   * 3 or 4. Release 0.3 also creates rooms of version 2. A room of version 1 rejects every event.
    *
    * @generated from field: uint32 room_version = 1;
    */
@@ -277,14 +283,14 @@ export const RoomCreateSchema: GenMessage<RoomCreate> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 2);
 
 /**
- * RoomUpgrade moves a room from version 2 to the state resolution of version 3, and changes no value of its
- * state. A server writes it by itself, in the name of one of its joined users.
+ * RoomUpgrade moves a room to the next version, and changes no value of its state. Any joined user may send it. A server
+ * writes the one to version 3 by itself.
  *
  * @generated from message rollcall.v1.RoomUpgrade
  */
 export type RoomUpgrade = Message<"rollcall.v1.RoomUpgrade"> & {
   /**
-   * Always 3.
+   * 3 or 4.
    *
    * @generated from field: uint32 room_version = 1;
    */
@@ -297,6 +303,64 @@ export type RoomUpgrade = Message<"rollcall.v1.RoomUpgrade"> & {
  */
 export const RoomUpgradeSchema: GenMessage<RoomUpgrade> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 3);
+
+/**
+ * RoomSetting is m.room.setting, from room version 4 on. Its state key is `name`, and it needs level 50. Of concurrent
+ * values the greater level or number wins, and then the later event. Servers store, relay and resolve unknown names.
+ *
+ * @generated from message rollcall.v1.RoomSetting
+ */
+export type RoomSetting = Message<"rollcall.v1.RoomSetting"> & {
+  /**
+   * 1 to 64 characters of a-z, 0-9 and "_".
+   *
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * Absent to restore the default.
+   *
+   * @generated from oneof rollcall.v1.RoomSetting.value
+   */
+  value: {
+    /**
+     * A power level, which must not exceed the sender's.
+     *
+     * @generated from field: sint64 level = 2;
+     */
+    value: bigint;
+    case: "level";
+  } | {
+    /**
+     * @generated from field: sint64 number = 3;
+     */
+    value: bigint;
+    case: "number";
+  } | {
+    /**
+     * At most 512 bytes.
+     *
+     * @generated from field: string text = 4;
+     */
+    value: string;
+    case: "text";
+  } | { case: undefined; value?: undefined };
+
+  /**
+   * A server that does not know the name or the value keeps its users out of the call.
+   *
+   * @generated from field: bool is_critical = 5;
+   */
+  isCritical: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.RoomSetting.
+ * Use `create(RoomSettingSchema)` to create a new message.
+ */
+export const RoomSettingSchema: GenMessage<RoomSetting> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 4);
 
 /**
  * PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
@@ -348,7 +412,7 @@ export type PowerLevels = Message<"rollcall.v1.PowerLevels"> & {
  * Use `create(PowerLevelsSchema)` to create a new message.
  */
 export const PowerLevelsSchema: GenMessage<PowerLevels> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 4);
+  messageDesc(file_rollcall_v1_event, 5);
 
 /**
  * JoinRules is m.room.join_rules.
@@ -360,6 +424,18 @@ export type JoinRules = Message<"rollcall.v1.JoinRules"> & {
    * @generated from field: rollcall.v1.JoinRule join_rule = 1;
    */
   joinRule: JoinRule;
+
+  /**
+   * Only in a lock of room version 4: the attendees that it keeps, and the salt of their hashes.
+   *
+   * @generated from field: repeated rollcall.v1.KeptAttendees kept_attendees = 2;
+   */
+  keptAttendees: KeptAttendees[];
+
+  /**
+   * @generated from field: fixed64 salt = 3;
+   */
+  salt: bigint;
 };
 
 /**
@@ -367,7 +443,33 @@ export type JoinRules = Message<"rollcall.v1.JoinRules"> & {
  * Use `create(JoinRulesSchema)` to create a new message.
  */
 export const JoinRulesSchema: GenMessage<JoinRules> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 5);
+  messageDesc(file_rollcall_v1_event, 6);
+
+/**
+ * KeptAttendees is the users of one server who stay in a locked room without a member event.
+ *
+ * @generated from message rollcall.v1.KeptAttendees
+ */
+export type KeptAttendees = Message<"rollcall.v1.KeptAttendees"> & {
+  /**
+   * @generated from field: string server_name = 1;
+   */
+  serverName: string;
+
+  /**
+   * The first 8 bytes, big-endian, of the SHA-256 of "rollcall.v1 attendee", the salt in 8 big-endian bytes, and the user ID.
+   *
+   * @generated from field: repeated fixed64 user_hashes = 2;
+   */
+  userHashes: bigint[];
+};
+
+/**
+ * Describes the message rollcall.v1.KeptAttendees.
+ * Use `create(KeptAttendeesSchema)` to create a new message.
+ */
+export const KeptAttendeesSchema: GenMessage<KeptAttendees> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 7);
 
 /**
  * RoomMember is m.room.member. A kick or an unban is a LEAVE sent by another user.
@@ -396,7 +498,7 @@ export type RoomMember = Message<"rollcall.v1.RoomMember"> & {
  * Use `create(RoomMemberSchema)` to create a new message.
  */
 export const RoomMemberSchema: GenMessage<RoomMember> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 6);
+  messageDesc(file_rollcall_v1_event, 8);
 
 /**
  * RoomName is m.room.name.
@@ -415,7 +517,7 @@ export type RoomName = Message<"rollcall.v1.RoomName"> & {
  * Use `create(RoomNameSchema)` to create a new message.
  */
 export const RoomNameSchema: GenMessage<RoomName> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 7);
+  messageDesc(file_rollcall_v1_event, 9);
 
 /**
  * CallRemoval is m.rtc.removal, a control event by which a moderator ends memberships on any
@@ -447,7 +549,7 @@ export type CallRemoval = Message<"rollcall.v1.CallRemoval"> & {
  * Use `create(CallRemovalSchema)` to create a new message.
  */
 export const CallRemovalSchema: GenMessage<CallRemoval> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 8);
+  messageDesc(file_rollcall_v1_event, 10);
 
 /**
  * CallEntry is an m.rtc.member join (revision 0) or update. The sender is the device's user.
@@ -523,7 +625,7 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
  * Use `create(CallEntrySchema)` to create a new message.
  */
 export const CallEntrySchema: GenMessage<CallEntry> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 9);
+  messageDesc(file_rollcall_v1_event, 11);
 
 /**
  * CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -553,7 +655,7 @@ export type CallLeave = Message<"rollcall.v1.CallLeave"> & {
  * Use `create(CallLeaveSchema)` to create a new message.
  */
 export const CallLeaveSchema: GenMessage<CallLeave> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 10);
+  messageDesc(file_rollcall_v1_event, 12);
 
 /**
  * Intent states a change that an event's content does not show without the state that it replaces.
