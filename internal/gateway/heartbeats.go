@@ -36,14 +36,17 @@ type heartbeatWheel struct {
 	connectionCount int
 }
 
-// enableHeartbeats does nothing on a server of one node, whose devices have no other to turn to.
-func (c *connection) enableHeartbeats() {
-	if c.gateway.options.Nodes != nil {
-		c.outputMutex.Lock()
-		c.heartbeatDueAt = c.gateway.options.Clock.Now().Add(limits.MinHeartbeatInterval)
-		c.outputMutex.Unlock()
-		c.gateway.heartbeats.addConnection(c, c.gateway.options.Clock.Now())
+// enableHeartbeats reports false on a server of one node, whose devices have no other to turn to.
+func (c *connection) enableHeartbeats() bool {
+	if c.gateway.options.Nodes == nil {
+		return false
 	}
+	now := c.gateway.options.Clock.Now()
+	c.outputMutex.Lock()
+	c.heartbeatDueAt = now.Add(limits.MinHeartbeatInterval)
+	c.outputMutex.Unlock()
+	c.gateway.heartbeats.addConnection(c, now)
+	return true
 }
 
 func (w *heartbeatWheel) addConnection(c *connection, visitAt clock.Time) {

@@ -291,10 +291,8 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	r.outputMutex.Unlock()
 
 	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true}
-	welcome.SendsFragments = hello.GetAcceptsFragments() && r.enableFragments()
-	if hello.GetAcceptsHeartbeats() {
-		r.enableHeartbeats()
-	}
+	hasHeartbeats := hello.GetAcceptsHeartbeats() && r.enableHeartbeats()
+	welcome.SendsFragments = (hello.GetAcceptsFragments() || hasHeartbeats && hello.GetAcceptsFragmentsWithHeartbeats()) && r.enableFragments()
 	if options.Nodes != nil {
 		r.nodeURLs = options.Nodes.ListURLs()
 		welcome.NodeUrls, welcome.OwnNodeUrl = r.nodeURLs, options.Config.Nodes.DeviceURL

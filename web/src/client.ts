@@ -49,6 +49,7 @@ export class Client {
       Promise.resolve({ publicKey: options.identityKey.publicKey, privateKey: options.identityKey.privateKey });
     this.#device = {
       serverUrls,
+      transports: new Set(),
       token: options.token,
       deviceId: options.deviceId,
       userId: options.userId ?? "",
@@ -74,6 +75,15 @@ export class Client {
    */
   getPreferredUrl(): string {
     return this.#device.serverUrls.getFirst();
+  }
+
+  /**
+   * Tells the client that the device has another network, or has one again. Each call and the lobby then test their
+   * connection, and dial another if it has not answered after 0.4 s. One without a connection dials at once. A browser's
+   * `online` event does the same by itself.
+   */
+  notifyNetworkChange(): void {
+    for (const transport of this.#device.transports ?? []) transport.handleNetworkChange();
   }
 
   /** Returns the public key that others pin for this device. */

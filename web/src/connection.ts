@@ -40,6 +40,7 @@ export interface ConnectionListener {
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void;
   /** A part of a frame has arrived. */
   handleFragment(connection: Connection): void;
+  handleHeartbeat(connection: Connection, intervalMs: number): void;
   /** Not called after `close`. */
   handleLoss(connection: Connection, error: Error): void;
 }
@@ -172,6 +173,8 @@ export class Connection {
       return;
     }
     if (frame.fragment.length > 0) this.listener.handleFragment(this);
+    else if (!frame.stamp && frame.heartbeatIntervalMs > 0)
+      this.listener.handleHeartbeat(this, frame.heartbeatIntervalMs);
     else this.listener.handleFrame(this, frame, this.#dating.readStamp(frame.stamp), size);
   }
 

@@ -3,6 +3,7 @@ import { Connection, type ConnectionListener, getPace, type SocketConstructor } 
 import type { FrameDates } from "./dating.js";
 import { convertToError, SignedOutError } from "./errors.js";
 import type { ResumeMark, ServerFrame } from "./generated/rollcall/v1/device_pb.js";
+import { HeartbeatMonitor } from "./heartbeat.js";
 import type { ServerUrls } from "./server-urls.js";
 import { getToken, type ServerOptions } from "./services.js";
 import { SilencePolicy } from "./silence.js";
@@ -19,7 +20,7 @@ const firstDialTimeout = 15 * second;
  * grace period. While a dial hangs, another therefore starts at this interval, which is below the first of those.
  */
 const overlapInterval = 0.9 * second;
-/** Without a lease to lose, a dial that hangs gets this long before one to another URL starts. */
+/** Without a lease to lose, a dial that hangs gets this long before one to another URL starts, once a minority of the URLs hang. */
 const failoverInterval = 3 * second;
 /** Replaces `failoverInterval` if there is one URL, which may be a load balancer. An overloaded server ends a dial after 7 s. */
 const firstDialInterval = 8.5 * second;
@@ -62,6 +63,8 @@ export interface TransportOptions extends Pick<ServerOptions, "token"> {
     | undefined;
   /** Firefox connects WebSockets differently, in ways that no feature test shows. */
   readonly isFirefox?: boolean;
+  /** Each transport is in this set until it closes. */
+  readonly transports?: Set<Transport>;
 }
 
 export interface TransportListener {
@@ -136,6 +139,7 @@ export class Transport implements ConnectionListener {
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
   readonly #silenceTimer: Timer;
+  readonly #heartbeats: HeartbeatMonitor;
   readonly #redialTimer: Timer;
   /** What the last frame stated, or 0. The first refusal after it draws a phase. */
   #statedRedialInterval = 0;
@@ -151,9 +155,28 @@ export class Transport implements ConnectionListener {
       this.#avoidNode(this.#activeUrl);
       this.#handleFailure(new Error("the server does not answer keep-alives"));
     });
+    this.#heartbeats = new HeartbeatMonitor(clock, () => {
+      this.#avoidNode(this.#activeUrl);
+      // The phases of the heartbeats spread the dials of a node's devices, so they need no jitter.
+      if (this.#dials.size === 0 && clock.getTime() >= this.#earliestDialTime) this.#startNextDial();
+      this.#handleFailure(new Error("the server has sent no frame in time"));
+    });
     this.#redialTimer = new Timer(clock, () => this.#startNextDial());
+    options.transports?.add(this);
+    if (typeof addEventListener === "function") addEventListener("online", this.handleNetworkChange);
     this.#startNextDial();
   }
+
+  /** Tests a responsive connection. Otherwise it replaces the dials in progress, which may be on the old network. */
+  readonly handleNetworkChange = (): void => {
+    if (this.active && !this.failure) {
+      this.sendKeepAlive();
+      this.#heartbeats.expectAnswer();
+    } else {
+      this.#cancelDials();
+      this.#startNextDial();
+    }
+  };
 
   /** Hands the connection of a lobby to its call. It may have died since its last keep-alive. */
   replaceListener(listener: TransportListener): void {
@@ -195,6 +218,9 @@ export class Transport implements ConnectionListener {
   }
 
   close(): void {
+    this.options.transports?.delete(this);
+    if (typeof removeEventListener === "function") removeEventListener("online", this.handleNetworkChange);
+    this.#heartbeats.stop();
     this.#cancelDials();
     this.#keepAliveTimer.stop();
     this.#silenceTimer.stop();
@@ -223,9 +249,16 @@ export class Transport implements ConnectionListener {
     const acceptsFragments = isLinkSlow || this.#expectsFragmentedRoster;
     connection.enqueue({
       case: "hello",
-      value: { token: dial.token, deviceId: this.options.deviceId, acceptsFragments },
+      value: {
+        token: dial.token,
+        deviceId: this.options.deviceId,
+        acceptsFragments,
+        acceptsHeartbeats: true,
+        acceptsFragmentsWithHeartbeats: true,
+      },
     });
     this.#silenceTimer.stop();
+    this.#heartbeats.stop();
     this.#expectAnswer();
     void Promise.resolve(this.listener.handleConnection(connection)).then(() => connection.flush());
   }
@@ -245,6 +278,25 @@ export class Transport implements ConnectionListener {
     };
     this.#silence.observeFrame(this.options.clock.getTime(), observed);
     if (connection.hasFragments) this.#silence.forgetTransferTime();
+    this.#recordAnswer(frame.heartbeatIntervalMs);
+    this.#preconnectNextNode(dates);
+    this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
+    this.#hasRedialPhase = false;
+    if (this.#needsEcho) this.sendKeepAlive();
+    this.#needsEcho = false;
+    this.listener.handleFrame(connection, frame, dates);
+    this.#clearFailure();
+  }
+
+  handleHeartbeat(connection: Connection, intervalMs: number): void {
+    if (connection !== this.active) return;
+    this.#recordAnswer(intervalMs);
+    this.#clearFailure();
+  }
+
+  /** Ends the search for a better connection. */
+  #recordAnswer(heartbeatIntervalMs: number): void {
+    this.#heartbeats.recordInput(heartbeatIntervalMs);
     this.options.serverUrls.prefer(this.#activeUrl);
     this.#history = [];
     this.#silenceTimer.stop();
@@ -252,13 +304,10 @@ export class Transport implements ConnectionListener {
     this.#standby?.close();
     this.#standby = undefined;
     this.#dialCount = this.#answeredDialCount = 0;
-    this.#preconnectNextNode(dates);
     this.#unprobedDialTimes.clear();
-    this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
-    this.#hasRedialPhase = false;
-    if (this.#needsEcho) this.sendKeepAlive();
-    this.#needsEcho = false;
-    this.listener.handleFrame(connection, frame, dates);
+  }
+
+  #clearFailure(): void {
     if (!this.failure) return;
     this.failure = undefined;
     this.listener.handleStatus();
@@ -267,6 +316,7 @@ export class Transport implements ConnectionListener {
   handleFragment(connection: Connection): void {
     if (connection !== this.active) return;
     this.#silence.forgetTransferTime();
+    this.#heartbeats.recordInput();
     this.#cancelDials();
     this.#startSilenceTimer();
   }
@@ -281,6 +331,7 @@ export class Transport implements ConnectionListener {
       this.active = undefined;
       this.#avoidNode(this.#activeUrl);
       this.#silenceTimer.stop();
+      this.#heartbeats.stop();
       this.#handleFailure(error);
     }
   }
@@ -329,12 +380,14 @@ export class Transport implements ConnectionListener {
   }
 
   #startNextDial(): void {
-    this.#earliestDialTime = this.options.clock.getTime() + ((1 + Math.random()) * maxRedialInterval) / 2;
-    const { serverUrls } = this.options;
-    if (this.#mayHaveLease) this.#redialTimer.start(overlapInterval);
-    else this.#redialTimer.start(serverUrls.count > 1 ? failoverInterval : firstDialInterval);
+    const { clock, serverUrls } = this.options;
     const nodeUrl = serverUrls.getFirst(this.#history);
     this.#avoidNode(nodeUrl);
+    const hasUntriedUrl = !this.#history.includes(serverUrls.getFirst(this.#history));
+    this.#earliestDialTime = clock.getTime() + (hasUntriedUrl ? 0 : ((1 + Math.random()) * maxRedialInterval) / 2);
+    if (this.#mayHaveLease || this.#dialCount < Math.floor(serverUrls.count / 2))
+      this.#redialTimer.start(overlapInterval);
+    else this.#redialTimer.start(serverUrls.count > 1 ? failoverInterval : firstDialInterval);
     void this.#runDial(this.#dialCount++, nodeUrl, this.#addMark(nodeUrl));
   }
 
@@ -428,6 +481,8 @@ export class Transport implements ConnectionListener {
   /** Returns how long a WebSocket may connect before the dial with `index` replaces it. A script sees no progress. */
   #getHandshakeTimeout(index: number): number {
     if (!this.active) return maxUnqueuedDialDuration;
+    // Heartbeats show that the URL has several nodes, and its load balancer may have selected the lost one again.
+    if (index === 1 && this.#heartbeats.interval > 0) return this.#handshakeDuration + handshakeMargin;
     if (index >= failoverDialCount) return maxHandshakeTimeout;
     return Math.min(this.#estimateHandshakeDuration(), maxHandshakeTimeout);
   }

@@ -285,8 +285,10 @@ type Hello struct {
 	AcceptsFragments bool `protobuf:"varint,3,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
 	// Asks a server of several nodes for `ServerFrame.heartbeat_interval_ms`.
 	AcceptsHeartbeats bool `protobuf:"varint,4,opt,name=accepts_heartbeats,json=acceptsHeartbeats,proto3" json:"accepts_heartbeats,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Sets `accepts_fragments` if the server sends heartbeats, since a large frame would look like a missed one.
+	AcceptsFragmentsWithHeartbeats bool `protobuf:"varint,5,opt,name=accepts_fragments_with_heartbeats,json=acceptsFragmentsWithHeartbeats,proto3" json:"accepts_fragments_with_heartbeats,omitempty"`
+	unknownFields                  protoimpl.UnknownFields
+	sizeCache                      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -343,6 +345,13 @@ func (x *Hello) GetAcceptsFragments() bool {
 func (x *Hello) GetAcceptsHeartbeats() bool {
 	if x != nil {
 		return x.AcceptsHeartbeats
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsFragmentsWithHeartbeats() bool {
+	if x != nil {
+		return x.AcceptsFragmentsWithHeartbeats
 	}
 	return false
 }
@@ -2405,12 +2414,13 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x13key_acknowledgement\x18\t \x01(\v2\x1f.rollcall.v1.KeyAcknowledgementH\x00R\x12keyAcknowledgement\x12I\n" +
 	"\x10identity_request\x18\n" +
 	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequestB\x06\n" +
-	"\x04body\"\x96\x01\n" +
+	"\x04body\"\xe1\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
-	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\"\x89\x06\n" +
+	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
+	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\"\x89\x06\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +

@@ -322,7 +322,7 @@ test("first dials that the server ends late back off from the second on, by up t
   const dialTimes = await listFirstDialTimes(context, 6 * second);
   assert.deepEqual(dialTimes.map(Math.floor), [0, 6, 24, 48, 78, 114]);
   const overlappingTimes = await listFirstDialTimes(context, 6 * second, ["https://b.example"]);
-  assert.deepEqual(overlappingTimes.slice(0, 4), [0, 3, 6, 30]);
+  assert.deepEqual(overlappingTimes.slice(0, 5), [0, 0.9, 3.9, 6.9, 36.9]);
 });
 
 test("first dials that end together do not back off, as when a paused server restarts", async (context) => {

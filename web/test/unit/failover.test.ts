@@ -283,7 +283,7 @@ test("a device with several URLs sends its Join in the frame of its Hello", asyn
   const call = new Client({ ...options, clock, WebSocket, fallbackUrls: ["https://b.example"] }).startJoin("!room:a");
   const frameCounts: number[] = [];
   for (const isWelcomed of [false, true, false]) {
-    const socket = await waitUntil("a dial", 5_000, () => sockets[frameCounts.length]);
+    const socket = await waitUntil("a dial", 5_000, () => sockets.find(({ isClosed }) => !isClosed));
     socket.dispatchEvent(new Event("open"));
     await waitUntil("a Join", 5_000, () => socket.listMessages("join")[0]);
     frameCounts.push(socket.frameCount);
