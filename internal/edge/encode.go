@@ -27,7 +27,7 @@ func encodeMember(encoded *member, userID string) []byte {
 	}
 	return wire.Encode(&pb.Member{
 		Handle: encoded.handle, Origin: originHandle, UserId: userID, DeviceId: content.DeviceId,
-		PublicKey: content.PublicKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData,
+		PublicKey: content.PublicKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData, AcceptsBuckets: content.AcceptsBuckets,
 	})
 }
 

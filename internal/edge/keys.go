@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"encoding/binary"
 	"fmt"
 	"sync"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -30,17 +30,15 @@ const (
 	maxRequestPause = 4 * time.Second
 )
 
-// recordHeader is the sender's handle and the key index.
-type recordHeader [limits.KeyRecordSize - limits.KeyCiphertextSize]byte
-
 // splitters holds a *[]*pb.KeyRouteMessage, with one reusable message for each origin of a room.
 var splitters = sync.Pool{New: func() any { return new([]*pb.KeyRouteMessage) }}
 
 // routeBundle sends each key of a device's bundle towards its recipient, and skips the handles that are not in the
-// roster. It does not retain bundle.
+// roster. It changes bundle, and does not retain it.
 func (o *outbox) routeBundle(bundle *pb.KeyBundle, now clock.Time) error {
-	err := keyroute.ValidateBundleSize(len(bundle.Recipients), len(bundle.Ciphertexts))
+	err := keyroute.ValidateBundle(bundle, len(bundle.Recipients))
 	if err == nil {
+		keyroute.GetLayout(bundle).DecodeGaps(bundle.Recipients)
 		err = o.route(bundle.Recipients, bundle, nil, now)
 	}
 	o.hasUnconfirmedKey = o.hasUnconfirmedKey || bundle.ReportId == 0 || err != nil
@@ -72,8 +70,13 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 	for len(*parts) < len(r.origins) {
 		*parts = append(*parts, new(pb.KeyRouteMessage))
 	}
-	nextRowIndex := 0
-	for index, handle := range handles {
+	nextRowIndex, cursor := 0, keyroute.NewCursor(bundle)
+	for _, handle := range handles {
+		var kind keyrecord.Kind
+		var ciphertext []byte
+		if bundle != nil {
+			kind, ciphertext = cursor.ReadNext()
+		}
 		rowIndex, isPresent := r.byHandle.findIndex(handle, nextRowIndex)
 		if !isPresent || (bundle == nil && !r.byHandle[rowIndex].member.isSender) {
 			continue
@@ -83,7 +86,7 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 		part := (*parts)[target.originHandle-1]
 		part.Targets = append(part.Targets, target.prefix)
 		if bundle != nil {
-			part.Ciphertexts = append(part.Ciphertexts, keyroute.GetCiphertext(bundle.Ciphertexts, index)...)
+			keyroute.AppendCiphertext(part, kind, ciphertext)
 		}
 	}
 	// The local part, at index 0, is routed last. Its report can complete at once, and would look like the
@@ -102,6 +105,7 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 		}
 		r.sendToOrigin(r.origins[index], author, part, now)
 		part.MembershipId, part.Targets, part.Ciphertexts = nil, part.Targets[:0], part.Ciphertexts[:0]
+		part.BucketSizes, part.EnrolmentCount = part.BucketSizes[:0], 0
 	}
 	return nil
 }
@@ -204,9 +208,9 @@ func (r *room) deliverMessage(author *member, message *pb.KeyRouteMessage, now c
 }
 
 func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clock.Time) {
-	var header recordHeader
-	binary.BigEndian.PutUint32(header[:], sender.handle)
-	binary.BigEndian.PutUint64(header[4:], bundle.KeyIndex)
+	var headerBuffer [keyrecord.MaxHeaderSize]byte
+	var header []byte
+	headerKind, cursor := keyrecord.Plain, keyroute.NewCursor(bundle)
 	r.reports.sequence++
 	isJoinersKey := now.Sub(sender.addedAt) < joinDuration
 	// Just after a link's failover, a rotated key may be close to its deadline, so it must not wait for a batch
@@ -215,8 +219,12 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	joinerInterval := min(r.getRoundInterval(), maxJoinerInterval)
 	isWithinPairRate := sender.bundleLimiter.TrySpend(now, costPerPairKey, pairBurst)
 	var absentPrefixes []uint64
-	for index, prefix := range bundle.Targets {
-		recipient, ciphertext := r.findRecipient(prefix, now), keyroute.GetCiphertext(bundle.Ciphertexts, index)
+	for _, prefix := range bundle.Targets {
+		kind, ciphertext := cursor.ReadNext()
+		if header == nil || kind != headerKind {
+			header, headerKind = keyrecord.AppendHeader(headerBuffer[:0], sender.handle, kind, bundle.KeyIndex), kind
+		}
+		recipient := r.findRecipient(prefix, now)
 		switch {
 		case recipient == nil:
 			absentPrefixes = append(absentPrefixes, prefix)
@@ -238,7 +246,7 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 			recipient.writeBy(r.reserveBatchTime(now), budget.Key, now)
 		}
 		recipient.lastSequence = r.reports.sequence
-		recipient.queueKey(&header, ciphertext, now)
+		recipient.queueKey(header, ciphertext, now)
 	}
 	r.edge.metrics.deliveredKeys.Add(float64(len(bundle.Targets) - len(absentPrefixes)))
 	if bundle.ReportId != 0 {

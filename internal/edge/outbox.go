@@ -6,6 +6,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -40,13 +41,15 @@ type outbox struct {
 	// appliesMoves is set by Join.roster_version, without which a device takes a member's new origin only from a snapshot.
 	// isResuming makes the next delta the answer to a resume.
 	appliesMoves, isResuming bool
+	// readsShortRecords is Join.accepts_buckets.
+	readsShortRecords bool
 
 	// dueAt is when the next write is needed, or never. class is that write's priority in the budget.
 	dueAt clock.Time
 	class budget.Class
 
 	// written has the keys that were written and not yet acknowledged, oldest first, and unwritten those for the
-	// next write. keysSize is the size of both.
+	// next write. keysSize counts limits.KeyRecordSize for each record of both.
 	written   []keyGroup
 	unwritten keyGroup
 	keysSize  int
@@ -63,7 +66,9 @@ type outbox struct {
 
 // keyGroup is the key records of one write.
 type keyGroup struct {
-	records []byte
+	// records has recordCount short records.
+	records     []byte
+	recordCount int
 	// sequence and queuedAt are those of its first bundle.
 	sequence uint64
 	queuedAt clock.Time
@@ -98,13 +103,14 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		own.version = known.GetCounter()
 	}
 	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
+	own.readsShortRecords = join.AcceptsBuckets
 	// The device repeats its unconfirmed keys on each connection.
 	own.senderState = senderState{requesters: own.requesters}
 	if len(own.written) > 0 {
 		merged := own.written[0]
-		merged.records = make([]byte, 0, own.keysSize)
+		merged.records, merged.recordCount = make([]byte, 0, own.keysSize), 0
 		for _, group := range append(own.written, own.unwritten) {
-			merged.records = append(merged.records, group.records...)
+			merged.records, merged.recordCount = append(merged.records, group.records...), merged.recordCount+group.recordCount
 		}
 		own.written, own.unwritten = nil, merged
 	}
@@ -148,7 +154,7 @@ func (o *outbox) findMember() *member {
 }
 
 // queueKey appends one record of the bundle with the room's present sequence.
-func (o *outbox) queueKey(header *recordHeader, ciphertext []byte, now clock.Time) {
+func (o *outbox) queueKey(header, ciphertext []byte, now clock.Time) {
 	if o.keysSize >= maxKeysSize {
 		// Drop the keys and force a snapshot, after which the device requests the keys that it lacks.
 		o.room.edge.metrics.countDrops(dropOutboxFull, o.keysSize/limits.KeyRecordSize)
@@ -159,8 +165,20 @@ func (o *outbox) queueKey(header *recordHeader, ciphertext []byte, now clock.Tim
 	if group.records == nil {
 		*group = keyGroup{records: make([]byte, 0, max(min(o.keysWrittenSize, maxUnaskedSize), limits.KeyRecordSize)), sequence: o.room.reports.sequence, queuedAt: now}
 	}
-	group.records = append(append(group.records, header[:]...), ciphertext...)
+	group.records = append(append(group.records, header...), ciphertext...)
+	group.recordCount++
 	o.keysSize += limits.KeyRecordSize
+}
+
+// setKeys puts the records of group into frame, in the form that the device reads, and returns their number there.
+func (o *outbox) setKeys(frame *frameBuffer, group *keyGroup) (recordCount int) {
+	if o.readsShortRecords {
+		frame.Keys, frame.HasShortRecords = group.records, true
+		return group.recordCount
+	}
+	frame.scratch = keyrecord.AppendLongRecords(frame.scratch[:0], group.records)
+	frame.Keys = frame.scratch
+	return len(frame.Keys) / limits.KeyRecordSize
 }
 
 // getOldestKeys returns the first unacknowledged group, whose sequence is zero if there is none.
@@ -185,7 +203,7 @@ func (o *outbox) discardKeys(now clock.Time) {
 func (o *outbox) acknowledgeKeys(keyCount uint64, now clock.Time) {
 	o.activeAt = now
 	for len(o.written) > 0 && o.written[0].keyCount <= keyCount {
-		o.keysSize -= len(o.written[0].records)
+		o.keysSize -= o.written[0].recordCount * limits.KeyRecordSize
 		o.written[0].records, o.written = nil, o.written[1:]
 	}
 	if len(o.written) == 0 {
@@ -250,8 +268,8 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		}
 	}
 	if group := own.unwritten; group.records != nil {
-		s.keyCount += uint64(len(group.records) / limits.KeyRecordSize)
-		group.keyCount, frame.Keys, frame.kind = s.keyCount, group.records, max(frame.kind, writeKeys)
+		s.keyCount += uint64(own.setKeys(frame, &group))
+		group.keyCount, frame.kind = s.keyCount, max(frame.kind, writeKeys)
 		own.written, own.unwritten, own.keysWrittenAt, own.keysWrittenSize = append(own.written, group), keyGroup{}, now, len(group.records)
 		frame.NeedsAcknowledgement = frame.NeedsAcknowledgement || (own.keysSize > maxUnaskedSize && own.askedSequence < own.written[0].sequence)
 	}

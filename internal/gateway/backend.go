@@ -47,6 +47,7 @@ type Frame struct {
 	// Messages is an encoded ServerFrame that has only its messages field.
 	Messages             []byte
 	Keys                 []byte
+	HasShortRecords      bool
 	NeedsAcknowledgement bool
 	Pace, RedialInterval time.Duration
 	// CreatedAt, unless zero, is the time of the stamp, so that a pause before Write counts in the frame's age.

@@ -63,6 +63,9 @@ func (f outboundFrame) listParts(scratch []byte) [5][]byte {
 	}
 	flags = wire.AppendVarint(flags, wire.PaceField, uint64(f.Pace.Milliseconds()))
 	flags = wire.AppendVarint(flags, wire.RedialIntervalField, uint64(f.RedialInterval.Milliseconds()))
+	if f.HasShortRecords {
+		flags = wire.AppendVarint(flags, wire.ShortRecordsField, 1)
+	}
 	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, wire.AppendVarint(flags, wire.HeartbeatIntervalField, uint64(f.heartbeatInterval.Milliseconds()))}
 }
 

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -77,14 +75,12 @@ func (s *messageSlot) decodeMessage(fields wire.Fields) *pb.ClientMessage {
 }
 
 func decodeBundle(fields *wire.Fields, bundle *pb.KeyBundle) (isDecoded bool) {
-	bundle.KeyIndex, bundle.Recipients = fields.ReadVarint(1), bundle.Recipients[:0]
-	for handles := fields.ReadBytes(2); len(handles) > 0; {
-		handle, size := protowire.ConsumeVarint(handles)
-		if size < 0 || len(bundle.Recipients) == limits.MaxCallSize {
-			return false
-		}
-		bundle.Recipients, handles = append(bundle.Recipients, uint32(handle)), handles[size:]
+	bundle.KeyIndex = fields.ReadVarint(1)
+	if bundle.Recipients, isDecoded = fields.ReadPacked(2, bundle.Recipients[:0], limits.MaxCallSize); !isDecoded {
+		return false
 	}
 	bundle.Ciphertexts, bundle.ReportId, bundle.CanDeferReport = fields.ReadBytes(3), uint32(fields.ReadVarint(4)), fields.ReadVarint(5) != 0
-	return true
+	bundle.BucketSizes, isDecoded = fields.ReadPacked(6, bundle.BucketSizes[:0], limits.MaxCallSize)
+	bundle.EnrolmentCount = uint32(fields.ReadVarint(7))
+	return isDecoded
 }

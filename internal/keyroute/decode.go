@@ -47,20 +47,6 @@ func ValidateTargetCount(targetCount int) error {
 	return nil
 }
 
-// ValidateBundleSize checks that a bundle has one ciphertext for each recipient.
-func ValidateBundleSize(recipientCount, ciphertextSize int) error {
-	if expected := recipientCount * limits.KeyCiphertextSize; ciphertextSize != expected {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
-			"the key bundle has %d bytes of ciphertexts, expected %d for %d recipients", ciphertextSize, expected, recipientCount)
-	}
-	return ValidateTargetCount(recipientCount)
-}
-
-// GetCiphertext returns the ciphertext for the recipient at index.
-func GetCiphertext(ciphertexts []byte, index int) []byte {
-	return ciphertexts[index*limits.KeyCiphertextSize:][:limits.KeyCiphertextSize]
-}
-
 // decodePeerMessage reuses the storage of message, which then refers to encoded.
 func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
 	if len(encoded) > maxPeerMessageSize {
@@ -74,7 +60,7 @@ func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
 	}
 	switch message.GetKind() {
 	case pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE:
-		return ValidateBundleSize(len(message.GetTargets()), len(message.GetCiphertexts()))
+		return ValidateBundle(message, len(message.GetTargets()))
 	case pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST, pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT:
 		return ValidateTargetCount(len(message.GetTargets()))
 	default:
@@ -96,7 +82,10 @@ func decodeFields(encoded []byte, message *pb.KeyRouteMessage) error {
 	}
 	message.KeyIndex, message.Ciphertexts, message.ReportId = fields.ReadVarint(5), fields.ReadBytes(6), uint32(fields.ReadVarint(7))
 	message.CanDeferReport, message.IsConditional = fields.ReadVarint(8) != 0, fields.ReadVarint(9) != 0
-	if len(fields) == 0 && len(targets) == 0 && utf8.ValidString(message.RoomId) {
+	var areSizesDecoded bool
+	message.BucketSizes, areSizesDecoded = fields.ReadPacked(10, message.BucketSizes[:0], limits.MaxCallSize)
+	message.EnrolmentCount = uint32(fields.ReadVarint(11))
+	if len(fields) == 0 && len(targets) == 0 && areSizesDecoded && utf8.ValidString(message.RoomId) {
 		return nil
 	}
 	return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(encoded, message)

@@ -313,9 +313,7 @@ func selectTargets(whole *pb.KeyRouteMessage, indexes []int) *pb.KeyRouteMessage
 	}
 	if whole.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE {
 		partial.Ciphertexts = make([]byte, 0, len(indexes)*limits.KeyCiphertextSize)
-		for _, index := range indexes {
-			partial.Ciphertexts = append(partial.Ciphertexts, GetCiphertext(whole.Ciphertexts, index)...)
-		}
+		copyCiphertexts(partial, whole, indexes)
 	}
 	return partial
 }

@@ -103,7 +103,7 @@ func (f *relayFixture) expectMessage(source *inbox, expectedTargets ...uint64) *
 		f.Fatalf("got %v, expected one message with the targets %v", messages, expectedTargets)
 	}
 	for index := range len(messages[0].Ciphertexts) / limits.KeyCiphertextSize {
-		if ciphertext := GetCiphertext(messages[0].Ciphertexts, index); uint64(ciphertext[0]) != expectedTargets[index] {
+		if ciphertext := messages[0].Ciphertexts[index*limits.KeyCiphertextSize:]; uint64(ciphertext[0]) != expectedTargets[index] {
 			f.Fatalf("target %d has the ciphertext of %d", expectedTargets[index], ciphertext[0])
 		}
 	}

@@ -14,6 +14,7 @@ const (
 	AcknowledgeKeysField   protowire.Number = 4
 	RedialIntervalField    protowire.Number = 6
 	HeartbeatIntervalField protowire.Number = 10
+	ShortRecordsField      protowire.Number = 9
 	PaceField              protowire.Number = 5
 )
 

@@ -65,6 +65,7 @@ func (d *FrameDecoder) DecodeFrame() (*pb.ServerFrame, error) {
 	}
 	d.frame.Keys, d.frame.AcknowledgeKeys = fields.ReadBytes(wire.KeysField), fields.ReadVarint(wire.AcknowledgeKeysField) != 0
 	d.frame.PaceMs, d.frame.RedialIntervalMs = uint32(fields.ReadVarint(wire.PaceField)), uint32(fields.ReadVarint(wire.RedialIntervalField))
+	d.frame.HasShortRecords = fields.ReadVarint(wire.ShortRecordsField) != 0
 	d.frame.HeartbeatIntervalMs = uint32(fields.ReadVarint(wire.HeartbeatIntervalField))
 	if isHeartbeat {
 		d.frame.Stamp = nil
@@ -122,6 +123,7 @@ func (d *FrameDecoder) decodeMembers(parent *wire.Fields, number protowire.Numbe
 		*wire.ExtendList(&d.members) = pb.Member{
 			Handle: uint32(fields.ReadVarint(1)), Origin: uint32(fields.ReadVarint(2)), UserId: string(fields.ReadBytes(3)), DeviceId: string(fields.ReadBytes(4)),
 			PublicKey: fields.ReadBytes(5), IsSender: fields.ReadVarint(6) != 0, ApplicationData: bytes.Clone(fields.ReadBytes(7)),
+			AcceptsBuckets: fields.ReadVarint(8) != 0,
 		}
 		if decoded := d.members[len(d.members)-1]; len(fields) > 0 || !utf8.ValidString(decoded.UserId) || !utf8.ValidString(decoded.DeviceId) {
 			return false
@@ -133,7 +135,7 @@ func (d *FrameDecoder) decodeMembers(parent *wire.Fields, number protowire.Numbe
 func (d *FrameDecoder) decodeConfirmations(parent *wire.Fields, number protowire.Number) bool {
 	for fields := parent.ReadBytes(number); fields != nil; fields = parent.ReadBytes(number) {
 		*wire.ExtendList(&d.confirmations) = pb.Confirmation{
-			Origin: uint32(fields.ReadVarint(1)), ConfirmedAtUs: int64(fields.ReadVarint(2)), LinkEpoch: uint32(fields.ReadVarint(3)),
+			Origin: uint32(fields.ReadVarint(1)), ConfirmedAtUs: int64(fields.ReadVarint(2)), LinkEpoch: uint32(fields.ReadVarint(3)), RefusesBuckets: fields.ReadVarint(4) != 0,
 		}
 		if len(fields) > 0 {
 			return false
