@@ -35,11 +35,14 @@ type benchmarkFixture struct {
 	roomID string
 }
 
-func newBenchmarkFixture(b *testing.B, serverCount int) *benchmarkFixture {
-	federation, err := cluster.New(cluster.Options{RootDirectory: b.TempDir(), Executable: executable, Servers: make([]cluster.ServerOptions, serverCount)})
+// newBenchmarkFixture gives otherNodes to the first server.
+func newBenchmarkFixture(b *testing.B, serverCount int, otherNodes ...cluster.NodeOptions) *benchmarkFixture {
+	servers := make([]cluster.ServerOptions, serverCount)
+	servers[0].OtherNodes = otherNodes
+	federation, err := cluster.New(cluster.Options{RootDirectory: b.TempDir(), Executable: executable, Servers: servers})
 	requireSuccess(b, err)
 	b.Cleanup(func() { federation.Close() })
-	for _, server := range federation.Servers {
+	for _, server := range slices.Concat(federation.Servers[0].Nodes, federation.Servers[1:]) {
 		// One account sends requests without a pause.
 		server.Config.Limits.RequestsPerSecond, server.Config.Limits.RequestBurst = 1_000_000, 1_000_000
 		superviseProcess(b, &server.Process)

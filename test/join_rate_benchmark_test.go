@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"runtime/debug"
 	"testing"
+
+	"github.com/rollcall/rollcall/internal/bench/cluster"
 )
 
 // BenchmarkJoinRate times the joins of 14,000 users on open TLS connections of one server, into new calls of 7, without keys.
@@ -12,9 +14,9 @@ import (
 func BenchmarkJoinRate(b *testing.B) {
 	const deviceCount, callSize, outstandingCount = 14_000, 7, 512
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	for _, serverCount := range []int{1, 4} {
-		b.Run(fmt.Sprint("servers=", serverCount), func(b *testing.B) {
-			f := newBenchmarkFixture(b, serverCount)
+	for _, size := range []struct{ serverCount, nodeCount int }{{1, 1}, {4, 1}, {4, 3}} {
+		b.Run(fmt.Sprintf("servers=%d,nodes=%d", size.serverCount, size.nodeCount), func(b *testing.B) {
+			f := newBenchmarkFixture(b, size.serverCount, make([]cluster.NodeOptions, size.nodeCount-1)...)
 			devices, roomIDs := make([]*minimalDevice, deviceCount), make([]string, deviceCount/callSize)
 			f.runConcurrently(deviceCount, func(_ context.Context, index int) (err error) {
 				devices[index], err = f.connectDevice(formatLocalpart(index))
