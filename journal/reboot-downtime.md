@@ -20,6 +20,20 @@ A measured reboot, and a failover to a node that followed the leader, leave no g
 
 The first version fixed the offset only at a tick, and a checkpoint that was written before it stayed old.
 
+## Stored measurements
+
+A peer first kept its measurement in memory, and only for the last boot. Snapshot seed 203170 lost it, because every peer restarted during the outage.
+
+| Case | Time that the clock missed | With the change | Change |
+| --- | --- | --- | --- |
+| The only peer's process crashes during an outage of 70 s | 71 s | Under 1.5 s | The peer stores a sample: the other's uptime at an uptime of its own |
+| That peer reboots for 7 s instead | 71 s | 7.4 s | The hello marks such a bound as partial, so the gap still counts as unmeasured |
+| Two rollbacks to one snapshot | 121 s | Under 1.5 s | It keeps four boots |
+| A removal from a peer without a measurement precedes another peer's hello | The whole outage | Under 1.5 s | The removal's date waits for a measurement, until 2 s after the start |
+
+A sample names the peer's own boot, and not a reading of its elapsed clock. A reading would have needed a checkpoint in the same batch to stay valid after a rollback.
+The rate error costs a sample 1 ms a second, so it is replaced every 500 s, and when its link closes. A measurement that arrives after the server has begun to serve stays unused: the readings of that run would age by the jump.
+
 ## Beside release 0.3
 
 Two real servers ran an end of the call, a kick, and removals of a user and of a device, each between two delayed joins. The home server was linked, down, or new to the room (only the end of the call).

@@ -26,7 +26,7 @@ func TestJoinDuringARebootFollowsAnEarlierCallEnd(t *testing.T) {
 	})
 }
 
-// The links of this harness have no hello, like those of a peer that has restarted since the reboot began.
+// The links of this harness have no hello, like those of a peer that has never heard the previous boot.
 func TestRemovalFromARebootedServerEndsAnOvertakenJoin(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")

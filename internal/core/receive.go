@@ -39,7 +39,7 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	}
 	return inbound.HandleFrames(inbound.Options{
 		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped,
-		ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt,
+		ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
 			return e.submitGroup(task{lane: peerLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
 		},

@@ -90,14 +90,13 @@ func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *dir
 	n.mutex.Lock()
 	if p := n.peers[hello.PeerName]; p != nil {
 		hello.LinkNumber, hello.IsLinkOpen = p.lastLinkNumber, p.getOpenSession() != nil
-		if p.session != nil {
-			hello.PeerBootId, hello.PeerUptimeUs = p.session.boundPeerUptime(n.options.Clock.Now())
-		}
+		p.measureBoot(n.options.PeerBoots, n.options.Clock.Now())
 		if hello.InstanceChange == nil && hello.DuplicateProof == nil && p.duplicate.directoryVersion == current.GetVersion() {
 			hello.InstanceChange, hello.DuplicateProof = p.duplicate.change, p.duplicate.signature
 		}
 	}
 	n.mutex.Unlock()
+	hello.PeerBoots = encodeMeasurements(n.options.PeerBoots.ListMeasurements(hello.PeerName, n.options.Clock.Now()))
 	hello.Stamp, hello.WallTimeMs = c.echo.CreateStamp(n.options.Clock.Now()), n.options.Clock.WallTime().UnixMilli()
 	return hello
 }

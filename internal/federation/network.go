@@ -53,6 +53,8 @@ type Options struct {
 	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
 	// ElapsedSource, if set, learns the downtime of a reboot from the peers.
 	ElapsedSource *elapsed.Source
+	// PeerBoots, if set, has the measurements of earlier runs.
+	PeerBoots *elapsed.PeerBoots
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -101,6 +103,9 @@ func New(options Options) *Network {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ElapsedSource = cmp.Or(options.ElapsedSource, elapsed.NewSource(elapsed.Boot{}))
+	if options.PeerBoots == nil {
+		options.PeerBoots, _ = elapsed.NewPeerBoots(options.ElapsedSource, nil, options.Clock.Now()) // Only decoding fails.
+	}
 	incarnation := rand.Uint64()
 	options.InstanceID = cmp.Or(options.InstanceID, incarnation)
 	return &Network{

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
@@ -19,7 +18,7 @@ func (n *Network) admitPeer(c *connection, current *directory.Directory) error {
 		return err
 	}
 	hello := c.peerHello
-	n.options.ElapsedSource.ObservePeer(hello.ServerName, hello.PeerBootId, time.Duration(hello.PeerUptimeUs)*time.Microsecond, n.options.Clock.Now())
+	n.options.ElapsedSource.ObservePeer(hello.ServerName, decodeMeasurements(hello.PeerBoots), n.options.Clock.Now())
 	var refusal error
 	if hello.RoomVersion < event.LatestRoomVersion {
 		refusal = fmt.Errorf("server %q runs a release before 0.3 (version %q), which lacks room version %d; upgrade it to 0.3, or revoke it", hello.ServerName, hello.Version, event.LatestRoomVersion)

@@ -81,13 +81,6 @@ func newSession(n *Network, p *peer, c *connection) *session {
 	return s
 }
 
-// boundPeerUptime returns LinkHello.peer_boot_id and LinkHello.peer_uptime_us. s may be closed.
-func (s *session) boundPeerUptime(now clock.Time) (bootID uint64, uptimeUs int64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.newest.peerHello.GetBootId(), s.newest.peerHello.GetUptimeOffsetUs() + int64(s.echo.BoundPeerTime(now))
-}
-
 // GetPeerName implements Link.
 func (s *session) GetPeerName() string { return s.peer.name }
 

@@ -40,6 +40,7 @@ type run struct {
 	engine       *core.Engine
 	mirror       *mirror.Mirror
 	elapsedClock *elapsed.Clock
+	peerBoots    *elapsed.PeerBoots
 	// loaded is closed once engine and handleKeys are set, or the load has failed.
 	loaded chan struct{}
 	// leadership is nil for a server of one node.
@@ -196,6 +197,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		_ = s.Clock.Sleep(ctx, firstSealDelay) // Run sees the end of ctx too.
 		return r.engine.Run(ctx)
 	})
+	group.Go(func() error { s.savePeerBoots(ctx, r); return nil })
 	group.Go(func() error { return s.runRetention(ctx, r) })
 	if r.leadership == nil {
 		// A detached node may still have some.
@@ -252,6 +254,9 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 	if r.leadership != nil {
 		instanceID, confirmLeadership, inheritedClock, logMarker = r.leadership.GroupID, r.leadership.Confirm, r.elapsedClock, nil
 	}
+	if err := s.loadPeerBoots(r); err != nil {
+		return err
+	}
 	r.network = federation.New(federation.Options{
 		ServerName:        s.Config.ServerName,
 		Version:           s.Version,
@@ -263,6 +268,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		AddressOverrides:  s.Config.Federation.AddressOverrides,
 		Handler:           r,
 		ElapsedSource:     s.elapsedSource,
+		PeerBoots:         r.peerBoots,
 		InstanceID:        instanceID,
 		GetLogEpoch:       func() uint64 { return 1 + r.mirror.GetMirroredEpoch() },
 		ConfirmLeadership: confirmLeadership,

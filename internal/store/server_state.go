@@ -18,6 +18,7 @@ const (
 	sweptAtKey           = "v/swept-at"
 	elapsedCheckpointKey = "v/elapsed"
 	peerSilencesKey      = "v/peer-silences"
+	peerBootsKey         = "v/peer-boots"
 	mirrorStateKey       = "v/mirror-state"
 	// creationBootKey is the elapsed.Boot.ID of the process that called Create.
 	creationBootKey = "v/creation-boot"
@@ -97,6 +98,12 @@ func (s *Store) ReadPeerSilences() (silences PeerSilences, err error) {
 	}
 	return silences, nil
 }
+
+// PutPeerBoots replaces the encoded elapsed.PeerBoots.
+func (b *Batch) PutPeerBoots(encoded []byte) { b.putRow([]byte(peerBootsKey), encoded) }
+
+// ReadPeerBoots returns the argument of PutPeerBoots, or nil.
+func ReadPeerBoots(s *Store) ([]byte, error) { return s.getRow([]byte(peerBootsKey)) }
 
 // PutMirrorState replaces the encoded MirrorState.
 func (b *Batch) PutMirrorState(encoded []byte) { b.putRow([]byte(mirrorStateKey), encoded) }

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // readElapsedTime commits a write, and returns the reading in the checkpoint of node.
@@ -70,6 +72,67 @@ func TestElapsedClockCountsTheTimeBeforeAFailover(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			f.requireNoError(leader.Start())
 			time.Sleep(10 * time.Second)
+		})
+	})
+}
+
+func TestElapsedClockCountsTheDowntimeThatARestartedPeerHasMeasured(t *testing.T) {
+	// A peer that reboots too misses its own downtime.
+	for missed, stop := range map[time.Duration]func(*Server){0: (*Server).Crash, 7 * time.Second: (*Server).CutPower} {
+		t.Run(missed.String(), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				time.Sleep(10 * time.Second)
+				f.requireUncountedTime(missed, func() *Server { return f.Servers[serverA] }, func() {
+					f.restartServer(serverA, func(*Server) error {
+						time.Sleep(3 * time.Second)
+						stop(f.Servers[serverB])
+						time.Sleep(7 * time.Second)
+						err := f.Servers[serverB].Start()
+						time.Sleep(time.Minute)
+						return err
+					})
+					f.requireNoError(f.Servers[serverA].WaitUntilReady(time.Minute))
+				})
+			})
+		})
+	}
+}
+
+// serverB has never heard serverA's last boot, and its removal reaches serverA before the hello of serverC.
+func TestRemovalFromAPeerWithoutAMeasurementAwaitsAnotherPeers(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.join(serverC, "c")
+		f.join(serverB, "b")
+		roomID := f.roomID // requireUncountedTime replaces it.
+		_, err := f.newRoomClient(serverA, creatorName).SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "b"), Level: 50})
+		f.requireNoError(err)
+		time.Sleep(3 * time.Second)
+		f.cutServer(serverB)
+		f.restartServer(serverA, nil)
+		f.requireNoError(f.Servers[serverA].WaitUntilReady(time.Minute))
+		f.requireUncountedTime(0, func() *Server { return f.Servers[serverA] }, func() {
+			f.restartServer(serverA, func(*Server) error {
+				f.Network.HealAll()
+				time.Sleep(time.Minute)
+				f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: 150 * time.Millisecond})
+				_, err := f.newRoomClient(serverB, "b").EndCall(f.Context(), &pb.EndCallRequest{RoomId: roomID})
+				return err
+			})
+			f.requireNoError(f.Servers[serverA].WaitUntilReady(time.Minute))
+		})
+	})
+}
+
+// The store returns to the boot before the last one.
+func TestElapsedClockCountsTheTimeSinceASnapshotOfAnEarlierBoot(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		time.Sleep(5 * time.Second)
+		f.requireUncountedTime(0, func() *Server { return f.Servers[serverA] }, func() {
+			f.requireNoError(f.Servers[serverA].CopyData(0))
+			for range 2 {
+				f.restartServer(serverA, func(s *Server) error { time.Sleep(time.Minute); return s.RestoreData(0) })
+				f.requireNoError(f.Servers[serverA].WaitUntilReady(time.Minute))
+			}
 		})
 	})
 }

@@ -184,6 +184,7 @@ func (r *receiver) convertRemovalTime(received *event.Event) elapsed.Time {
 	if stated <= 0 || r.peerElapsedTime <= 0 || !admission.IsRemoval(received.Body) {
 		return 0
 	}
+	r.WaitForDowntime()
 	age := r.peerElapsedTime.Sub(min(max(stated, r.peerElapsedTime-maxAge), r.peerElapsedTime))
 	return admission.ComputeRemovalTime(age, r.ElapsedClock.GetTimeAt(r.current.Dating.WrittenAt), r.ElapsedClock.GetTimeAt(r.ReceivedAt))
 }

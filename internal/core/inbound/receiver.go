@@ -36,6 +36,8 @@ type Options struct {
 	// ElapsedClock dates removals. ReceivedAt follows the arrival of the frames.
 	ElapsedClock *elapsed.Clock
 	ReceivedAt   clock.Time
+	// WaitForDowntime precedes each reading of ElapsedClock. It may block.
+	WaitForDowntime func()
 	// Apply has the core apply a prefix of inputs, up to the first error. duration is how long that occupied the core.
 	Apply func(inputs []Input) (appliedCount int, duration time.Duration, err error)
 	// Stopped is closed when the core has stopped.

@@ -60,6 +60,14 @@ func (c *Clock) GetTimeAt(at clock.Time) Time {
 	return c.PeekTimeAt(at)
 }
 
+// MayLearnDowntime reports whether a peer's measurement could still move the clock.
+func (c *Clock) MayLearnDowntime() bool {
+	return c.fixed.Load() == nil && c.stored.reading != 0 && c.getOrigin().gapEnd != c.stored.gapEnd
+}
+
+// GetStartTime returns the start of the run on the process's monotonic clock.
+func (c *Clock) GetStartTime() clock.Time { return c.startedAt }
+
 // PeekTimeAt is GetTimeAt without fixing the offset, so its result must not date a stored event.
 func (c *Clock) PeekTimeAt(at clock.Time) Time { return c.getOrigin().reading + Time(at-c.startedAt) }
 

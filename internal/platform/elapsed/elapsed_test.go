@@ -91,7 +91,7 @@ func (w *testWorld) replay(records ...testDisk) {
 
 // observePeer reports the uptime of a boot to the leader, too high by excess.
 func (w *testWorld) observePeer(bootID uint64, excess time.Duration) {
-	w.leader.source.ObservePeer("peer", bootID, w.now-w.bootTimes[bootID-1]+excess, w.getClockTime(w.leader))
+	w.leader.source.ObservePeer("peer", []Measurement{{BootID: bootID, Uptime: w.now - w.bootTimes[bootID-1] + excess}}, w.getClockTime(w.leader))
 }
 
 func (w *testWorld) getAge(eventAt time.Duration) time.Duration {

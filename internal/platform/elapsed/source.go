@@ -18,13 +18,13 @@ type Source struct {
 	mutex sync.Mutex // guards the fields below
 	// uptimesAtEpoch has the greatest known lower bound of Boot.UptimeAtEpoch for each boot ID.
 	uptimesAtEpoch map[uint64]time.Duration
-	// measured has the last ObservePeer of each peer.
-	measured map[string]Boot
+	// measured has the last ObservePeer of each peer, with each uptime as of clock.Epoch.
+	measured map[string][]Measurement
 }
 
 // NewSource returns the Source of a process that runs in boot.
 func NewSource(boot Boot) *Source {
-	return &Source{boot: boot, uptimesAtEpoch: map[uint64]time.Duration{boot.ID: boot.UptimeAtEpoch}, measured: map[string]Boot{}}
+	return &Source{boot: boot, uptimesAtEpoch: map[uint64]time.Duration{boot.ID: boot.UptimeAtEpoch}, measured: map[string][]Measurement{}}
 }
 
 // Observe records that checkpoint was taken before now. That bounds the age of each checkpoint of the same boot, so a
@@ -41,13 +41,15 @@ func (s *Source) Observe(checkpoint Checkpoint, now clock.Time) {
 	}
 }
 
-// ObservePeer records what the server peerName has measured of an earlier boot of this one, whose uptime would be at
-// least uptime at now.
-func (s *Source) ObservePeer(peerName string, bootID uint64, uptime time.Duration, now clock.Time) {
+// ObservePeer records what the server peerName has measured, as of now, of the boots of this one. It takes ownership of measurements.
+func (s *Source) ObservePeer(peerName string, measurements []Measurement, now clock.Time) {
+	for index := range measurements {
+		measurements[index].Uptime -= now.Sub(clock.Epoch)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if bootID != 0 && bootID != s.boot.ID {
-		s.measured[peerName] = Boot{bootID, uptime - now.Sub(clock.Epoch)}
+	if len(measurements) > 0 {
+		s.measured[peerName] = measurements
 	}
 }
 
@@ -70,10 +72,12 @@ func (s *Source) getAge(checkpoint Checkpoint, now clock.Time) (age time.Duratio
 	if checkpoint.bootID == s.boot.ID {
 		return age, true
 	}
-	for _, measured := range s.measured {
-		if measured.ID == checkpoint.bootID {
-			stated := computeAge(measured.UptimeAtEpoch)
-			age, isExact = max(age, min(stated, maxStatedAge)), stated <= maxStatedAge
+	for _, measurements := range s.measured {
+		for _, measured := range measurements {
+			if measured.BootID == checkpoint.bootID {
+				stated := computeAge(measured.Uptime)
+				age, isExact = max(age, min(stated, maxStatedAge)), isExact || stated <= maxStatedAge && !measured.IsPartial
+			}
 		}
 	}
 	return age, isExact

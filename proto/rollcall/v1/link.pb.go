@@ -119,10 +119,8 @@ type LinkHello struct {
 	// The boot of the writer's machine, and its uptime at time zero of the writer's stamps.
 	BootId         uint64 `protobuf:"fixed64,40,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	UptimeOffsetUs int64  `protobuf:"zigzag64,41,opt,name=uptime_offset_us,json=uptimeOffsetUs,proto3" json:"uptime_offset_us,omitempty"`
-	// The reader's `boot_id` on the writer's previous link with it, and a lower bound of that boot's uptime, had it lasted until now.
-	// A reader that has rebooted counts its downtime from it.
-	PeerBootId   uint64 `protobuf:"fixed64,42,opt,name=peer_boot_id,json=peerBootId,proto3" json:"peer_boot_id,omitempty"`
-	PeerUptimeUs int64  `protobuf:"zigzag64,43,opt,name=peer_uptime_us,json=peerUptimeUs,proto3" json:"peer_uptime_us,omitempty"`
+	// The reader's latest boots on the writer's earlier links with it. A reader that has rebooted counts its downtime from them.
+	PeerBoots []*BootMeasurement `protobuf:"bytes,44,rep,name=peer_boots,json=peerBoots,proto3" json:"peer_boots,omitempty"`
 	// The additions to the protocol that every node of the writer's server supports. Release 0.3 sends zero.
 	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -320,18 +318,11 @@ func (x *LinkHello) GetUptimeOffsetUs() int64 {
 	return 0
 }
 
-func (x *LinkHello) GetPeerBootId() uint64 {
+func (x *LinkHello) GetPeerBoots() []*BootMeasurement {
 	if x != nil {
-		return x.PeerBootId
+		return x.PeerBoots
 	}
-	return 0
-}
-
-func (x *LinkHello) GetPeerUptimeUs() int64 {
-	if x != nil {
-		return x.PeerUptimeUs
-	}
-	return 0
+	return nil
 }
 
 func (x *LinkHello) GetProtocolVersion() uint32 {
@@ -339,6 +330,68 @@ func (x *LinkHello) GetProtocolVersion() uint32 {
 		return x.ProtocolVersion
 	}
 	return 0
+}
+
+// BootMeasurement is a lower bound of the uptime that a boot would have, had it lasted until now.
+type BootMeasurement struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BootId   uint64                 `protobuf:"fixed64,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	UptimeUs int64                  `protobuf:"zigzag64,2,opt,name=uptime_us,json=uptimeUs,proto3" json:"uptime_us,omitempty"`
+	// Set if the bound may lack more than a network delay, because the writer has missed a downtime of its own.
+	IsPartial     bool `protobuf:"varint,3,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BootMeasurement) Reset() {
+	*x = BootMeasurement{}
+	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BootMeasurement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BootMeasurement) ProtoMessage() {}
+
+func (x *BootMeasurement) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BootMeasurement.ProtoReflect.Descriptor instead.
+func (*BootMeasurement) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BootMeasurement) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *BootMeasurement) GetUptimeUs() int64 {
+	if x != nil {
+		return x.UptimeUs
+	}
+	return 0
+}
+
+func (x *BootMeasurement) GetIsPartial() bool {
+	if x != nil {
+		return x.IsPartial
+	}
+	return false
 }
 
 // LinkInstanceChange says that one instance of a server replaced the open link of another.
@@ -354,7 +407,7 @@ type LinkInstanceChange struct {
 
 func (x *LinkInstanceChange) Reset() {
 	*x = LinkInstanceChange{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	mi := &file_rollcall_v1_link_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +419,7 @@ func (x *LinkInstanceChange) String() string {
 func (*LinkInstanceChange) ProtoMessage() {}
 
 func (x *LinkInstanceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	mi := &file_rollcall_v1_link_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +432,7 @@ func (x *LinkInstanceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkInstanceChange.ProtoReflect.Descriptor instead.
 func (*LinkInstanceChange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{1}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LinkInstanceChange) GetReplacedId() uint64 {
@@ -421,7 +474,7 @@ type LinkVerdict struct {
 
 func (x *LinkVerdict) Reset() {
 	*x = LinkVerdict{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	mi := &file_rollcall_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +486,7 @@ func (x *LinkVerdict) String() string {
 func (*LinkVerdict) ProtoMessage() {}
 
 func (x *LinkVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	mi := &file_rollcall_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +499,7 @@ func (x *LinkVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkVerdict.ProtoReflect.Descriptor instead.
 func (*LinkVerdict) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LinkVerdict) GetRefusal() string {
@@ -488,7 +541,7 @@ type LinkDirectory struct {
 
 func (x *LinkDirectory) Reset() {
 	*x = LinkDirectory{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[3]
+	mi := &file_rollcall_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +553,7 @@ func (x *LinkDirectory) String() string {
 func (*LinkDirectory) ProtoMessage() {}
 
 func (x *LinkDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[3]
+	mi := &file_rollcall_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +566,7 @@ func (x *LinkDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDirectory.ProtoReflect.Descriptor instead.
 func (*LinkDirectory) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkDirectory) GetVersion() uint64 {
@@ -552,7 +605,7 @@ type LinkControl struct {
 
 func (x *LinkControl) Reset() {
 	*x = LinkControl{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[4]
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +617,7 @@ func (x *LinkControl) String() string {
 func (*LinkControl) ProtoMessage() {}
 
 func (x *LinkControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[4]
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +630,7 @@ func (x *LinkControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkControl.ProtoReflect.Descriptor instead.
 func (*LinkControl) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkControl) GetDirectory() *LinkDirectory {
@@ -648,7 +701,7 @@ type LinkInstanceVerdict struct {
 
 func (x *LinkInstanceVerdict) Reset() {
 	*x = LinkInstanceVerdict{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	mi := &file_rollcall_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +713,7 @@ func (x *LinkInstanceVerdict) String() string {
 func (*LinkInstanceVerdict) ProtoMessage() {}
 
 func (x *LinkInstanceVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	mi := &file_rollcall_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +726,7 @@ func (x *LinkInstanceVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkInstanceVerdict.ProtoReflect.Descriptor instead.
 func (*LinkInstanceVerdict) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkInstanceVerdict) GetReplacingId() uint64 {
@@ -701,7 +754,7 @@ type LinkRelayOffer struct {
 
 func (x *LinkRelayOffer) Reset() {
 	*x = LinkRelayOffer{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[6]
+	mi := &file_rollcall_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +766,7 @@ func (x *LinkRelayOffer) String() string {
 func (*LinkRelayOffer) ProtoMessage() {}
 
 func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[6]
+	mi := &file_rollcall_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +779,7 @@ func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRelayOffer.ProtoReflect.Descriptor instead.
 func (*LinkRelayOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkRelayOffer) GetServerName() string {
@@ -747,7 +800,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xc9\a\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xca\a\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -778,11 +831,15 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\froom_version\x18\x1e \x01(\rR\vroomVersion\x12&\n" +
 	"\x0fhas_older_nodes\x18\x1f \x01(\bR\rhasOlderNodes\x12\x17\n" +
 	"\aboot_id\x18( \x01(\x06R\x06bootId\x12(\n" +
-	"\x10uptime_offset_us\x18) \x01(\x12R\x0euptimeOffsetUs\x12 \n" +
-	"\fpeer_boot_id\x18* \x01(\x06R\n" +
-	"peerBootId\x12$\n" +
-	"\x0epeer_uptime_us\x18+ \x01(\x12R\fpeerUptimeUs\x12)\n" +
-	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\"\x88\x01\n" +
+	"\x10uptime_offset_us\x18) \x01(\x12R\x0euptimeOffsetUs\x12;\n" +
+	"\n" +
+	"peer_boots\x18, \x03(\v2\x1c.rollcall.v1.BootMeasurementR\tpeerBoots\x12)\n" +
+	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersionJ\x04\b*\x10+J\x04\b+\x10,\"f\n" +
+	"\x0fBootMeasurement\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
+	"\tuptime_us\x18\x02 \x01(\x12R\buptimeUs\x12\x1d\n" +
+	"\n" +
+	"is_partial\x18\x03 \x01(\bR\tisPartial\"\x88\x01\n" +
 	"\x12LinkInstanceChange\x12\x1f\n" +
 	"\vreplaced_id\x18\x01 \x01(\x06R\n" +
 	"replacedId\x12!\n" +
@@ -834,31 +891,33 @@ func file_rollcall_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_rollcall_v1_link_proto_goTypes = []any{
 	(LinkPurpose)(0),            // 0: rollcall.v1.LinkPurpose
 	(*LinkHello)(nil),           // 1: rollcall.v1.LinkHello
-	(*LinkInstanceChange)(nil),  // 2: rollcall.v1.LinkInstanceChange
-	(*LinkVerdict)(nil),         // 3: rollcall.v1.LinkVerdict
-	(*LinkDirectory)(nil),       // 4: rollcall.v1.LinkDirectory
-	(*LinkControl)(nil),         // 5: rollcall.v1.LinkControl
-	(*LinkInstanceVerdict)(nil), // 6: rollcall.v1.LinkInstanceVerdict
-	(*LinkRelayOffer)(nil),      // 7: rollcall.v1.LinkRelayOffer
-	(*Stamp)(nil),               // 8: rollcall.v1.Stamp
+	(*BootMeasurement)(nil),     // 2: rollcall.v1.BootMeasurement
+	(*LinkInstanceChange)(nil),  // 3: rollcall.v1.LinkInstanceChange
+	(*LinkVerdict)(nil),         // 4: rollcall.v1.LinkVerdict
+	(*LinkDirectory)(nil),       // 5: rollcall.v1.LinkDirectory
+	(*LinkControl)(nil),         // 6: rollcall.v1.LinkControl
+	(*LinkInstanceVerdict)(nil), // 7: rollcall.v1.LinkInstanceVerdict
+	(*LinkRelayOffer)(nil),      // 8: rollcall.v1.LinkRelayOffer
+	(*Stamp)(nil),               // 9: rollcall.v1.Stamp
 }
 var file_rollcall_v1_link_proto_depIdxs = []int32{
-	8, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
+	9, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
 	0, // 1: rollcall.v1.LinkHello.purpose:type_name -> rollcall.v1.LinkPurpose
-	2, // 2: rollcall.v1.LinkHello.instance_change:type_name -> rollcall.v1.LinkInstanceChange
-	4, // 3: rollcall.v1.LinkControl.directory:type_name -> rollcall.v1.LinkDirectory
-	7, // 4: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
-	2, // 5: rollcall.v1.LinkControl.pending_instance_change:type_name -> rollcall.v1.LinkInstanceChange
-	6, // 6: rollcall.v1.LinkControl.instance_verdict:type_name -> rollcall.v1.LinkInstanceVerdict
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	3, // 2: rollcall.v1.LinkHello.instance_change:type_name -> rollcall.v1.LinkInstanceChange
+	2, // 3: rollcall.v1.LinkHello.peer_boots:type_name -> rollcall.v1.BootMeasurement
+	5, // 4: rollcall.v1.LinkControl.directory:type_name -> rollcall.v1.LinkDirectory
+	8, // 5: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
+	3, // 6: rollcall.v1.LinkControl.pending_instance_change:type_name -> rollcall.v1.LinkInstanceChange
+	7, // 7: rollcall.v1.LinkControl.instance_verdict:type_name -> rollcall.v1.LinkInstanceVerdict
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_link_proto_init() }
@@ -873,7 +932,7 @@ func file_rollcall_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_link_proto_rawDesc), len(file_rollcall_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
