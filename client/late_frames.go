@@ -2,13 +2,13 @@ package client
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -17,16 +17,16 @@ import (
 const (
 	// maxFrameAge is the age beyond which a frame is late. P3: the rest of limits.RosterFreshness is for a leave's transit to the server.
 	maxFrameAge = limits.RosterFreshness - time.Second
-	// maxHeldKeysSize bounds the key records of one held member. The ring requests a key that was dropped.
-	maxHeldKeysSize = 4 * limits.KeyRecordSize
+	// maxHeldKeyCount bounds the key records of one held member. The ring requests a key that was dropped.
+	maxHeldKeyCount = 4
 )
 
 var errLateFrames = errors.New("the server's frames arrive too late to show that a new member is still in the call")
 
 type heldMember struct {
 	member *pb.Member
-	// keys has the latest key records from member.
-	keys []byte
+	// keys has the latest short key records from member.
+	keys [][]byte
 }
 
 // heldMembers has, by handle, the members that the server has added and that may have left over limits.RosterFreshness ago (P3).
@@ -52,7 +52,7 @@ func (h *heldMembers) selectMembers(listed []*pb.Member, confirmations []*pb.Con
 	}
 	for _, member := range listed {
 		if held := (*h)[member.Handle]; isRecent || isConfirmed[member.Origin] || isInRoster(member) {
-			selected, keys = append(selected, member), append(keys, held.keys...)
+			selected, keys = append(selected, member), append(keys, slices.Concat(held.keys...)...)
 			delete(*h, member.Handle)
 		} else {
 			(*h)[member.Handle] = heldMember{proto.CloneOf(member), held.keys}
@@ -60,7 +60,7 @@ func (h *heldMembers) selectMembers(listed []*pb.Member, confirmations []*pb.Con
 	}
 	for handle, held := range *h {
 		if isRosterRecent || isConfirmed[held.member.Origin] {
-			selected, keys = append(selected, held.member), append(keys, held.keys...)
+			selected, keys = append(selected, held.member), append(keys, slices.Concat(held.keys...)...)
 			delete(*h, handle)
 		}
 	}
@@ -73,11 +73,10 @@ func (h heldMembers) holdKeys(records []byte) {
 	if len(h) == 0 {
 		return
 	}
-	for record := range slices.Chunk(records, limits.KeyRecordSize) {
-		handle := binary.BigEndian.Uint32(record)
-		if held, isHeld := h[handle]; isHeld {
-			keys := slices.Concat(held.keys, record)
-			h[handle] = heldMember{held.member, keys[max(len(keys)-maxHeldKeysSize, 0):]}
+	for record := range keyrecord.ListRecords(records) {
+		if held, isHeld := h[record.Handle]; isHeld {
+			keys := append(held.keys, record.AppendTo(nil))
+			h[record.Handle] = heldMember{held.member, keys[max(len(keys)-maxHeldKeyCount, 0):]}
 		}
 	}
 }

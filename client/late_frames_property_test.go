@@ -1,13 +1,13 @@
 package client
 
 import (
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -45,14 +45,14 @@ func TestRandomDelaysAddNoMemberThatHasLeft(t *testing.T) {
 				if delay, age := now.Sub(leftAt[member.Handle]), now.Sub(writtenAt); delay > limits.RosterFreshness || age > limits.RosterFreshness {
 					t.Fatalf("member %d was added %v after its leave, at a frame of the age %v", member.Handle, delay, age)
 				}
-				if member.Handle != handle && !slices.ContainsFunc(slices.Collect(slices.Chunk(keys, limits.KeyRecordSize)), func(record []byte) bool {
-					return binary.BigEndian.Uint32(record) == member.Handle
+				if member.Handle != handle && !slices.ContainsFunc(slices.Collect(keyrecord.ListRecords(keys)), func(record keyrecord.Record) bool {
+					return record.Handle == member.Handle
 				}) {
 					t.Fatalf("member %d was added without its key record", member.Handle)
 				}
 				roster[member.Handle] = true
 			}
-			held.holdKeys(binary.BigEndian.AppendUint32(make([]byte, 0, limits.KeyRecordSize), handle)[:limits.KeyRecordSize])
+			held.holdKeys(keyrecord.Record{Handle: handle, Ciphertext: make([]byte, limits.KeyCiphertextSize)}.AppendTo(nil))
 			if age := now.Sub(dating.ConvertTime(confirmedAt)); confirmations != nil && age <= limits.RosterFreshness && len(roster) != len(leftAt) {
 				t.Fatalf("the roster has %d of %d members after a confirmation of the age %v", len(roster), len(leftAt), age)
 			}

@@ -149,10 +149,8 @@ func (c *Call) pollKeys(now clock.Time) clock.Time {
 	firstKeyDeadline := c.awaitFirstKey(now)
 	for _, bundle := range effects.Bundles {
 		bundle.CanDeferReport = bundle.CanDeferReport && firstKeyDeadline == never
-		c.observeBundle(bundle)
-		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyBundle{KeyBundle: &pb.KeyBundle{
-			KeyIndex: uint64(bundle.Index), Recipients: bundle.Recipients, Ciphertexts: bundle.Ciphertexts, ReportId: bundle.ReportID, CanDeferReport: bundle.CanDeferReport,
-		}}})
+		c.observer.observeBundle(&c.membership.ring, bundle)
+		c.sendWithHandles(encodeBundle(bundle))
 	}
 	for _, request := range effects.Requests {
 		c.sendWithHandles(&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: request.Handles, IsConditional: request.IsConditional}}})
@@ -186,18 +184,6 @@ func (c *Call) sendWithHandles(message *pb.ClientMessage) {
 	if c.isSynchronized {
 		c.connection.enqueue(message)
 	}
-}
-
-func (c *Call) observeBundle(bundle keyring.Bundle) {
-	if c.observer.KeyEncrypted == nil {
-		return
-	}
-	recipients := make([]MembershipID, len(bundle.Recipients))
-	for index, handle := range bundle.Recipients {
-		recipient, _ := c.membership.ring.GetMemberByHandle(handle)
-		recipients[index] = recipient.ID
-	}
-	c.observer.KeyEncrypted(bundle.Index, recipients)
 }
 
 // observeSenderKey reports a new key index, and a validity that has fallen below that of an exported key (P4).

@@ -32,6 +32,9 @@ type Observer struct {
 
 	// KeyEncrypted runs before a key is sent, resends included.
 	KeyEncrypted func(index KeyIndex, recipients []MembershipID)
+	// BucketKeyUsed runs after KeyEncrypted, for each bucket key of a large call's rotation. If enrolled is empty, that key
+	// has encrypted the media key. Otherwise it is new, and is sent to enrolled. fingerprint is a hash of it.
+	BucketKeyUsed func(index KeyIndex, fingerprint uint64, enrolled []MembershipID)
 	// KeyReceived runs for each key that authenticates, duplicates included.
 	KeyReceived func(Key)
 	// SenderKeyChanged runs before the first frame under index: after a switch or a ratchet step. It also runs, with

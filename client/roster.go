@@ -243,7 +243,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	}
 	own.ring.ApplyDelta(now, update)
 	if len(heldKeys) > 0 {
-		own.ring.ReceiveKeys(now, heldKeys, c.observer.KeyReceived)
+		own.ring.ReceiveRecords(now, heldKeys, c.observer.KeyReceived)
 	}
 	own.recordConfirmations(update, dating.ConvertTime(clock.Time(delta.KeepAliveAtUs)))
 	own.rosterCounter = cmp.Or(delta.Counter, own.rosterCounter)
@@ -279,7 +279,7 @@ func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmati
 		id := event.ComputeMembershipID(c.roomID, member.UserId, member.DeviceId, member.PublicKey)
 		update.Members[index] = keyring.Member{
 			Handle: member.Handle, Origin: member.Origin, ID: id, PublicKey: [32]byte(member.PublicKey), IsSender: member.IsSender,
-			IsBlocked: c.checkPin(id, member.UserId, member.DeviceId),
+			IsBlocked: c.checkPin(id, member.UserId, member.DeviceId), AcceptsBuckets: member.AcceptsBuckets,
 		}
 	}
 	if len(members) > 1 && !areDistinct(update.Members) {
@@ -288,6 +288,7 @@ func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmati
 	for index, confirmation := range confirmations {
 		update.Confirmations[index] = keyring.Confirmation{
 			Origin: confirmation.Origin, ConfirmedAt: dating.ConvertTime(clock.Time(confirmation.ConfirmedAtUs)), LinkEpoch: confirmation.LinkEpoch,
+			RefusesBuckets: confirmation.RefusesBuckets,
 		}
 	}
 	return update, nil

@@ -184,16 +184,17 @@ func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Da
 			return err
 		}
 	}
-	if len(frame.Keys)%limits.KeyRecordSize != 0 {
-		return fmt.Errorf("keys has %d bytes, expected a multiple of %d", len(frame.Keys), limits.KeyRecordSize)
+	records, recordCount, err := readKeyRecords(frame)
+	if err != nil {
+		return err
 	}
-	c.keyCount += uint64(len(frame.Keys) / limits.KeyRecordSize)
+	c.keyCount += uint64(recordCount)
 	if c.isSynchronized {
 		c.membership.ring.SetPace(decodePace(frame))
 	}
 	if len(frame.Keys) > 0 && c.isSynchronized {
-		c.membership.held.holdKeys(frame.Keys)
-		c.membership.ring.ReceiveKeys(now, frame.Keys, c.observer.KeyReceived)
+		c.membership.held.holdKeys(records)
+		c.membership.ring.ReceiveRecords(now, records, c.observer.KeyReceived)
 	} else if len(frame.Keys) > 0 {
 		c.membership.forgetVersion() // The server repeats no key that is acknowledged, but a snapshot makes the ring ask.
 	}
@@ -436,7 +437,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		own.isRequested, c.isSynchronized = true, false
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
-			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot,
+			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, AcceptsBuckets: true,
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, RejoinContext: c.rejoinContext,
 			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},

@@ -83,6 +83,11 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 		}
 		target := &r.byHandle[rowIndex]
 		nextRowIndex = rowIndex + 1
+		if kind != keyrecord.Plain && !r.origins[target.originHandle-1].server.hasCompactKeys() {
+			// The record would close the link. The device was told of the peer's release too late, and now repeats the key.
+			o.queueRequest(handle, false, now)
+			continue
+		}
 		part := (*parts)[target.originHandle-1]
 		part.Targets = append(part.Targets, target.prefix)
 		if bundle != nil {
@@ -109,6 +114,9 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 	}
 	return nil
 }
+
+// hasCompactKeys reports whether every node on the way to the devices of s decodes buckets, enrolments and replies.
+func (s *server) hasCompactKeys() bool { return s.protocolVersion.Load() >= 1 }
 
 // isOnlyEdgeOf reports whether all devices of home are on this edge.
 func (e *Edge) isOnlyEdgeOf(home *server) bool {
@@ -273,12 +281,16 @@ func (r *room) deliverRequest(requester *member, request *pb.KeyRouteMessage, no
 		if sender == nil || !sender.isSender || (request.IsConditional && !sender.mayHaveUnconfirmedKey(requester.origin)) {
 			continue
 		}
-		if sender.requesters == nil {
-			sender.requesters = map[uint32]bool{}
-		}
-		wasConditional, isMerged := sender.requesters[requester.handle]
-		sender.requesters[requester.handle] = request.IsConditional && (wasConditional || !isMerged)
-		sender.writeBy(r.reserveBatchTime(now), budget.Update, now)
-		r.edge.metrics.keyRequests.Inc()
+		sender.queueRequest(requester.handle, request.IsConditional, now)
 	}
+}
+
+func (o *outbox) queueRequest(requesterHandle uint32, isConditional bool, now clock.Time) {
+	if o.requesters == nil {
+		o.requesters = map[uint32]bool{}
+	}
+	wasConditional, isMerged := o.requesters[requesterHandle]
+	o.requesters[requesterHandle] = isConditional && (wasConditional || !isMerged)
+	o.writeBy(o.room.reserveBatchTime(now), budget.Update, now)
+	o.room.edge.metrics.keyRequests.Inc()
 }

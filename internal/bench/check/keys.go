@@ -82,6 +82,8 @@ type senderKeys struct {
 	waiting []*membership
 	// generations includes the retired ones.
 	generations map[uint64]*generation
+	// buckets is indexed by the fingerprint of a bucket key.
+	buckets map[uint64]*sharedBucket
 }
 
 // RecordKeysEncrypted records that the device encrypted a key for each of the recipients.

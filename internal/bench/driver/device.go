@@ -152,6 +152,9 @@ func (d *device) newObserver() *client.Observer {
 		KeyEncrypted: func(index client.KeyIndex, recipients []client.MembershipID) {
 			d.recordNow(record{kind: recordKeysEncrypted, keyIndex: uint64(index), memberships: convertIDs(recipients)})
 		},
+		BucketKeyUsed: func(index client.KeyIndex, fingerprint uint64, enrolled []client.MembershipID) {
+			d.recordNow(record{kind: recordBucketKey, keyIndex: uint64(index), fingerprint: fingerprint, memberships: convertIDs(enrolled)})
+		},
 		KeyReceived: d.observeKey,
 		SenderKeyChanged: func(index client.KeyIndex) {
 			d.recordNow(record{kind: recordKeySwitch, keyIndex: uint64(index)})

@@ -16,13 +16,14 @@ import (
 // stream's previous record, and the fields of its kind. A membership is an index into the stream's
 // table of IDs. The first unused index is followed by the ID, which it adds to the table.
 
-type fieldSet uint8
+type fieldSet uint16
 
 const (
 	fieldMembership fieldSet = 1 << iota
 	fieldMemberships
 	fieldReason
 	fieldKeyIndex
+	fieldFingerprint
 	fieldFrame // with the outcome
 	fieldReceipt
 	fieldDelay
@@ -41,6 +42,7 @@ var fieldsByKind = [recordKindCount]fieldSet{
 	recordRosterAddition: fieldMembership,
 	recordRosterRemoval:  fieldMembership | fieldReason,
 	recordKeysEncrypted:  fieldMemberships | fieldKeyIndex,
+	recordBucketKey:      fieldMemberships | fieldKeyIndex | fieldFingerprint,
 	recordKeyReceived:    fieldMembership | fieldKeyIndex,
 	recordKeySwitch:      fieldKeyIndex,
 	recordFrameSent:      fieldFrame,
@@ -79,6 +81,9 @@ func (e *recordEncoder) encodeRecord(r *record) {
 	}
 	if fields&fieldKeyIndex != 0 {
 		e.appendNumber(r.keyIndex)
+	}
+	if fields&fieldFingerprint != 0 {
+		e.appendNumber(r.fingerprint)
 	}
 	if fields&fieldFrame != 0 {
 		e.appendMembership(&r.frame.Sender)
@@ -151,6 +156,9 @@ func (d *recordDecoder) decodeRecord(r *record) error {
 	}
 	if fields&fieldKeyIndex != 0 {
 		r.keyIndex = d.readNumber("key index", math.MaxUint64)
+	}
+	if fields&fieldFingerprint != 0 {
+		r.fingerprint = d.readNumber("fingerprint", math.MaxUint64)
 	}
 	if fields&fieldFrame != 0 {
 		r.frame.Sender = d.readMembership()

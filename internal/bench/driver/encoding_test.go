@@ -32,6 +32,9 @@ func drawRecord(t *rapid.T) record {
 	if fields&fieldKeyIndex != 0 {
 		r.keyIndex = rapid.Uint64().Draw(t, "keyIndex")
 	}
+	if fields&fieldFingerprint != 0 {
+		r.fingerprint = rapid.Uint64().Draw(t, "fingerprint")
+	}
 	if fields&fieldFrame != 0 {
 		r.frame = check.Frame{Sender: ids.Draw(t, "sender"), KeyIndex: rapid.Uint64().Draw(t, "keyIndex"), SentAt: times.Draw(t, "sentAt"), EncryptedAt: times.Draw(t, "encryptedAt")}
 		r.outcome = rapid.SampledFrom([]check.Outcome{check.Decrypted, check.Undecryptable, check.WrongPlaintext}).Draw(t, "outcome")

@@ -55,6 +55,7 @@ const (
 	recordRosterAddition
 	recordRosterRemoval
 	recordKeysEncrypted
+	recordBucketKey
 	recordKeyReceived
 	recordKeySwitch
 	recordFrameSent
@@ -75,6 +76,7 @@ type record struct {
 	membership  check.MembershipID
 	memberships []check.MembershipID
 	keyIndex    uint64
+	fingerprint uint64
 	delay       time.Duration
 	frame       check.Frame
 	outcome     check.Outcome
@@ -199,6 +201,8 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 		device.RecordRosterRemoval(r.at, r.membership, r.reason)
 	case recordKeysEncrypted:
 		device.RecordKeysEncrypted(r.at, r.keyIndex, r.memberships)
+	case recordBucketKey:
+		device.RecordBucketKey(r.at, r.keyIndex, r.fingerprint, r.memberships)
 	case recordKeyReceived:
 		device.RecordKeyReceived(r.at, r.membership, r.keyIndex)
 	case recordKeySwitch:

@@ -56,6 +56,7 @@ func (j *Join) newEntry() *pb.CallEntry {
 		IdentitySignature: j.Message.IdentitySignature,
 		IsSender:          j.Message.IsSender,
 		ApplicationData:   j.Message.ApplicationData,
+		AcceptsBuckets:    j.Message.AcceptsBuckets,
 		LeaseDelayMs:      uint32(limits.LeaseDelay.Milliseconds()),
 		TtlMs:             uint32(limits.EntryTTL.Milliseconds()),
 	}
