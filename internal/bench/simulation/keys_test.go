@@ -23,7 +23,7 @@ func TestDelayedKeyOfAnEarlierMembershipIsNeverApplied(t *testing.T) {
 			if firstKeys == nil && len(frame.Keys) > 0 {
 				firstKeys, frame.Keys = bytes.Clone(frame.Keys), nil
 			} else if isReleased.Load() && !hasDelivered.Swap(true) {
-				frame.Keys = append(frame.Keys, firstKeys...)
+				frame.Keys, frame.HasShortRecords = append(frame.Keys, firstKeys...), true
 			}
 			return true
 		}}).waitJoined()
@@ -180,7 +180,7 @@ func TestSlowDeviceMissesNoFrameInARotation(t *testing.T) {
 				slow := f.startDevice(deviceOptions{server: serverB, id: "slow", filterFrame: func(frame *pb.ServerFrame) bool {
 					queued.Keys, queued.AcknowledgeKeys = append(queued.Keys, frame.Keys...), queued.AcknowledgeKeys || frame.AcknowledgeKeys
 					if frame.Keys, frame.AcknowledgeKeys = nil, false; time.Now().UnixNano() >= releaseAt.Load() {
-						frame.Keys, frame.AcknowledgeKeys = queued.Keys, queued.AcknowledgeKeys
+						frame.Keys, frame.HasShortRecords, frame.AcknowledgeKeys = queued.Keys, true, queued.AcknowledgeKeys
 						queued.Reset()
 					}
 					return true
