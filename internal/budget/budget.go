@@ -96,8 +96,9 @@ type queue struct {
 type Options struct {
 	// MaxRate is the operator's ceiling in packets a second, or zero.
 	MaxRate int
-	// WaitForBacklog returns when the process has handled the input that preceded the call. It may be nil.
-	WaitForBacklog func()
+	// WaitForBacklog returns when the process has read the input that preceded the call, and WaitForCore when the core has
+	// handled its own. Either may be nil.
+	WaitForBacklog, WaitForCore func()
 	// ReadCPUUsage is called by Run. It may be nil.
 	ReadCPUUsage func() cpu.Usage
 	Clock        clock.Clock
@@ -157,6 +158,7 @@ func (b *Budget) Submit(class Class, cost int, task Task, now clock.Time) {
 	queued := queuedTask{task: task, cost: float64(cost), queuedAt: now}
 	b.mutex.Lock()
 	b.refill(now)
+	b.controller.hasReturningDevices = b.controller.hasReturningDevices || class == Resume
 	isTurn := len(b.queues[class].tasks) == 0 && b.takeTurn(class, queued, now)
 	if !isTurn {
 		b.queues[class].tasks = append(b.queues[class].tasks, queued)

@@ -238,17 +238,20 @@ func TestPauseDoesNotLowerTheRate(t *testing.T) {
 	})
 }
 
-// fakeSocket retransmits every segment if isLossy.
+// fakeSocket retransmits every segment if isLossy, and has done so before its first write if hasBadPath.
 type fakeSocket struct {
-	isLossy   bool
-	readCount int
+	isLossy, hasBadPath bool
+	readCount           int
 }
 
 func (s *fakeSocket) ReadCounters() (counters tcp.Counters) {
 	s.readCount++
 	counters.SegmentCount = 2 * s.readCount
 	if s.isLossy {
-		counters.RetransmissionCount = s.readCount
+		counters.RetransmissionCount = s.readCount - 1
+	}
+	if s.hasBadPath {
+		counters.RetransmissionCount++
 	}
 	return counters
 }
@@ -256,12 +259,14 @@ func (s *fakeSocket) ReadCounters() (counters tcp.Counters) {
 func TestLossCountsOnlyOverManyAccounts(t *testing.T) {
 	for name, test := range map[string]struct {
 		lossyAccountCount, lossySocketCount int
-		isLoss                              bool
+		hasBadPath, isLoss                  bool
 	}{
-		"none":                {1, 0, false},
-		"one account":         {1, 50, false},
-		"a few phones":        {minLossyAccountCount - 1, 50, false},
-		"a fifth of accounts": {20, 20, true},
+		"none":                        {1, 0, false, false},
+		"one account":                 {1, 50, false, false},
+		"a few phones":                {minLossyAccountCount - 1, 50, false, false},
+		"a fifth of accounts":         {20, 20, false, true},
+		"a fifth on bad paths":        {20, 20, true, false},
+		"a lasting loss on all paths": {100, 100, true, true},
 	} {
 		b := New(Options{Clock: clock.NewRuntime()})
 		for index := range 100 {
@@ -269,7 +274,7 @@ func TestLossCountsOnlyOverManyAccounts(t *testing.T) {
 			if isLossy {
 				account = fmt.Sprint("lossy", index%test.lossyAccountCount)
 			}
-			b.ObserveWrite(account, &fakeSocket{isLossy: isLossy}, clock.Epoch)
+			b.ObserveWrite(account, &fakeSocket{isLossy: isLossy, hasBadPath: isLossy && test.hasBadPath}, clock.Epoch)
 		}
 		if share := b.losses.measureLoss(clock.Epoch.Add(lossDelay)); (share > 0) != test.isLoss {
 			t.Errorf("%s: the loss share is %v, expected isLoss %t", name, share, test.isLoss)

@@ -53,6 +53,9 @@ const (
 	// measurements, and one large overshoot leaves some connections in TCP's backoff for seconds.
 	maxProbingGrowth = 0.02
 	probingShare     = 0.7
+	// startGrowth applies until the first shortage if no device returns. initialRate protects only the resumes after a
+	// restart: any other server would leave it within seconds, by being idle.
+	startGrowth = 1
 )
 
 // measurement is what one interval showed.
@@ -60,7 +63,9 @@ type measurement struct {
 	spentRate float64
 	// lossShare is zero unless many accounts have lost packets.
 	lossShare float64
-	isBusy    bool
+	// isBusy is set if input has waited for a thread. isCoreBusy is set if it has waited for a thread or for the core's
+	// one goroutine, which fewer writes do not relieve.
+	isBusy, isCoreBusy bool
 	// isUrgentWorkWaiting is set while confirmations or resumes wait for the budget. All less urgent work is then
 	// waiting already, so a lower rate would only delay urgent work.
 	isUrgentWorkWaiting bool
@@ -80,11 +85,13 @@ type controller struct {
 	// countSinceShortage is the number of measurements since the last shortage. ignoredCount is the number of
 	// further measurements whose shortages are ignored.
 	countSinceShortage, ignoredCount int
-	// busyCount is the busy measurements in a row.
-	busyCount      int
-	decreaseCounts map[Shortage]int
-	shortage       Shortage
-	deficits       deficitSeries
+	// hasDeviceCount is set once the core has counted its devices, and hasReturningDevices once one has had to resume.
+	hasDeviceCount, hasReturningDevices bool
+	// busyCount and coreBusyCount are the measurements in a row with isBusy and with isCoreBusy.
+	busyCount, coreBusyCount int
+	decreaseCounts           map[Shortage]int
+	shortage                 Shortage
+	deficits                 deficitSeries
 }
 
 func newController(ceiling float64) controller {
@@ -96,10 +103,7 @@ func (c *controller) observeMeasurement(measured measurement) {
 	c.deficits.countMeasurement()
 	c.countSinceDecrease++
 	c.recentRates[c.countSinceDecrease%settlingCount] = measured.spentRate
-	c.busyCount++
-	if !measured.isBusy {
-		c.busyCount = 0
-	}
+	c.busyCount, c.coreBusyCount = extendSeries(c.busyCount, measured.isBusy), extendSeries(c.coreBusyCount, measured.isCoreBusy)
 	c.observeShortage(measured.lossShare > 0 || c.busyCount >= minBusyCount)
 	isProbing := measured.spentRate >= probingShare*c.rate
 	switch {
@@ -110,6 +114,8 @@ func (c *controller) observeMeasurement(measured measurement) {
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
 		c.decreaseRate(CPUShortage, 1)
 	case measured.isBusy || measured.lossShare > 0:
+	case c.shortage == NoShortage && c.hasDeviceCount && !c.hasReturningDevices:
+		c.increaseRate(startGrowth)
 	case c.shortage == CPUShortage && (!isProbing || c.knownRate == 0 || c.rate < c.knownRate):
 		c.increaseRate(maxGrowth)
 	case c.rate < c.knownRate && c.countSinceDecrease > settlingCount:
@@ -122,6 +128,13 @@ func (c *controller) observeMeasurement(measured measurement) {
 		}
 		c.increaseRate(growth)
 	}
+}
+
+func extendSeries(count int, isContinued bool) int {
+	if isContinued {
+		return count + 1
+	}
+	return 0
 }
 
 func (c *controller) observeShortage(isShort bool) {
@@ -160,9 +173,13 @@ func (b *Budget) Run(ctx context.Context) {
 		if b.options.WaitForBacklog != nil {
 			b.options.WaitForBacklog()
 		}
+		isBusy := timeSource.Now().Sub(previousAt) > measurementInterval+maxBacklog
+		if b.options.WaitForCore != nil {
+			b.options.WaitForCore()
+		}
 		now := timeSource.Now()
 		elapsed := now.Sub(previousAt)
-		measured := measurement{lossShare: b.losses.measureLoss(now), isBusy: elapsed > measurementInterval+maxBacklog}
+		measured := measurement{lossShare: b.losses.measureLoss(now), isBusy: isBusy, isCoreBusy: elapsed > measurementInterval+maxBacklog}
 		var usage cpu.Usage
 		if b.options.ReadCPUUsage != nil {
 			usage = b.options.ReadCPUUsage()
@@ -178,7 +195,7 @@ func (b *Budget) Run(ctx context.Context) {
 		}
 		// If the next measurement has not ended by busyAt, it is as late as minBusyCount busy measurements would
 		// be.
-		b.busyAt = now.Add(time.Duration(minBusyCount-b.controller.busyCount) * (measurementInterval + maxBacklog))
+		b.busyAt = now.Add(time.Duration(minBusyCount-b.controller.coreBusyCount) * (measurementInterval + maxBacklog))
 		b.mutex.Unlock()
 		previousAt = now
 	}

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const (
 	// account counts once, so neither a few bad phones nor one device that withholds its acknowledgements lowers the rate.
 	minLossShare         = 0.04
 	minLossyAccountCount = 6
+	// maxBadPathShare is the share of the samples that is left out, if their sockets have lost the most before. A host loses
+	// the packets of all sockets alike, so the others show its loss, whereas a bad path keeps hitting the same sockets.
+	maxBadPathShare = 0.25
 )
 
 // Socket is a connection whose retransmissions can be read.
@@ -79,9 +83,17 @@ func (s *lossSampler) measureLoss(now clock.Time) float64 {
 	s.samples = retained
 	s.mutex.Unlock()
 
-	lossByAccount := make(map[string]float64, len(retained))
+	var due []*lossSample
+	var pastShares []float64
 	for _, sample := range retained {
 		if now >= sample.dueAt {
+			due, pastShares = append(due, sample), append(pastShares, sample.getPastLossShare())
+		}
+	}
+	slices.Sort(pastShares)
+	lossByAccount := make(map[string]float64, len(due))
+	for _, sample := range due {
+		if sample.getPastLossShare() <= pastShares[len(due)-1-int(maxBadPathShare*float64(len(due)))] {
 			sample.finish()
 			lossByAccount[sample.account] = sample.lossShare
 		}
@@ -96,6 +108,10 @@ func (s *lossSampler) measureLoss(now clock.Time) float64 {
 		return 0
 	}
 	return lossSum / float64(len(lossByAccount))
+}
+
+func (s *lossSample) getPastLossShare() float64 {
+	return float64(s.before.RetransmissionCount) / float64(max(s.before.SegmentCount, 1))
 }
 
 func (s *lossSample) finish() {

@@ -25,6 +25,7 @@ func (b *Budget) SetDeviceCount(deviceCount, absentCount int) {
 	defer b.mutex.Unlock()
 	b.deviceCount, b.absentCount = deviceCount, absentCount
 	c := &b.controller
+	c.hasDeviceCount, c.hasReturningDevices = true, c.hasReturningDevices || absentCount > 0
 	c.floor = max(float64(deviceCount), minRate)
 	if c.shortage == NoShortage {
 		c.rate = min(max(c.rate, initialRatePerDevice*float64(deviceCount)), c.ceiling)

@@ -123,7 +123,8 @@ func (s *server) serve(ctx context.Context) error {
 			return err
 		}
 		defer monitor.Close()
-		budgetOptions.WaitForBacklog = func() { s.waitForBacklog(monitor, s.gateway) }
+		budgetOptions.WaitForBacklog = func() { <-monitor.Start(); s.gateway.WaitForFrames() }
+		budgetOptions.WaitForCore = s.waitForCore
 	}
 	if err := s.applyDefaults(); err != nil {
 		return err
@@ -335,10 +336,8 @@ func (s *server) OpenSession(userID, deviceID string, connection gateway.Connect
 	return s.edge.OpenSession(userID, deviceID, connection)
 }
 
-// waitForBacklog returns when the sockets, the goroutines and the core have handled what preceded the call.
-func (s *server) waitForBacklog(monitor *admission.BacklogMonitor, devices *gateway.Gateway) {
-	<-monitor.Start()
-	devices.WaitForFrames()
+// waitForCore returns when the core has handled what preceded the call.
+func (s *server) waitForCore() {
 	if current, err := s.peekRun(); err == nil {
 		current.engine.WaitForQueues()
 	}
