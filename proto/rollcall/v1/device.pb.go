@@ -88,6 +88,7 @@ type ClientMessage struct {
 	//	*ClientMessage_KeyRequest
 	//	*ClientMessage_KeyAcknowledgement
 	//	*ClientMessage_IdentityRequest
+	//	*ClientMessage_RosterQuery
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,6 +219,15 @@ func (x *ClientMessage) GetIdentityRequest() *IdentityRequest {
 	return nil
 }
 
+func (x *ClientMessage) GetRosterQuery() *RosterQuery {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_RosterQuery); ok {
+			return x.RosterQuery
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -258,6 +268,10 @@ type ClientMessage_IdentityRequest struct {
 	IdentityRequest *IdentityRequest `protobuf:"bytes,10,opt,name=identity_request,json=identityRequest,proto3,oneof"`
 }
 
+type ClientMessage_RosterQuery struct {
+	RosterQuery *RosterQuery `protobuf:"bytes,30,opt,name=roster_query,json=rosterQuery,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Join) isClientMessage_Body() {}
@@ -275,6 +289,8 @@ func (*ClientMessage_KeyRequest) isClientMessage_Body() {}
 func (*ClientMessage_KeyAcknowledgement) isClientMessage_Body() {}
 
 func (*ClientMessage_IdentityRequest) isClientMessage_Body() {}
+
+func (*ClientMessage_RosterQuery) isClientMessage_Body() {}
 
 // Hello is the first message. Others may follow in the same frame.
 type Hello struct {
@@ -408,6 +424,9 @@ type Join struct {
 	// The device opens enrolments and bucket records, and reads frames with `has_short_records`. It must be the same in
 	// every Join of a membership.
 	AcceptsBuckets bool `protobuf:"varint,21,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
+	// Asks for a summary in place of the whole roster; see RosterSnapshot.is_summary. A device that has had the whole
+	// roster must not set it again for that membership.
+	PrefersSummary bool `protobuf:"varint,30,opt,name=prefers_summary,json=prefersSummary,proto3" json:"prefers_summary,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -578,6 +597,13 @@ func (x *Join) GetRejoinContext() []byte {
 func (x *Join) GetAcceptsBuckets() bool {
 	if x != nil {
 		return x.AcceptsBuckets
+	}
+	return false
+}
+
+func (x *Join) GetPrefersSummary() bool {
+	if x != nil {
+		return x.PrefersSummary
 	}
 	return false
 }
@@ -1034,6 +1060,150 @@ func (x *IdentityRequest) GetMembers() []uint32 {
 	return nil
 }
 
+// RosterQuery asks for members of the whole roster, in the order of their user IDs and device IDs. Its answer is a
+// RosterPage, or a Reply with an error.
+type RosterQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the members whose user IDs contain this text, regardless of case. At most 255 bytes.
+	Search string `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
+	// Only the members after this device.
+	AfterUserId   string `protobuf:"bytes,2,opt,name=after_user_id,json=afterUserId,proto3" json:"after_user_id,omitempty"`
+	AfterDeviceId string `protobuf:"bytes,3,opt,name=after_device_id,json=afterDeviceId,proto3" json:"after_device_id,omitempty"`
+	// From 1 to 500.
+	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterQuery) Reset() {
+	*x = RosterQuery{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterQuery) ProtoMessage() {}
+
+func (x *RosterQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterQuery.ProtoReflect.Descriptor instead.
+func (*RosterQuery) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RosterQuery) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
+}
+
+func (x *RosterQuery) GetAfterUserId() string {
+	if x != nil {
+		return x.AfterUserId
+	}
+	return ""
+}
+
+func (x *RosterQuery) GetAfterDeviceId() string {
+	if x != nil {
+		return x.AfterDeviceId
+	}
+	return ""
+}
+
+func (x *RosterQuery) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// RosterPage is for display only: its members get no keys.
+type RosterPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the RosterQuery.
+	RequestId uint32    `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Members   []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	HasMore   bool      `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// When the server's roster was current, on the server's clock. Ask again if that is over 4 s ago.
+	ListedAtUs    int64 `protobuf:"varint,4,opt,name=listed_at_us,json=listedAtUs,proto3" json:"listed_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RosterPage) Reset() {
+	*x = RosterPage{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RosterPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RosterPage) ProtoMessage() {}
+
+func (x *RosterPage) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RosterPage.ProtoReflect.Descriptor instead.
+func (*RosterPage) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RosterPage) GetRequestId() uint32 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RosterPage) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *RosterPage) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
+}
+
+func (x *RosterPage) GetListedAtUs() int64 {
+	if x != nil {
+		return x.ListedAtUs
+	}
+	return 0
+}
+
 type ServerFrame struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Stamp    *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -1062,7 +1232,7 @@ type ServerFrame struct {
 
 func (x *ServerFrame) Reset() {
 	*x = ServerFrame{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1244,7 @@ func (x *ServerFrame) String() string {
 func (*ServerFrame) ProtoMessage() {}
 
 func (x *ServerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1257,7 @@ func (x *ServerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFrame.ProtoReflect.Descriptor instead.
 func (*ServerFrame) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServerFrame) GetStamp() *Stamp {
@@ -1176,6 +1346,7 @@ type ServerMessage struct {
 	//	*ServerMessage_ResumeMark
 	//	*ServerMessage_RejoinContext
 	//	*ServerMessage_NodeList
+	//	*ServerMessage_RosterPage
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1183,7 +1354,7 @@ type ServerMessage struct {
 
 func (x *ServerMessage) Reset() {
 	*x = ServerMessage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1366,7 @@ func (x *ServerMessage) String() string {
 func (*ServerMessage) ProtoMessage() {}
 
 func (x *ServerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1379,7 @@ func (x *ServerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerMessage.ProtoReflect.Descriptor instead.
 func (*ServerMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServerMessage) GetBody() isServerMessage_Body {
@@ -1326,6 +1497,15 @@ func (x *ServerMessage) GetNodeList() *NodeList {
 	return nil
 }
 
+func (x *ServerMessage) GetRosterPage() *RosterPage {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_RosterPage); ok {
+			return x.RosterPage
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -1381,6 +1561,10 @@ type ServerMessage_NodeList struct {
 	NodeList *NodeList `protobuf:"bytes,12,opt,name=node_list,json=nodeList,proto3,oneof"`
 }
 
+type ServerMessage_RosterPage struct {
+	RosterPage *RosterPage `protobuf:"bytes,30,opt,name=roster_page,json=rosterPage,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Reply) isServerMessage_Body() {}
@@ -1405,6 +1589,8 @@ func (*ServerMessage_RejoinContext) isServerMessage_Body() {}
 
 func (*ServerMessage_NodeList) isServerMessage_Body() {}
 
+func (*ServerMessage_RosterPage) isServerMessage_Body() {}
+
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
 // already need not wait.
 type Welcome struct {
@@ -1425,7 +1611,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1623,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1636,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Welcome) GetUserId() string {
@@ -1505,7 +1691,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1703,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1716,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeList) GetNodeUrls() []string {
@@ -1554,7 +1740,7 @@ type ResumeMark struct {
 
 func (x *ResumeMark) Reset() {
 	*x = ResumeMark{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1752,7 @@ func (x *ResumeMark) String() string {
 func (*ResumeMark) ProtoMessage() {}
 
 func (x *ResumeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1765,7 @@ func (x *ResumeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
 func (*ResumeMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResumeMark) GetText() string {
@@ -1610,7 +1796,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1808,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1821,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -1707,7 +1893,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1905,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1918,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -1808,7 +1994,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2006,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2019,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -1876,7 +2062,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2074,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2087,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -1926,13 +2112,18 @@ type RosterSnapshot struct {
 	Version       *RosterVersion         `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	// As in RosterDelta.
 	KeepAliveAtUs int64 `protobuf:"varint,4,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
+	// `members` has only the senders, the moderators, those that were either in the last 20 s, and the device itself, and so
+	// do the deltas that follow. A sender never gets a summary: a whole snapshot tells a listener that it has become one.
+	IsSummary bool `protobuf:"varint,7,opt,name=is_summary,json=isSummary,proto3" json:"is_summary,omitempty"`
+	// With `is_summary`: the size of the whole roster.
+	MemberCount   uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2135,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2148,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -1988,6 +2179,20 @@ func (x *RosterSnapshot) GetKeepAliveAtUs() int64 {
 	return 0
 }
 
+func (x *RosterSnapshot) GetIsSummary() bool {
+	if x != nil {
+		return x.IsSummary
+	}
+	return false
+}
+
+func (x *RosterSnapshot) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
 // RosterDelta is applied in field order: removals, then members, then confirmations.
 type RosterDelta struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2003,13 +2208,18 @@ type RosterDelta struct {
 	// The membership's last keep-alive or Join that the server has applied, on the server's clock. The lease lasts at least
 	// 20 s from then. It is usually the one before the keep-alive that this delta answers. Zero if it has not changed.
 	KeepAliveAtUs int64 `protobuf:"varint,6,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// After a summary: the size of the whole roster. Zero if it has not changed.
+	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// After a summary: the home server's departed members that it did not list, for the fields of Join with the same names.
+	DepartedPrefixes []uint64 `protobuf:"fixed64,9,rep,packed,name=departed_prefixes,json=departedPrefixes,proto3" json:"departed_prefixes,omitempty"`
+	DepartureProofs  []uint64 `protobuf:"fixed64,10,rep,packed,name=departure_proofs,json=departureProofs,proto3" json:"departure_proofs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2231,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2244,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -2079,6 +2289,27 @@ func (x *RosterDelta) GetKeepAliveAtUs() int64 {
 	return 0
 }
 
+func (x *RosterDelta) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *RosterDelta) GetDepartedPrefixes() []uint64 {
+	if x != nil {
+		return x.DepartedPrefixes
+	}
+	return nil
+}
+
+func (x *RosterDelta) GetDepartureProofs() []uint64 {
+	if x != nil {
+		return x.DepartureProofs
+	}
+	return nil
+}
+
 type Removal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle uint32                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
@@ -2095,7 +2326,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2338,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2351,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -2173,7 +2404,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2416,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2429,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -2237,7 +2468,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2480,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2493,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -2295,7 +2526,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2538,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2551,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -2341,7 +2572,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2584,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2597,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -2397,7 +2628,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x18rollcall/v1/device.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"o\n" +
 	"\vClientFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\xb3\x04\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\xf2\x04\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12*\n" +
@@ -2413,14 +2644,15 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"keyRequest\x12R\n" +
 	"\x13key_acknowledgement\x18\t \x01(\v2\x1f.rollcall.v1.KeyAcknowledgementH\x00R\x12keyAcknowledgement\x12I\n" +
 	"\x10identity_request\x18\n" +
-	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequestB\x06\n" +
+	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequest\x12=\n" +
+	"\froster_query\x18\x1e \x01(\v2\x18.rollcall.v1.RosterQueryH\x00R\vrosterQueryB\x06\n" +
 	"\x04body\"\xe1\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
 	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
-	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\"\x89\x06\n" +
+	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\"\xb2\x06\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -2446,7 +2678,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vwrite_epoch\x18\x13 \x01(\v2\x17.rollcall.v1.WriteEpochR\n" +
 	"writeEpoch\x12%\n" +
 	"\x0erejoin_context\x18\x14 \x01(\fR\rrejoinContext\x12'\n" +
-	"\x0faccepts_buckets\x18\x15 \x01(\bR\x0eacceptsBuckets\"?\n" +
+	"\x0faccepts_buckets\x18\x15 \x01(\bR\x0eacceptsBuckets\x12'\n" +
+	"\x0fprefers_summary\x18\x1e \x01(\bR\x0eprefersSummary\"?\n" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
@@ -2478,7 +2711,20 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\x9b\x03\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"\x87\x01\n" +
+	"\vRosterQuery\x12\x16\n" +
+	"\x06search\x18\x01 \x01(\tR\x06search\x12\"\n" +
+	"\rafter_user_id\x18\x02 \x01(\tR\vafterUserId\x12&\n" +
+	"\x0fafter_device_id\x18\x03 \x01(\tR\rafterDeviceId\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x97\x01\n" +
+	"\n" +
+	"RosterPage\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\rR\trequestId\x12-\n" +
+	"\amembers\x18\x02 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12 \n" +
+	"\flisted_at_us\x18\x04 \x01(\x03R\n" +
+	"listedAtUs\"\x9b\x03\n" +
 	"\vServerFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
@@ -2490,7 +2736,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x122\n" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
-	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xb5\x05\n" +
+	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xf1\x05\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -2508,7 +2754,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
 	"resumeMark\x12'\n" +
 	"\x0erejoin_context\x18\v \x01(\fH\x00R\rrejoinContext\x124\n" +
-	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeListB\x06\n" +
+	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12:\n" +
+	"\vroster_page\x18\x1e \x01(\v2\x17.rollcall.v1.RosterPageH\x00R\n" +
+	"rosterPageB\x06\n" +
 	"\x04body\"\xed\x01\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
@@ -2550,19 +2798,26 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\rRosterVersion\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x18\n" +
-	"\acounter\x18\x02 \x01(\x04R\acounter\"\xdf\x01\n" +
+	"\acounter\x18\x02 \x01(\x04R\acounter\"\xa1\x02\n" +
 	"\x0eRosterSnapshot\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
 	"\rconfirmations\x18\x02 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x124\n" +
 	"\aversion\x18\x03 \x01(\v2\x1a.rollcall.v1.RosterVersionR\aversion\x12'\n" +
-	"\x10keep_alive_at_us\x18\x04 \x01(\x03R\rkeepAliveAtUs\"\x8f\x02\n" +
+	"\x10keep_alive_at_us\x18\x04 \x01(\x03R\rkeepAliveAtUs\x12\x1d\n" +
+	"\n" +
+	"is_summary\x18\a \x01(\bR\tisSummary\x12!\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\"\x8a\x03\n" +
 	"\vRosterDelta\x120\n" +
 	"\bremovals\x18\x01 \x03(\v2\x14.rollcall.v1.RemovalR\bremovals\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
 	"\rconfirmations\x18\x03 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x12\x18\n" +
 	"\acounter\x18\x04 \x01(\x04R\acounter\x12\x1b\n" +
 	"\tis_resume\x18\x05 \x01(\bR\bisResume\x12'\n" +
-	"\x10keep_alive_at_us\x18\x06 \x01(\x03R\rkeepAliveAtUs\"\xc8\x01\n" +
+	"\x10keep_alive_at_us\x18\x06 \x01(\x03R\rkeepAliveAtUs\x12!\n" +
+	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12+\n" +
+	"\x11departed_prefixes\x18\t \x03(\x06R\x10departedPrefixes\x12)\n" +
+	"\x10departure_proofs\x18\n" +
+	" \x03(\x06R\x0fdepartureProofs\"\xc8\x01\n" +
 	"\aRemoval\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x120\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\x12&\n" +
@@ -2600,7 +2855,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
@@ -2614,30 +2869,32 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*KeyRequest)(nil),         // 9: rollcall.v1.KeyRequest
 	(*KeyAcknowledgement)(nil), // 10: rollcall.v1.KeyAcknowledgement
 	(*IdentityRequest)(nil),    // 11: rollcall.v1.IdentityRequest
-	(*ServerFrame)(nil),        // 12: rollcall.v1.ServerFrame
-	(*ServerMessage)(nil),      // 13: rollcall.v1.ServerMessage
-	(*Welcome)(nil),            // 14: rollcall.v1.Welcome
-	(*NodeList)(nil),           // 15: rollcall.v1.NodeList
-	(*ResumeMark)(nil),         // 16: rollcall.v1.ResumeMark
-	(*Reply)(nil),              // 17: rollcall.v1.Reply
-	(*Member)(nil),             // 18: rollcall.v1.Member
-	(*Confirmation)(nil),       // 19: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),      // 20: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),     // 21: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 22: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 23: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 24: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 25: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 26: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 27: rollcall.v1.MemberIdentity
-	(*Stamp)(nil),              // 28: rollcall.v1.Stamp
-	(*Error)(nil),              // 29: rollcall.v1.Error
-	(*Receipt)(nil),            // 30: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 31: rollcall.v1.LeaveReason
-	(*Denial)(nil),             // 32: rollcall.v1.Denial
+	(*RosterQuery)(nil),        // 12: rollcall.v1.RosterQuery
+	(*RosterPage)(nil),         // 13: rollcall.v1.RosterPage
+	(*ServerFrame)(nil),        // 14: rollcall.v1.ServerFrame
+	(*ServerMessage)(nil),      // 15: rollcall.v1.ServerMessage
+	(*Welcome)(nil),            // 16: rollcall.v1.Welcome
+	(*NodeList)(nil),           // 17: rollcall.v1.NodeList
+	(*ResumeMark)(nil),         // 18: rollcall.v1.ResumeMark
+	(*Reply)(nil),              // 19: rollcall.v1.Reply
+	(*Member)(nil),             // 20: rollcall.v1.Member
+	(*Confirmation)(nil),       // 21: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),      // 22: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),     // 23: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),        // 24: rollcall.v1.RosterDelta
+	(*Removal)(nil),            // 25: rollcall.v1.Removal
+	(*MembershipEnded)(nil),    // 26: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),     // 27: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),       // 28: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),     // 29: rollcall.v1.MemberIdentity
+	(*Stamp)(nil),              // 30: rollcall.v1.Stamp
+	(*Error)(nil),              // 31: rollcall.v1.Error
+	(*Receipt)(nil),            // 32: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 33: rollcall.v1.LeaveReason
+	(*Denial)(nil),             // 34: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	28, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	30, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -2648,38 +2905,41 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	9,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	10, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	11, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	20, // 11: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
-	4,  // 12: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	28, // 13: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
-	13, // 14: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
-	14, // 15: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	17, // 16: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	21, // 17: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	22, // 18: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	24, // 19: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	25, // 20: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
-	9,  // 21: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	26, // 22: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	29, // 23: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	16, // 24: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	15, // 25: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	30, // 26: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	29, // 27: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	18, // 28: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	19, // 29: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	20, // 30: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	23, // 31: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	18, // 32: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	19, // 33: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	31, // 34: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	31, // 35: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	32, // 36: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	27, // 37: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 11: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
+	22, // 12: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	4,  // 13: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
+	20, // 14: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	30, // 15: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	15, // 16: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
+	16, // 17: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
+	19, // 18: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	23, // 19: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	24, // 20: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	26, // 21: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	27, // 22: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	9,  // 23: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	28, // 24: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	31, // 25: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	18, // 26: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	17, // 27: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
+	13, // 28: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
+	32, // 29: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	31, // 30: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	20, // 31: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	21, // 32: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	22, // 33: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	25, // 34: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	20, // 35: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	21, // 36: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	33, // 37: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	33, // 38: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	34, // 39: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	29, // 40: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -2699,8 +2959,9 @@ func file_rollcall_v1_device_proto_init() {
 		(*ClientMessage_KeyRequest)(nil),
 		(*ClientMessage_KeyAcknowledgement)(nil),
 		(*ClientMessage_IdentityRequest)(nil),
+		(*ClientMessage_RosterQuery)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[13].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[15].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
 		(*ServerMessage_Reply)(nil),
 		(*ServerMessage_Snapshot)(nil),
@@ -2713,8 +2974,9 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_ResumeMark)(nil),
 		(*ServerMessage_RejoinContext)(nil),
 		(*ServerMessage_NodeList)(nil),
+		(*ServerMessage_RosterPage)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[17].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[19].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -2724,7 +2986,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

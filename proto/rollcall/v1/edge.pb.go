@@ -613,8 +613,10 @@ type RoomUpdate struct {
 	IsUnloaded bool `protobuf:"varint,5,opt,name=is_unloaded,json=isUnloaded,proto3" json:"is_unloaded,omitempty"`
 	// In a complete batch: the members are those of the edge's RosterDigests, and `entries` is empty.
 	HasSameEntries bool `protobuf:"varint,6,opt,name=has_same_entries,json=hasSameEntries,proto3" json:"has_same_entries,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set in a room's first update, in a complete batch, and after a change. A core of release 0.3 omits it.
+	Moderators    *Moderators `protobuf:"bytes,7,opt,name=moderators,proto3" json:"moderators,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoomUpdate) Reset() {
@@ -689,6 +691,13 @@ func (x *RoomUpdate) GetHasSameEntries() bool {
 	return false
 }
 
+func (x *RoomUpdate) GetModerators() *Moderators {
+	if x != nil {
+		return x.Moderators
+	}
+	return nil
+}
+
 // RosterDigests describes the replicas of an edge that has no link, so that the next core lists only the rooms that differ.
 type RosterDigests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -744,6 +753,51 @@ func (x *RosterDigests) GetSums() map[string]uint64 {
 	return nil
 }
 
+// Moderators lists the users who can kick or ban, in ascending order.
+type Moderators struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserIds       []string               `protobuf:"bytes,1,rep,name=user_ids,json=userIds,proto3" json:"user_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Moderators) Reset() {
+	*x = Moderators{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Moderators) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Moderators) ProtoMessage() {}
+
+func (x *Moderators) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Moderators.ProtoReflect.Descriptor instead.
+func (*Moderators) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Moderators) GetUserIds() []string {
+	if x != nil {
+		return x.UserIds
+	}
+	return nil
+}
+
 type RoomRemoval struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
@@ -755,7 +809,7 @@ type RoomRemoval struct {
 
 func (x *RoomRemoval) Reset() {
 	*x = RoomRemoval{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +821,7 @@ func (x *RoomRemoval) String() string {
 func (*RoomRemoval) ProtoMessage() {}
 
 func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +834,7 @@ func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomRemoval.ProtoReflect.Descriptor instead.
 func (*RoomRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoomRemoval) GetMembershipId() []byte {
@@ -811,7 +865,7 @@ type RoomEntry struct {
 
 func (x *RoomEntry) Reset() {
 	*x = RoomEntry{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +877,7 @@ func (x *RoomEntry) String() string {
 func (*RoomEntry) ProtoMessage() {}
 
 func (x *RoomEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +890,7 @@ func (x *RoomEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomEntry.ProtoReflect.Descriptor instead.
 func (*RoomEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RoomEntry) GetMembershipId() []byte {
@@ -899,7 +953,7 @@ type RoomOrigin struct {
 
 func (x *RoomOrigin) Reset() {
 	*x = RoomOrigin{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +965,7 @@ func (x *RoomOrigin) String() string {
 func (*RoomOrigin) ProtoMessage() {}
 
 func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +978,7 @@ func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOrigin.ProtoReflect.Descriptor instead.
 func (*RoomOrigin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RoomOrigin) GetServerName() string {
@@ -1004,7 +1058,7 @@ type EntryDates struct {
 
 func (x *EntryDates) Reset() {
 	*x = EntryDates{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1070,7 @@ func (x *EntryDates) String() string {
 func (*EntryDates) ProtoMessage() {}
 
 func (x *EntryDates) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1083,7 @@ func (x *EntryDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDates.ProtoReflect.Descriptor instead.
 func (*EntryDates) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EntryDates) GetMembershipPrefixes() []uint64 {
@@ -1071,7 +1125,7 @@ type ServerRenewal struct {
 
 func (x *ServerRenewal) Reset() {
 	*x = ServerRenewal{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1137,7 @@ func (x *ServerRenewal) String() string {
 func (*ServerRenewal) ProtoMessage() {}
 
 func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1150,7 @@ func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRenewal.ProtoReflect.Descriptor instead.
 func (*ServerRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ServerRenewal) GetServerName() string {
@@ -1157,7 +1211,7 @@ type SessionOutput struct {
 
 func (x *SessionOutput) Reset() {
 	*x = SessionOutput{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1223,7 @@ func (x *SessionOutput) String() string {
 func (*SessionOutput) ProtoMessage() {}
 
 func (x *SessionOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1236,7 @@ func (x *SessionOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOutput.ProtoReflect.Descriptor instead.
 func (*SessionOutput) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SessionOutput) GetSession() uint64 {
@@ -1280,7 +1334,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1346,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1359,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Attachment) GetRoomId() string {
@@ -1344,7 +1398,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1410,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1423,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
@@ -1421,7 +1475,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05Lease\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
 	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
-	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\x8b\x02\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xc4\x02\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +
@@ -1430,13 +1484,19 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\aorigins\x18\x04 \x03(\v2\x17.rollcall.v1.RoomOriginR\aorigins\x12\x1f\n" +
 	"\vis_unloaded\x18\x05 \x01(\bR\n" +
 	"isUnloaded\x12(\n" +
-	"\x10has_same_entries\x18\x06 \x01(\bR\x0ehasSameEntries\"\x96\x01\n" +
+	"\x10has_same_entries\x18\x06 \x01(\bR\x0ehasSameEntries\x127\n" +
+	"\n" +
+	"moderators\x18\a \x01(\v2\x17.rollcall.v1.ModeratorsR\n" +
+	"moderators\"\x96\x01\n" +
 	"\rRosterDigests\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.rollcall.v1.RosterDigests.SumsEntryR\x04sums\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"b\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"'\n" +
+	"\n" +
+	"Moderators\x12\x19\n" +
+	"\buser_ids\x18\x01 \x03(\tR\auserIds\"b\n" +
 	"\vRoomRemoval\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12.\n" +
 	"\aremoval\x18\x02 \x01(\v2\x14.rollcall.v1.RemovalR\aremoval\"\xc3\x01\n" +
@@ -1511,7 +1571,7 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
@@ -1522,52 +1582,54 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*Lease)(nil),         // 6: rollcall.v1.Lease
 	(*RoomUpdate)(nil),    // 7: rollcall.v1.RoomUpdate
 	(*RosterDigests)(nil), // 8: rollcall.v1.RosterDigests
-	(*RoomRemoval)(nil),   // 9: rollcall.v1.RoomRemoval
-	(*RoomEntry)(nil),     // 10: rollcall.v1.RoomEntry
-	(*RoomOrigin)(nil),    // 11: rollcall.v1.RoomOrigin
-	(*EntryDates)(nil),    // 12: rollcall.v1.EntryDates
-	(*ServerRenewal)(nil), // 13: rollcall.v1.ServerRenewal
-	(*SessionOutput)(nil), // 14: rollcall.v1.SessionOutput
-	(*Attachment)(nil),    // 15: rollcall.v1.Attachment
-	(*Detachment)(nil),    // 16: rollcall.v1.Detachment
-	nil,                   // 17: rollcall.v1.EdgeBatch.ResumeProbesEntry
-	nil,                   // 18: rollcall.v1.RosterDigests.SumsEntry
-	(*ClientMessage)(nil), // 19: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 20: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 21: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 22: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 23: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 24: rollcall.v1.Error
+	(*Moderators)(nil),    // 9: rollcall.v1.Moderators
+	(*RoomRemoval)(nil),   // 10: rollcall.v1.RoomRemoval
+	(*RoomEntry)(nil),     // 11: rollcall.v1.RoomEntry
+	(*RoomOrigin)(nil),    // 12: rollcall.v1.RoomOrigin
+	(*EntryDates)(nil),    // 13: rollcall.v1.EntryDates
+	(*ServerRenewal)(nil), // 14: rollcall.v1.ServerRenewal
+	(*SessionOutput)(nil), // 15: rollcall.v1.SessionOutput
+	(*Attachment)(nil),    // 16: rollcall.v1.Attachment
+	(*Detachment)(nil),    // 17: rollcall.v1.Detachment
+	nil,                   // 18: rollcall.v1.EdgeBatch.ResumeProbesEntry
+	nil,                   // 19: rollcall.v1.RosterDigests.SumsEntry
+	(*ClientMessage)(nil), // 20: rollcall.v1.ClientMessage
+	(*Removal)(nil),       // 21: rollcall.v1.Removal
+	(*CallEntry)(nil),     // 22: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil), // 23: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 24: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 25: rollcall.v1.Error
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
-	17, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
+	18, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
 	2,  // 2: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	19, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	20, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 4: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
 	7,  // 5: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	14, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	13, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	15, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	14, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
 	5,  // 8: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
 	6,  // 9: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
-	9,  // 10: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	10, // 11: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	11, // 12: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	18, // 13: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	20, // 14: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	21, // 15: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	22, // 16: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	12, // 17: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	22, // 18: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	15, // 19: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	16, // 20: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	23, // 21: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	24, // 22: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	10, // 10: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	11, // 11: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	12, // 12: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	9,  // 13: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
+	19, // 14: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	21, // 15: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	22, // 16: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	23, // 17: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	13, // 18: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	23, // 19: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	16, // 20: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	17, // 21: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	24, // 22: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	25, // 23: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1584,8 +1646,8 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionInput_Request)(nil),
 		(*SessionInput_Close)(nil),
 	}
-	file_rollcall_v1_edge_proto_msgTypes[13].OneofWrappers = []any{}
-	file_rollcall_v1_edge_proto_msgTypes[14].OneofWrappers = []any{
+	file_rollcall_v1_edge_proto_msgTypes[14].OneofWrappers = []any{}
+	file_rollcall_v1_edge_proto_msgTypes[15].OneofWrappers = []any{
 		(*SessionOutput_Attachment)(nil),
 		(*SessionOutput_Detachment)(nil),
 		(*SessionOutput_Message)(nil),
@@ -1597,7 +1659,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -206,6 +206,8 @@ const (
 	LeaveReason_LEAVE_REASON_ACCESS_REVOKED LeaveReason = 7
 	// The home server's renewals stopped. Never stored: the membership returns with the renewals.
 	LeaveReason_LEAVE_REASON_ENTRY_EXPIRED LeaveReason = 8
+	// Only in a device's summary roster: the member is no longer a sender or a moderator. It may still be in the call.
+	LeaveReason_LEAVE_REASON_OUT_OF_VIEW LeaveReason = 9
 )
 
 // Enum value maps for LeaveReason.
@@ -220,6 +222,7 @@ var (
 		6: "LEAVE_REASON_CALL_ENDED",
 		7: "LEAVE_REASON_ACCESS_REVOKED",
 		8: "LEAVE_REASON_ENTRY_EXPIRED",
+		9: "LEAVE_REASON_OUT_OF_VIEW",
 	}
 	LeaveReason_value = map[string]int32{
 		"LEAVE_REASON_UNSPECIFIED":       0,
@@ -231,6 +234,7 @@ var (
 		"LEAVE_REASON_CALL_ENDED":        6,
 		"LEAVE_REASON_ACCESS_REVOKED":    7,
 		"LEAVE_REASON_ENTRY_EXPIRED":     8,
+		"LEAVE_REASON_OUT_OF_VIEW":       9,
 	}
 )
 
@@ -1614,7 +1618,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x16ROOM_MEMBERSHIP_INVITE\x10\x01\x12\x18\n" +
 	"\x14ROOM_MEMBERSHIP_JOIN\x10\x02\x12\x19\n" +
 	"\x15ROOM_MEMBERSHIP_LEAVE\x10\x03\x12\x17\n" +
-	"\x13ROOM_MEMBERSHIP_BAN\x10\x04*\xa6\x02\n" +
+	"\x13ROOM_MEMBERSHIP_BAN\x10\x04*\xc4\x02\n" +
 	"\vLeaveReason\x12\x1c\n" +
 	"\x18LEAVE_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14LEAVE_REASON_HANG_UP\x10\x01\x12\x1e\n" +
@@ -1624,7 +1628,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x1eLEAVE_REASON_REMOVED_FROM_CALL\x10\x05\x12\x1b\n" +
 	"\x17LEAVE_REASON_CALL_ENDED\x10\x06\x12\x1f\n" +
 	"\x1bLEAVE_REASON_ACCESS_REVOKED\x10\a\x12\x1e\n" +
-	"\x1aLEAVE_REASON_ENTRY_EXPIRED\x10\bB\xa5\x01\n" +
+	"\x1aLEAVE_REASON_ENTRY_EXPIRED\x10\b\x12\x1c\n" +
+	"\x18LEAVE_REASON_OUT_OF_VIEW\x10\tB\xa5\x01\n" +
 	"\x0fcom.rollcall.v1B\n" +
 	"EventProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 

@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsUDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIAEIGCgRib2R5IosBCgVIZWxsbxINCgV0b2tlbhgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSGQoRYWNjZXB0c19mcmFnbWVudHMYAyABKAgSGgoSYWNjZXB0c19oZWFydGJlYXRzGAQgASgIEikKIWFjY2VwdHNfZnJhZ21lbnRzX3dpdGhfaGVhcnRiZWF0cxgFIAEoCCL+AwoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoEhYKDnJlam9pbl9jb250ZXh0GBQgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgVIAEoCCIuCgpXcml0ZUVwb2NoEhEKCWNsaWVudF9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCI1CgZVcGRhdGUSEQoJaXNfc2VuZGVyGAEgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYAiABKAwiQAoFTGVhdmUSDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhIKCm1heV9yZWpvaW4YAyABKAgiCwoJS2VlcEFsaXZlIqMBCglLZXlCdW5kbGUSEQoJa2V5X2luZGV4GAEgASgEEhIKCnJlY2lwaWVudHMYAiADKA0SEwoLY2lwaGVydGV4dHMYAyABKAwSEQoJcmVwb3J0X2lkGAQgASgNEhgKEGNhbl9kZWZlcl9yZXBvcnQYBSABKAgSFAoMYnVja2V0X3NpemVzGAYgAygNEhcKD2Vucm9sbWVudF9jb3VudBgHIAEoDSI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSKZAgoLU2VydmVyRnJhbWUSIQoFc3RhbXAYASABKAsyEi5yb2xsY2FsbC52MS5TdGFtcBIsCghtZXNzYWdlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLlNlcnZlck1lc3NhZ2USDAoEa2V5cxgDIAEoDBIYChBhY2tub3dsZWRnZV9rZXlzGAQgASgIEg8KB3BhY2VfbXMYBSABKA0SGgoScmVkaWFsX2ludGVydmFsX21zGAYgASgNEhAKCGZyYWdtZW50GAcgASgMEhgKEGlzX2xhc3RfZnJhZ21lbnQYCCABKAgSHQoVaGVhcnRiZWF0X2ludGVydmFsX21zGAogASgNEhkKEWhhc19zaG9ydF9yZWNvcmRzGAkgASgIIq8ECg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIABIuCgtyZXN1bWVfbWFyaxgKIAEoCzIXLnJvbGxjYWxsLnYxLlJlc3VtZU1hcmtIABIYCg5yZWpvaW5fY29udGV4dBgLIAEoDEgAEioKCW5vZGVfbGlzdBgMIAEoCzIVLnJvbGxjYWxsLnYxLk5vZGVMaXN0SABCBgoEYm9keSKYAQoHV2VsY29tZRIPCgd1c2VyX2lkGAEgASgJEhMKC3NlcnZlcl9uYW1lGAIgASgJEhEKCW5vZGVfdXJscxgDIAMoCRIUCgxvd25fbm9kZV91cmwYBCABKAkSJQodaGFzX2Nyb3NzX29yaWdpbl9oZWFsdGhfY2hlY2sYBSABKAgSFwoPc2VuZHNfZnJhZ21lbnRzGAYgASgIIh0KCE5vZGVMaXN0EhEKCW5vZGVfdXJscxgBIAMoCSIwCgpSZXN1bWVNYXJrEgwKBHRleHQYASABKAkSFAoMaXNfc3ViZG9tYWluGAIgASgIInMKBVJlcGx5EhIKCnJlcXVlc3RfaWQYASABKA0SJwoHcmVjZWlwdBgCIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHRIABIjCgVlcnJvchgDIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySABCCAoGcmVzdWx0IqYBCgZNZW1iZXISDgoGaGFuZGxlGAEgASgNEg4KBm9yaWdpbhgCIAEoDRIPCgd1c2VyX2lkGAMgASgJEhEKCWRldmljZV9pZBgEIAEoCRISCgpwdWJsaWNfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgIIAEoCCJkCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNEhcKD3JlZnVzZXNfYnVja2V0cxgEIAEoCCI0Cg1Sb3N0ZXJWZXJzaW9uEhIKCnJlcGxpY2FfaWQYASABKAYSDwoHY291bnRlchgCIAEoBCKvAQoOUm9zdGVyU25hcHNob3QSJAoHbWVtYmVycxgBIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAIgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhgKEGtlZXBfYWxpdmVfYXRfdXMYBCABKAMiywEKC1Jvc3RlckRlbHRhEiYKCHJlbW92YWxzGAEgAygLMhQucm9sbGNhbGwudjEuUmVtb3ZhbBIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAyADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SDwoHY291bnRlchgEIAEoBBIRCglpc19yZXN1bWUYBSABKAgSGAoQa2VlcF9hbGl2ZV9hdF91cxgGIAEoAyKMAQoHUmVtb3ZhbBIOCgZoYW5kbGUYASABKA0SKAoGcmVhc29uGAIgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFwoPY29uZmlybWVkX2F0X3VzGAMgASgDEhcKD2RlcGFydHVyZV9wcm9vZhgOIAEoBhIVCg1hcnJpdmVkX2F0X3VzGA8gASgDInQKD01lbWJlcnNoaXBFbmRlZBIoCgZyZWFzb24YASABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhISCgpwdWJsaWNfa2V5GAIgASgMEiMKBmRlbmlhbBgDIAEoCzITLnJvbGxjYWxsLnYxLkRlbmlhbCJRCg5EZWxpdmVyeVJlcG9ydBIRCglyZXBvcnRfaWQYASABKA0SDwoHb3JpZ2lucxgCIAMoDRIbChN1bmNvbmZpcm1lZF9tZW1iZXJzGAMgAygNIj8KDElkZW50aXR5TGlzdBIvCgppZGVudGl0aWVzGAEgAygLMhsucm9sbGNhbGwudjEuTWVtYmVySWRlbnRpdHkiUgoOTWVtYmVySWRlbnRpdHkSDgoGaGFuZGxlGAEgASgNEhQKDGlkZW50aXR5X2tleRgCIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAxiBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIvcDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAQgYKBGJvZHkiiwEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIIpcECgRKb2luEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhEKCWlzX3Jlc3VtZRgHIAEoCBIRCglpc19yZWpvaW4YCCABKAgSGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSFgoOdW5jb25maXJtZWRfbXMYCiABKA0SDgoGYWdlX21zGAsgASgNEhsKE3ByZXZpb3VzX3B1YmxpY19rZXkYDCABKAwSFQoNZGVjaWRlZF9hdF91cxgNIAEoAxIyCg5yb3N0ZXJfdmVyc2lvbhgPIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SFAoMbGVhc2VfYWdlX21zGBAgASgNEhIKCm1pbl9hZ2VfbXMYESABKA0SGAoQZGVwYXJ0dXJlX3Byb29mcxgSIAMoBhIsCgt3cml0ZV9lcG9jaBgTIAEoCzIXLnJvbGxjYWxsLnYxLldyaXRlRXBvY2gSFgoOcmVqb2luX2NvbnRleHQYFCABKAwSFwoPYWNjZXB0c19idWNrZXRzGBUgASgIEhcKD3ByZWZlcnNfc3VtbWFyeRgeIAEoCCIuCgpXcml0ZUVwb2NoEhEKCWNsaWVudF9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCI1CgZVcGRhdGUSEQoJaXNfc2VuZGVyGAEgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYAiABKAwiQAoFTGVhdmUSDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhIKCm1heV9yZWpvaW4YAyABKAgiCwoJS2VlcEFsaXZlIqMBCglLZXlCdW5kbGUSEQoJa2V5X2luZGV4GAEgASgEEhIKCnJlY2lwaWVudHMYAiADKA0SEwoLY2lwaGVydGV4dHMYAyABKAwSEQoJcmVwb3J0X2lkGAQgASgNEhgKEGNhbl9kZWZlcl9yZXBvcnQYBSABKAgSFAoMYnVja2V0X3NpemVzGAYgAygNEhcKD2Vucm9sbWVudF9jb3VudBgHIAEoDSI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSJcCgtSb3N0ZXJRdWVyeRIOCgZzZWFyY2gYASABKAkSFQoNYWZ0ZXJfdXNlcl9pZBgCIAEoCRIXCg9hZnRlcl9kZXZpY2VfaWQYAyABKAkSDQoFbGltaXQYBCABKA0ibgoKUm9zdGVyUGFnZRISCgpyZXF1ZXN0X2lkGAEgASgNEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISEAoIaGFzX21vcmUYAyABKAgSFAoMbGlzdGVkX2F0X3VzGAQgASgDIpkCCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCBIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYCiABKA0SGQoRaGFzX3Nob3J0X3JlY29yZHMYCSABKAgi3wQKDVNlcnZlck1lc3NhZ2USJwoHd2VsY29tZRgBIAEoCzIULnJvbGxjYWxsLnYxLldlbGNvbWVIABIjCgVyZXBseRgCIAEoCzISLnJvbGxjYWxsLnYxLlJlcGx5SAASLwoIc25hcHNob3QYAyABKAsyGy5yb2xsY2FsbC52MS5Sb3N0ZXJTbmFwc2hvdEgAEikKBWRlbHRhGAQgASgLMhgucm9sbGNhbGwudjEuUm9zdGVyRGVsdGFIABI4ChBtZW1iZXJzaGlwX2VuZGVkGAUgASgLMhwucm9sbGNhbGwudjEuTWVtYmVyc2hpcEVuZGVkSAASNgoPZGVsaXZlcnlfcmVwb3J0GAYgASgLMhsucm9sbGNhbGwudjEuRGVsaXZlcnlSZXBvcnRIABIuCgtrZXlfcmVxdWVzdBgHIAEoCzIXLnJvbGxjYWxsLnYxLktleVJlcXVlc3RIABIvCgppZGVudGl0aWVzGAggASgLMhkucm9sbGNhbGwudjEuSWRlbnRpdHlMaXN0SAASIwoFZXJyb3IYCSABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAEi4KC3Jlc3VtZV9tYXJrGAogASgLMhcucm9sbGNhbGwudjEuUmVzdW1lTWFya0gAEhgKDnJlam9pbl9jb250ZXh0GAsgASgMSAASKgoJbm9kZV9saXN0GAwgASgLMhUucm9sbGNhbGwudjEuTm9kZUxpc3RIABIuCgtyb3N0ZXJfcGFnZRgeIAEoCzIXLnJvbGxjYWxsLnYxLlJvc3RlclBhZ2VIAEIGCgRib2R5IpgBCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgiHQoITm9kZUxpc3QSEQoJbm9kZV91cmxzGAEgAygJIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQipgEKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwSFwoPYWNjZXB0c19idWNrZXRzGAggASgIImQKDENvbmZpcm1hdGlvbhIOCgZvcmlnaW4YASABKA0SFwoPY29uZmlybWVkX2F0X3VzGAIgASgDEhIKCmxpbmtfZXBvY2gYAyABKA0SFwoPcmVmdXNlc19idWNrZXRzGAQgASgIIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEItkBCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAxISCgppc19zdW1tYXJ5GAcgASgIEhQKDG1lbWJlcl9jb3VudBgIIAEoDSKWAgoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDEhQKDG1lbWJlcl9jb3VudBgIIAEoDRIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIYChBkZXBhcnR1cmVfcHJvb2ZzGAogAygGIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -106,6 +106,12 @@ export type ClientMessage = Message<"rollcall.v1.ClientMessage"> & {
      */
     value: IdentityRequest;
     case: "identityRequest";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.RosterQuery roster_query = 30;
+     */
+    value: RosterQuery;
+    case: "rosterQuery";
   } | { case: undefined; value?: undefined };
 };
 
@@ -309,6 +315,14 @@ export type Join = Message<"rollcall.v1.Join"> & {
    * @generated from field: bool accepts_buckets = 21;
    */
   acceptsBuckets: boolean;
+
+  /**
+   * Asks for a summary in place of the whole roster; see RosterSnapshot.is_summary. A device that has had the whole
+   * roster must not set it again for that membership.
+   *
+   * @generated from field: bool prefers_summary = 30;
+   */
+  prefersSummary: boolean;
 };
 
 /**
@@ -542,6 +556,85 @@ export const IdentityRequestSchema: GenMessage<IdentityRequest> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 11);
 
 /**
+ * RosterQuery asks for members of the whole roster, in the order of their user IDs and device IDs. Its answer is a
+ * RosterPage, or a Reply with an error.
+ *
+ * @generated from message rollcall.v1.RosterQuery
+ */
+export type RosterQuery = Message<"rollcall.v1.RosterQuery"> & {
+  /**
+   * Only the members whose user IDs contain this text, regardless of case. At most 255 bytes.
+   *
+   * @generated from field: string search = 1;
+   */
+  search: string;
+
+  /**
+   * Only the members after this device.
+   *
+   * @generated from field: string after_user_id = 2;
+   */
+  afterUserId: string;
+
+  /**
+   * @generated from field: string after_device_id = 3;
+   */
+  afterDeviceId: string;
+
+  /**
+   * From 1 to 500.
+   *
+   * @generated from field: uint32 limit = 4;
+   */
+  limit: number;
+};
+
+/**
+ * Describes the message rollcall.v1.RosterQuery.
+ * Use `create(RosterQuerySchema)` to create a new message.
+ */
+export const RosterQuerySchema: GenMessage<RosterQuery> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 12);
+
+/**
+ * RosterPage is for display only: its members get no keys.
+ *
+ * @generated from message rollcall.v1.RosterPage
+ */
+export type RosterPage = Message<"rollcall.v1.RosterPage"> & {
+  /**
+   * That of the RosterQuery.
+   *
+   * @generated from field: uint32 request_id = 1;
+   */
+  requestId: number;
+
+  /**
+   * @generated from field: repeated rollcall.v1.Member members = 2;
+   */
+  members: Member[];
+
+  /**
+   * @generated from field: bool has_more = 3;
+   */
+  hasMore: boolean;
+
+  /**
+   * When the server's roster was current, on the server's clock. Ask again if that is over 4 s ago.
+   *
+   * @generated from field: int64 listed_at_us = 4;
+   */
+  listedAtUs: bigint;
+};
+
+/**
+ * Describes the message rollcall.v1.RosterPage.
+ * Use `create(RosterPageSchema)` to create a new message.
+ */
+export const RosterPageSchema: GenMessage<RosterPage> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 13);
+
+/**
  * @generated from message rollcall.v1.ServerFrame
  */
 export type ServerFrame = Message<"rollcall.v1.ServerFrame"> & {
@@ -617,7 +710,7 @@ export type ServerFrame = Message<"rollcall.v1.ServerFrame"> & {
  * Use `create(ServerFrameSchema)` to create a new message.
  */
 export const ServerFrameSchema: GenMessage<ServerFrame> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 12);
+  messageDesc(file_rollcall_v1_device, 14);
 
 /**
  * @generated from message rollcall.v1.ServerMessage
@@ -703,6 +796,12 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
      */
     value: NodeList;
     case: "nodeList";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.RosterPage roster_page = 30;
+     */
+    value: RosterPage;
+    case: "rosterPage";
   } | { case: undefined; value?: undefined };
 };
 
@@ -711,7 +810,7 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
  * Use `create(ServerMessageSchema)` to create a new message.
  */
 export const ServerMessageSchema: GenMessage<ServerMessage> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 13);
+  messageDesc(file_rollcall_v1_device, 15);
 
 /**
  * Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
@@ -764,7 +863,7 @@ export type Welcome = Message<"rollcall.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 14);
+  messageDesc(file_rollcall_v1_device, 16);
 
 /**
  * NodeList replaces `Welcome.node_urls`. After a change, it goes with the answer to the device's next keep-alive at the latest.
@@ -783,7 +882,7 @@ export type NodeList = Message<"rollcall.v1.NodeList"> & {
  * Use `create(NodeListSchema)` to create a new message.
  */
 export const NodeListSchema: GenMessage<NodeList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 15);
+  messageDesc(file_rollcall_v1_device, 17);
 
 /**
  * ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
@@ -812,7 +911,7 @@ export type ResumeMark = Message<"rollcall.v1.ResumeMark"> & {
  * Use `create(ResumeMarkSchema)` to create a new message.
  */
 export const ResumeMarkSchema: GenMessage<ResumeMark> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 16);
+  messageDesc(file_rollcall_v1_device, 18);
 
 /**
  * @generated from message rollcall.v1.Reply
@@ -846,7 +945,7 @@ export type Reply = Message<"rollcall.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 17);
+  messageDesc(file_rollcall_v1_device, 19);
 
 /**
  * Member is a roster entry. The device computes the membership ID from it.
@@ -907,7 +1006,7 @@ export type Member = Message<"rollcall.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 18);
+  messageDesc(file_rollcall_v1_device, 20);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -948,7 +1047,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 19);
+  messageDesc(file_rollcall_v1_device, 21);
 
 /**
  * RosterVersion names one state of a roster on one node of a server.
@@ -974,7 +1073,7 @@ export type RosterVersion = Message<"rollcall.v1.RosterVersion"> & {
  * Use `create(RosterVersionSchema)` to create a new message.
  */
 export const RosterVersionSchema: GenMessage<RosterVersion> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 20);
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -1003,6 +1102,21 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
    * @generated from field: int64 keep_alive_at_us = 4;
    */
   keepAliveAtUs: bigint;
+
+  /**
+   * `members` has only the senders, the moderators, those that were either in the last 20 s, and the device itself, and so
+   * do the deltas that follow. A sender never gets a summary: a whole snapshot tells a listener that it has become one.
+   *
+   * @generated from field: bool is_summary = 7;
+   */
+  isSummary: boolean;
+
+  /**
+   * With `is_summary`: the size of the whole roster.
+   *
+   * @generated from field: uint32 member_count = 8;
+   */
+  memberCount: number;
 };
 
 /**
@@ -1010,7 +1124,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 21);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -1057,6 +1171,25 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
    * @generated from field: int64 keep_alive_at_us = 6;
    */
   keepAliveAtUs: bigint;
+
+  /**
+   * After a summary: the size of the whole roster. Zero if it has not changed.
+   *
+   * @generated from field: uint32 member_count = 8;
+   */
+  memberCount: number;
+
+  /**
+   * After a summary: the home server's departed members that it did not list, for the fields of Join with the same names.
+   *
+   * @generated from field: repeated fixed64 departed_prefixes = 9;
+   */
+  departedPrefixes: bigint[];
+
+  /**
+   * @generated from field: repeated fixed64 departure_proofs = 10;
+   */
+  departureProofs: bigint[];
 };
 
 /**
@@ -1064,7 +1197,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 24);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -1107,7 +1240,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 25);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -1141,7 +1274,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 24);
+  messageDesc(file_rollcall_v1_device, 26);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -1174,7 +1307,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 25);
+  messageDesc(file_rollcall_v1_device, 27);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -1191,7 +1324,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 26);
+  messageDesc(file_rollcall_v1_device, 28);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -1218,5 +1351,5 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 27);
+  messageDesc(file_rollcall_v1_device, 29);
 
