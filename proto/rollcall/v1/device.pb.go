@@ -75,7 +75,7 @@ func (x *ClientFrame) GetMessages() []*ClientMessage {
 
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Chosen by the device for Join, Update and Leave, and repeated in their Reply.
+	// Chosen by the device for Join, Update, Leave and LobbyRequest, and repeated in their Reply.
 	RequestId uint32 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -88,6 +88,8 @@ type ClientMessage struct {
 	//	*ClientMessage_KeyRequest
 	//	*ClientMessage_KeyAcknowledgement
 	//	*ClientMessage_IdentityRequest
+	//	*ClientMessage_LobbyRequest
+	//	*ClientMessage_LobbyBundle
 	//	*ClientMessage_RosterQuery
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -219,6 +221,24 @@ func (x *ClientMessage) GetIdentityRequest() *IdentityRequest {
 	return nil
 }
 
+func (x *ClientMessage) GetLobbyRequest() *LobbyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_LobbyRequest); ok {
+			return x.LobbyRequest
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetLobbyBundle() *LobbyBundle {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_LobbyBundle); ok {
+			return x.LobbyBundle
+		}
+	}
+	return nil
+}
+
 func (x *ClientMessage) GetRosterQuery() *RosterQuery {
 	if x != nil {
 		if x, ok := x.Body.(*ClientMessage_RosterQuery); ok {
@@ -268,6 +288,14 @@ type ClientMessage_IdentityRequest struct {
 	IdentityRequest *IdentityRequest `protobuf:"bytes,10,opt,name=identity_request,json=identityRequest,proto3,oneof"`
 }
 
+type ClientMessage_LobbyRequest struct {
+	LobbyRequest *LobbyRequest `protobuf:"bytes,11,opt,name=lobby_request,json=lobbyRequest,proto3,oneof"`
+}
+
+type ClientMessage_LobbyBundle struct {
+	LobbyBundle *LobbyBundle `protobuf:"bytes,12,opt,name=lobby_bundle,json=lobbyBundle,proto3,oneof"`
+}
+
 type ClientMessage_RosterQuery struct {
 	RosterQuery *RosterQuery `protobuf:"bytes,30,opt,name=roster_query,json=rosterQuery,proto3,oneof"`
 }
@@ -289,6 +317,10 @@ func (*ClientMessage_KeyRequest) isClientMessage_Body() {}
 func (*ClientMessage_KeyAcknowledgement) isClientMessage_Body() {}
 
 func (*ClientMessage_IdentityRequest) isClientMessage_Body() {}
+
+func (*ClientMessage_LobbyRequest) isClientMessage_Body() {}
+
+func (*ClientMessage_LobbyBundle) isClientMessage_Body() {}
 
 func (*ClientMessage_RosterQuery) isClientMessage_Body() {}
 
@@ -1346,6 +1378,7 @@ type ServerMessage struct {
 	//	*ServerMessage_ResumeMark
 	//	*ServerMessage_RejoinContext
 	//	*ServerMessage_NodeList
+	//	*ServerMessage_LobbyRoster
 	//	*ServerMessage_RosterPage
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1497,6 +1530,15 @@ func (x *ServerMessage) GetNodeList() *NodeList {
 	return nil
 }
 
+func (x *ServerMessage) GetLobbyRoster() *LobbyRoster {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_LobbyRoster); ok {
+			return x.LobbyRoster
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetRosterPage() *RosterPage {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_RosterPage); ok {
@@ -1561,6 +1603,10 @@ type ServerMessage_NodeList struct {
 	NodeList *NodeList `protobuf:"bytes,12,opt,name=node_list,json=nodeList,proto3,oneof"`
 }
 
+type ServerMessage_LobbyRoster struct {
+	LobbyRoster *LobbyRoster `protobuf:"bytes,13,opt,name=lobby_roster,json=lobbyRoster,proto3,oneof"`
+}
+
 type ServerMessage_RosterPage struct {
 	RosterPage *RosterPage `protobuf:"bytes,30,opt,name=roster_page,json=rosterPage,proto3,oneof"`
 }
@@ -1589,6 +1635,8 @@ func (*ServerMessage_RejoinContext) isServerMessage_Body() {}
 
 func (*ServerMessage_NodeList) isServerMessage_Body() {}
 
+func (*ServerMessage_LobbyRoster) isServerMessage_Body() {}
+
 func (*ServerMessage_RosterPage) isServerMessage_Body() {}
 
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
@@ -1605,8 +1653,10 @@ type Welcome struct {
 	HasCrossOriginHealthCheck bool `protobuf:"varint,5,opt,name=has_cross_origin_health_check,json=hasCrossOriginHealthCheck,proto3" json:"has_cross_origin_health_check,omitempty"`
 	// The server follows `Hello.accepts_fragments`, which it does only in the binary subprotocol.
 	SendsFragments bool `protobuf:"varint,6,opt,name=sends_fragments,json=sendsFragments,proto3" json:"sends_fragments,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The server knows LobbyRequest and LobbyBundle.
+	HasLobbies    bool `protobuf:"varint,15,opt,name=has_lobbies,json=hasLobbies,proto3" json:"has_lobbies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -1677,6 +1727,13 @@ func (x *Welcome) GetHasCrossOriginHealthCheck() bool {
 func (x *Welcome) GetSendsFragments() bool {
 	if x != nil {
 		return x.SendsFragments
+	}
+	return false
+}
+
+func (x *Welcome) GetHasLobbies() bool {
+	if x != nil {
+		return x.HasLobbies
 	}
 	return false
 }
@@ -2621,6 +2678,256 @@ func (x *MemberIdentity) GetIdentitySignature() []byte {
 	return nil
 }
 
+// LobbyRequest makes the server ready for a Join to a room, and asks for the part of its roster that the user may see. It is
+// answered by one LobbyRoster, or by a Reply with an error, unless a Join follows first. The server keeps no state for it.
+type LobbyRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	// Set by a device that will join as a listener, and so needs no agreement with other listeners.
+	OmitsListeners bool `protobuf:"varint,2,opt,name=omits_listeners,json=omitsListeners,proto3" json:"omits_listeners,omitempty"`
+	// The `version` and `has_names` of the last LobbyRoster for the same room and `omits_listeners`, if the device has kept it.
+	Version       *RosterVersion `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	HasNames      bool           `protobuf:"varint,4,opt,name=has_names,json=hasNames,proto3" json:"has_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LobbyRequest) Reset() {
+	*x = LobbyRequest{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LobbyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LobbyRequest) ProtoMessage() {}
+
+func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LobbyRequest.ProtoReflect.Descriptor instead.
+func (*LobbyRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *LobbyRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *LobbyRequest) GetOmitsListeners() bool {
+	if x != nil {
+		return x.OmitsListeners
+	}
+	return false
+}
+
+func (x *LobbyRequest) GetVersion() *RosterVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *LobbyRequest) GetHasNames() bool {
+	if x != nil {
+		return x.HasNames
+	}
+	return false
+}
+
+// LobbyRoster is applied in field order.
+type LobbyRoster struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint32                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The device discards its copy first. Otherwise this is the difference from the request's `version`.
+	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// It may include handles that the device lacks.
+	RemovedHandles []uint32 `protobuf:"varint,3,rep,packed,name=removed_handles,json=removedHandles,proto3" json:"removed_handles,omitempty"`
+	// New and changed members. Without `has_names` they have only `handle`, `public_key` and `is_sender`.
+	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// With `has_names`: those of all origins that have members, and of `own_origin`.
+	Confirmations []*Confirmation `protobuf:"bytes,5,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
+	Version       *RosterVersion  `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	// It includes omitted listeners.
+	MemberCount uint32 `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	HasNames    bool   `protobuf:"varint,8,opt,name=has_names,json=hasNames,proto3" json:"has_names,omitempty"`
+	// False while the home server is outside the room, and so has no roster.
+	IsKnown       bool   `protobuf:"varint,9,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	OwnOrigin     uint32 `protobuf:"varint,10,opt,name=own_origin,json=ownOrigin,proto3" json:"own_origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LobbyRoster) Reset() {
+	*x = LobbyRoster{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LobbyRoster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LobbyRoster) ProtoMessage() {}
+
+func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LobbyRoster.ProtoReflect.Descriptor instead.
+func (*LobbyRoster) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *LobbyRoster) GetRequestId() uint32 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *LobbyRoster) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *LobbyRoster) GetRemovedHandles() []uint32 {
+	if x != nil {
+		return x.RemovedHandles
+	}
+	return nil
+}
+
+func (x *LobbyRoster) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *LobbyRoster) GetConfirmations() []*Confirmation {
+	if x != nil {
+		return x.Confirmations
+	}
+	return nil
+}
+
+func (x *LobbyRoster) GetVersion() *RosterVersion {
+	if x != nil {
+		return x.Version
+	}
+	return nil
+}
+
+func (x *LobbyRoster) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *LobbyRoster) GetHasNames() bool {
+	if x != nil {
+		return x.HasNames
+	}
+	return false
+}
+
+func (x *LobbyRoster) GetIsKnown() bool {
+	if x != nil {
+		return x.IsKnown
+	}
+	return false
+}
+
+func (x *LobbyRoster) GetOwnOrigin() uint32 {
+	if x != nil {
+		return x.OwnOrigin
+	}
+	return 0
+}
+
+// LobbyBundle may follow a membership's first Join before its snapshot. The server routes it once that Join is on its disk,
+// if the snapshot has the same `replica_id`, and otherwise drops it without an answer.
+type LobbyBundle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the LobbyRoster whose handles `bundle` uses.
+	ReplicaId     uint64     `protobuf:"fixed64,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Bundle        *KeyBundle `protobuf:"bytes,2,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LobbyBundle) Reset() {
+	*x = LobbyBundle{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LobbyBundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LobbyBundle) ProtoMessage() {}
+
+func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LobbyBundle.ProtoReflect.Descriptor instead.
+func (*LobbyBundle) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *LobbyBundle) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *LobbyBundle) GetBundle() *KeyBundle {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 var File_rollcall_v1_device_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_device_proto_rawDesc = "" +
@@ -2628,7 +2935,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x18rollcall/v1/device.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"o\n" +
 	"\vClientFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\xf2\x04\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\xf3\x05\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12*\n" +
@@ -2644,7 +2951,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"keyRequest\x12R\n" +
 	"\x13key_acknowledgement\x18\t \x01(\v2\x1f.rollcall.v1.KeyAcknowledgementH\x00R\x12keyAcknowledgement\x12I\n" +
 	"\x10identity_request\x18\n" +
-	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequest\x12=\n" +
+	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequest\x12@\n" +
+	"\rlobby_request\x18\v \x01(\v2\x19.rollcall.v1.LobbyRequestH\x00R\flobbyRequest\x12=\n" +
+	"\flobby_bundle\x18\f \x01(\v2\x18.rollcall.v1.LobbyBundleH\x00R\vlobbyBundle\x12=\n" +
 	"\froster_query\x18\x1e \x01(\v2\x18.rollcall.v1.RosterQueryH\x00R\vrosterQueryB\x06\n" +
 	"\x04body\"\xe1\x01\n" +
 	"\x05Hello\x12\x14\n" +
@@ -2736,7 +3045,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x122\n" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
-	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xf1\x05\n" +
+	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xb0\x06\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -2754,10 +3063,11 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
 	"resumeMark\x12'\n" +
 	"\x0erejoin_context\x18\v \x01(\fH\x00R\rrejoinContext\x124\n" +
-	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12:\n" +
+	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12=\n" +
+	"\flobby_roster\x18\r \x01(\v2\x18.rollcall.v1.LobbyRosterH\x00R\vlobbyRoster\x12:\n" +
 	"\vroster_page\x18\x1e \x01(\v2\x17.rollcall.v1.RosterPageH\x00R\n" +
 	"rosterPageB\x06\n" +
-	"\x04body\"\xed\x01\n" +
+	"\x04body\"\x8e\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
@@ -2766,7 +3076,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\fown_node_url\x18\x04 \x01(\tR\n" +
 	"ownNodeUrl\x12@\n" +
 	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\x12'\n" +
-	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\"'\n" +
+	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\x12\x1f\n" +
+	"\vhas_lobbies\x18\x0f \x01(\bR\n" +
+	"hasLobbies\"'\n" +
 	"\bNodeList\x12\x1b\n" +
 	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"C\n" +
 	"\n" +
@@ -2840,7 +3152,31 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0eMemberIdentity\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x12!\n" +
 	"\fidentity_key\x18\x02 \x01(\fR\videntityKey\x12-\n" +
-	"\x12identity_signature\x18\x03 \x01(\fR\x11identitySignatureB\xa6\x01\n" +
+	"\x12identity_signature\x18\x03 \x01(\fR\x11identitySignature\"\xa3\x01\n" +
+	"\fLobbyRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12'\n" +
+	"\x0fomits_listeners\x18\x02 \x01(\bR\x0eomitsListeners\x124\n" +
+	"\aversion\x18\x03 \x01(\v2\x1a.rollcall.v1.RosterVersionR\aversion\x12\x1b\n" +
+	"\thas_names\x18\x04 \x01(\bR\bhasNames\"\x96\x03\n" +
+	"\vLobbyRoster\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\rR\trequestId\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\x12'\n" +
+	"\x0fremoved_handles\x18\x03 \x03(\rR\x0eremovedHandles\x12-\n" +
+	"\amembers\x18\x04 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12?\n" +
+	"\rconfirmations\x18\x05 \x03(\v2\x19.rollcall.v1.ConfirmationR\rconfirmations\x124\n" +
+	"\aversion\x18\x06 \x01(\v2\x1a.rollcall.v1.RosterVersionR\aversion\x12!\n" +
+	"\fmember_count\x18\a \x01(\rR\vmemberCount\x12\x1b\n" +
+	"\thas_names\x18\b \x01(\bR\bhasNames\x12\x19\n" +
+	"\bis_known\x18\t \x01(\bR\aisKnown\x12\x1d\n" +
+	"\n" +
+	"own_origin\x18\n" +
+	" \x01(\rR\townOrigin\"\\\n" +
+	"\vLobbyBundle\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12.\n" +
+	"\x06bundle\x18\x02 \x01(\v2\x16.rollcall.v1.KeyBundleR\x06bundleB\xa6\x01\n" +
 	"\x0fcom.rollcall.v1B\vDeviceProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -2855,7 +3191,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
@@ -2887,14 +3223,17 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*DeliveryReport)(nil),     // 27: rollcall.v1.DeliveryReport
 	(*IdentityList)(nil),       // 28: rollcall.v1.IdentityList
 	(*MemberIdentity)(nil),     // 29: rollcall.v1.MemberIdentity
-	(*Stamp)(nil),              // 30: rollcall.v1.Stamp
-	(*Error)(nil),              // 31: rollcall.v1.Error
-	(*Receipt)(nil),            // 32: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 33: rollcall.v1.LeaveReason
-	(*Denial)(nil),             // 34: rollcall.v1.Denial
+	(*LobbyRequest)(nil),       // 30: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),        // 31: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),        // 32: rollcall.v1.LobbyBundle
+	(*Stamp)(nil),              // 33: rollcall.v1.Stamp
+	(*Error)(nil),              // 34: rollcall.v1.Error
+	(*Receipt)(nil),            // 35: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 36: rollcall.v1.LeaveReason
+	(*Denial)(nil),             // 37: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	30, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	33, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -2905,41 +3244,49 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	9,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	10, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	11, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	12, // 11: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	22, // 12: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
-	4,  // 13: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	20, // 14: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	30, // 15: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
-	15, // 16: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
-	16, // 17: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	19, // 18: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	23, // 19: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	24, // 20: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	26, // 21: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	27, // 22: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
-	9,  // 23: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	28, // 24: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	31, // 25: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	18, // 26: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	17, // 27: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	13, // 28: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
-	32, // 29: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	31, // 30: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	20, // 31: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	21, // 32: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	22, // 33: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	25, // 34: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	20, // 35: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	21, // 36: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	33, // 37: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	33, // 38: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	34, // 39: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	29, // 40: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	30, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
+	32, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
+	12, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
+	22, // 14: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	4,  // 15: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
+	20, // 16: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	33, // 17: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	15, // 18: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
+	16, // 19: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
+	19, // 20: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	23, // 21: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	24, // 22: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	26, // 23: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	27, // 24: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	9,  // 25: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	28, // 26: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	34, // 27: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	18, // 28: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	17, // 29: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
+	31, // 30: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	13, // 31: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
+	35, // 32: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	34, // 33: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	20, // 34: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	21, // 35: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	22, // 36: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	25, // 37: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	20, // 38: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	21, // 39: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	36, // 40: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	36, // 41: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	37, // 42: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	29, // 43: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	22, // 44: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	20, // 45: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	21, // 46: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	22, // 47: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	8,  // 48: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -2959,6 +3306,8 @@ func file_rollcall_v1_device_proto_init() {
 		(*ClientMessage_KeyRequest)(nil),
 		(*ClientMessage_KeyAcknowledgement)(nil),
 		(*ClientMessage_IdentityRequest)(nil),
+		(*ClientMessage_LobbyRequest)(nil),
+		(*ClientMessage_LobbyBundle)(nil),
 		(*ClientMessage_RosterQuery)(nil),
 	}
 	file_rollcall_v1_device_proto_msgTypes[15].OneofWrappers = []any{
@@ -2974,6 +3323,7 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_ResumeMark)(nil),
 		(*ServerMessage_RejoinContext)(nil),
 		(*ServerMessage_NodeList)(nil),
+		(*ServerMessage_LobbyRoster)(nil),
 		(*ServerMessage_RosterPage)(nil),
 	}
 	file_rollcall_v1_device_proto_msgTypes[19].OneofWrappers = []any{
@@ -2986,7 +3336,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

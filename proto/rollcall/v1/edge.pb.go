@@ -241,7 +241,7 @@ type SessionInput_Open struct {
 }
 
 type SessionInput_Request struct {
-	// A Join, an Update or a Leave.
+	// A Join, an Update, a Leave or a LobbyRequest.
 	Request *ClientMessage `protobuf:"bytes,3,opt,name=request,proto3,oneof"`
 }
 
@@ -1204,6 +1204,7 @@ type SessionOutput struct {
 	//	*SessionOutput_Detachment
 	//	*SessionOutput_Message
 	//	*SessionOutput_Close
+	//	*SessionOutput_LobbyGrant
 	Body          isSessionOutput_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1289,6 +1290,15 @@ func (x *SessionOutput) GetClose() *Error {
 	return nil
 }
 
+func (x *SessionOutput) GetLobbyGrant() *LobbyGrant {
+	if x != nil {
+		if x, ok := x.Body.(*SessionOutput_LobbyGrant); ok {
+			return x.LobbyGrant
+		}
+	}
+	return nil
+}
+
 type isSessionOutput_Body interface {
 	isSessionOutput_Body()
 }
@@ -1312,6 +1322,10 @@ type SessionOutput_Close struct {
 	Close *Error `protobuf:"bytes,5,opt,name=close,proto3,oneof"`
 }
 
+type SessionOutput_LobbyGrant struct {
+	LobbyGrant *LobbyGrant `protobuf:"bytes,15,opt,name=lobby_grant,json=lobbyGrant,proto3,oneof"`
+}
+
 func (*SessionOutput_Attachment) isSessionOutput_Body() {}
 
 func (*SessionOutput_Detachment) isSessionOutput_Body() {}
@@ -1319,6 +1333,8 @@ func (*SessionOutput_Detachment) isSessionOutput_Body() {}
 func (*SessionOutput_Message) isSessionOutput_Body() {}
 
 func (*SessionOutput_Close) isSessionOutput_Body() {}
+
+func (*SessionOutput_LobbyGrant) isSessionOutput_Body() {}
 
 type Attachment struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1424,6 +1440,76 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{17}
+}
+
+// LobbyGrant lets the edge answer one LobbyRequest.
+type LobbyGrant struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint32                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Request   *LobbyRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// As in LobbyRoster.
+	IsKnown       bool `protobuf:"varint,3,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	HasNames      bool `protobuf:"varint,4,opt,name=has_names,json=hasNames,proto3" json:"has_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LobbyGrant) Reset() {
+	*x = LobbyGrant{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LobbyGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LobbyGrant) ProtoMessage() {}
+
+func (x *LobbyGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LobbyGrant.ProtoReflect.Descriptor instead.
+func (*LobbyGrant) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LobbyGrant) GetRequestId() uint32 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *LobbyGrant) GetRequest() *LobbyRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *LobbyGrant) GetIsKnown() bool {
+	if x != nil {
+		return x.IsKnown
+	}
+	return false
+}
+
+func (x *LobbyGrant) GetHasNames() bool {
+	if x != nil {
+		return x.HasNames
+	}
+	return false
 }
 
 var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
@@ -1536,7 +1622,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\rrenewed_at_us\x18\n" +
 	" \x01(\x03R\vrenewedAtUs\x12A\n" +
 	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewalB\x13\n" +
-	"\x11_protocol_version\"\x8b\x02\n" +
+	"\x11_protocol_version\"\xc7\x02\n" +
 	"\rSessionOutput\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x04R\asession\x129\n" +
 	"\n" +
@@ -1546,7 +1632,9 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"detachment\x18\x03 \x01(\v2\x17.rollcall.v1.DetachmentH\x00R\n" +
 	"detachment\x126\n" +
 	"\amessage\x18\x04 \x01(\v2\x1a.rollcall.v1.ServerMessageH\x00R\amessage\x12*\n" +
-	"\x05close\x18\x05 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05closeB\x06\n" +
+	"\x05close\x18\x05 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05close\x12:\n" +
+	"\vlobby_grant\x18\x0f \x01(\v2\x17.rollcall.v1.LobbyGrantH\x00R\n" +
+	"lobbyGrantB\x06\n" +
 	"\x04body\"\x90\x01\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
@@ -1556,7 +1644,14 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\rR\trequestId\x12%\n" +
 	"\x0erejoin_context\x18\x04 \x01(\fR\rrejoinContext\"\f\n" +
 	"\n" +
-	"DetachmentB\xa4\x01\n" +
+	"Detachment\"\x98\x01\n" +
+	"\n" +
+	"LobbyGrant\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\rR\trequestId\x123\n" +
+	"\arequest\x18\x02 \x01(\v2\x19.rollcall.v1.LobbyRequestR\arequest\x12\x19\n" +
+	"\bis_known\x18\x03 \x01(\bR\aisKnown\x12\x1b\n" +
+	"\thas_names\x18\x04 \x01(\bR\bhasNamesB\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tEdgeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -1571,7 +1666,7 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
@@ -1591,20 +1686,22 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*SessionOutput)(nil), // 15: rollcall.v1.SessionOutput
 	(*Attachment)(nil),    // 16: rollcall.v1.Attachment
 	(*Detachment)(nil),    // 17: rollcall.v1.Detachment
-	nil,                   // 18: rollcall.v1.EdgeBatch.ResumeProbesEntry
-	nil,                   // 19: rollcall.v1.RosterDigests.SumsEntry
-	(*ClientMessage)(nil), // 20: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 21: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 22: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 23: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 24: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 25: rollcall.v1.Error
+	(*LobbyGrant)(nil),    // 18: rollcall.v1.LobbyGrant
+	nil,                   // 19: rollcall.v1.EdgeBatch.ResumeProbesEntry
+	nil,                   // 20: rollcall.v1.RosterDigests.SumsEntry
+	(*ClientMessage)(nil), // 21: rollcall.v1.ClientMessage
+	(*Removal)(nil),       // 22: rollcall.v1.Removal
+	(*CallEntry)(nil),     // 23: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil), // 24: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 25: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 26: rollcall.v1.Error
+	(*LobbyRequest)(nil),  // 27: rollcall.v1.LobbyRequest
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
-	18, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
+	19, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
 	2,  // 2: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	20, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	21, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 4: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
 	7,  // 5: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
 	15, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
@@ -1615,21 +1712,23 @@ var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	11, // 11: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
 	12, // 12: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
 	9,  // 13: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
-	19, // 14: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	21, // 15: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	22, // 16: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	23, // 17: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	20, // 14: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	22, // 15: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	23, // 16: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	24, // 17: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
 	13, // 18: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	23, // 19: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	24, // 19: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
 	16, // 20: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
 	17, // 21: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	24, // 22: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	25, // 23: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	25, // 22: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	26, // 23: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	18, // 24: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
+	27, // 25: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1652,6 +1751,7 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionOutput_Detachment)(nil),
 		(*SessionOutput_Message)(nil),
 		(*SessionOutput_Close)(nil),
+		(*SessionOutput_LobbyGrant)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1659,7 +1759,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

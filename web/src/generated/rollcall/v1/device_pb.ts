@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIvcDCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAQgYKBGJvZHkiiwEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIIpcECgRKb2luEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhEKCWlzX3Jlc3VtZRgHIAEoCBIRCglpc19yZWpvaW4YCCABKAgSGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSFgoOdW5jb25maXJtZWRfbXMYCiABKA0SDgoGYWdlX21zGAsgASgNEhsKE3ByZXZpb3VzX3B1YmxpY19rZXkYDCABKAwSFQoNZGVjaWRlZF9hdF91cxgNIAEoAxIyCg5yb3N0ZXJfdmVyc2lvbhgPIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SFAoMbGVhc2VfYWdlX21zGBAgASgNEhIKCm1pbl9hZ2VfbXMYESABKA0SGAoQZGVwYXJ0dXJlX3Byb29mcxgSIAMoBhIsCgt3cml0ZV9lcG9jaBgTIAEoCzIXLnJvbGxjYWxsLnYxLldyaXRlRXBvY2gSFgoOcmVqb2luX2NvbnRleHQYFCABKAwSFwoPYWNjZXB0c19idWNrZXRzGBUgASgIEhcKD3ByZWZlcnNfc3VtbWFyeRgeIAEoCCIuCgpXcml0ZUVwb2NoEhEKCWNsaWVudF9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCI1CgZVcGRhdGUSEQoJaXNfc2VuZGVyGAEgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYAiABKAwiQAoFTGVhdmUSDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhIKCm1heV9yZWpvaW4YAyABKAgiCwoJS2VlcEFsaXZlIqMBCglLZXlCdW5kbGUSEQoJa2V5X2luZGV4GAEgASgEEhIKCnJlY2lwaWVudHMYAiADKA0SEwoLY2lwaGVydGV4dHMYAyABKAwSEQoJcmVwb3J0X2lkGAQgASgNEhgKEGNhbl9kZWZlcl9yZXBvcnQYBSABKAgSFAoMYnVja2V0X3NpemVzGAYgAygNEhcKD2Vucm9sbWVudF9jb3VudBgHIAEoDSI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSJcCgtSb3N0ZXJRdWVyeRIOCgZzZWFyY2gYASABKAkSFQoNYWZ0ZXJfdXNlcl9pZBgCIAEoCRIXCg9hZnRlcl9kZXZpY2VfaWQYAyABKAkSDQoFbGltaXQYBCABKA0ibgoKUm9zdGVyUGFnZRISCgpyZXF1ZXN0X2lkGAEgASgNEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISEAoIaGFzX21vcmUYAyABKAgSFAoMbGlzdGVkX2F0X3VzGAQgASgDIpkCCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCBIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYCiABKA0SGQoRaGFzX3Nob3J0X3JlY29yZHMYCSABKAgi3wQKDVNlcnZlck1lc3NhZ2USJwoHd2VsY29tZRgBIAEoCzIULnJvbGxjYWxsLnYxLldlbGNvbWVIABIjCgVyZXBseRgCIAEoCzISLnJvbGxjYWxsLnYxLlJlcGx5SAASLwoIc25hcHNob3QYAyABKAsyGy5yb2xsY2FsbC52MS5Sb3N0ZXJTbmFwc2hvdEgAEikKBWRlbHRhGAQgASgLMhgucm9sbGNhbGwudjEuUm9zdGVyRGVsdGFIABI4ChBtZW1iZXJzaGlwX2VuZGVkGAUgASgLMhwucm9sbGNhbGwudjEuTWVtYmVyc2hpcEVuZGVkSAASNgoPZGVsaXZlcnlfcmVwb3J0GAYgASgLMhsucm9sbGNhbGwudjEuRGVsaXZlcnlSZXBvcnRIABIuCgtrZXlfcmVxdWVzdBgHIAEoCzIXLnJvbGxjYWxsLnYxLktleVJlcXVlc3RIABIvCgppZGVudGl0aWVzGAggASgLMhkucm9sbGNhbGwudjEuSWRlbnRpdHlMaXN0SAASIwoFZXJyb3IYCSABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAEi4KC3Jlc3VtZV9tYXJrGAogASgLMhcucm9sbGNhbGwudjEuUmVzdW1lTWFya0gAEhgKDnJlam9pbl9jb250ZXh0GAsgASgMSAASKgoJbm9kZV9saXN0GAwgASgLMhUucm9sbGNhbGwudjEuTm9kZUxpc3RIABIuCgtyb3N0ZXJfcGFnZRgeIAEoCzIXLnJvbGxjYWxsLnYxLlJvc3RlclBhZ2VIAEIGCgRib2R5IpgBCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgiHQoITm9kZUxpc3QSEQoJbm9kZV91cmxzGAEgAygJIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQipgEKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwSFwoPYWNjZXB0c19idWNrZXRzGAggASgIImQKDENvbmZpcm1hdGlvbhIOCgZvcmlnaW4YASABKA0SFwoPY29uZmlybWVkX2F0X3VzGAIgASgDEhIKCmxpbmtfZXBvY2gYAyABKA0SFwoPcmVmdXNlc19idWNrZXRzGAQgASgIIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEItkBCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAxISCgppc19zdW1tYXJ5GAcgASgIEhQKDG1lbWJlcl9jb3VudBgIIAEoDSKWAgoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDEhQKDG1lbWJlcl9jb3VudBgIIAEoDRIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIYChBkZXBhcnR1cmVfcHJvb2ZzGAogAygGIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIt0ECg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAQgYKBGJvZHkiiwEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIIpcECgRKb2luEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhEKCWlzX3Jlc3VtZRgHIAEoCBIRCglpc19yZWpvaW4YCCABKAgSGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSFgoOdW5jb25maXJtZWRfbXMYCiABKA0SDgoGYWdlX21zGAsgASgNEhsKE3ByZXZpb3VzX3B1YmxpY19rZXkYDCABKAwSFQoNZGVjaWRlZF9hdF91cxgNIAEoAxIyCg5yb3N0ZXJfdmVyc2lvbhgPIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SFAoMbGVhc2VfYWdlX21zGBAgASgNEhIKCm1pbl9hZ2VfbXMYESABKA0SGAoQZGVwYXJ0dXJlX3Byb29mcxgSIAMoBhIsCgt3cml0ZV9lcG9jaBgTIAEoCzIXLnJvbGxjYWxsLnYxLldyaXRlRXBvY2gSFgoOcmVqb2luX2NvbnRleHQYFCABKAwSFwoPYWNjZXB0c19idWNrZXRzGBUgASgIEhcKD3ByZWZlcnNfc3VtbWFyeRgeIAEoCCIuCgpXcml0ZUVwb2NoEhEKCWNsaWVudF9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCI1CgZVcGRhdGUSEQoJaXNfc2VuZGVyGAEgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYAiABKAwiQAoFTGVhdmUSDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhIKCm1heV9yZWpvaW4YAyABKAgiCwoJS2VlcEFsaXZlIqMBCglLZXlCdW5kbGUSEQoJa2V5X2luZGV4GAEgASgEEhIKCnJlY2lwaWVudHMYAiADKA0SEwoLY2lwaGVydGV4dHMYAyABKAwSEQoJcmVwb3J0X2lkGAQgASgNEhgKEGNhbl9kZWZlcl9yZXBvcnQYBSABKAgSFAoMYnVja2V0X3NpemVzGAYgAygNEhcKD2Vucm9sbWVudF9jb3VudBgHIAEoDSI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSJcCgtSb3N0ZXJRdWVyeRIOCgZzZWFyY2gYASABKAkSFQoNYWZ0ZXJfdXNlcl9pZBgCIAEoCRIXCg9hZnRlcl9kZXZpY2VfaWQYAyABKAkSDQoFbGltaXQYBCABKA0ibgoKUm9zdGVyUGFnZRISCgpyZXF1ZXN0X2lkGAEgASgNEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISEAoIaGFzX21vcmUYAyABKAgSFAoMbGlzdGVkX2F0X3VzGAQgASgDIpkCCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCBIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYCiABKA0SGQoRaGFzX3Nob3J0X3JlY29yZHMYCSABKAgikQUKDVNlcnZlck1lc3NhZ2USJwoHd2VsY29tZRgBIAEoCzIULnJvbGxjYWxsLnYxLldlbGNvbWVIABIjCgVyZXBseRgCIAEoCzISLnJvbGxjYWxsLnYxLlJlcGx5SAASLwoIc25hcHNob3QYAyABKAsyGy5yb2xsY2FsbC52MS5Sb3N0ZXJTbmFwc2hvdEgAEikKBWRlbHRhGAQgASgLMhgucm9sbGNhbGwudjEuUm9zdGVyRGVsdGFIABI4ChBtZW1iZXJzaGlwX2VuZGVkGAUgASgLMhwucm9sbGNhbGwudjEuTWVtYmVyc2hpcEVuZGVkSAASNgoPZGVsaXZlcnlfcmVwb3J0GAYgASgLMhsucm9sbGNhbGwudjEuRGVsaXZlcnlSZXBvcnRIABIuCgtrZXlfcmVxdWVzdBgHIAEoCzIXLnJvbGxjYWxsLnYxLktleVJlcXVlc3RIABIvCgppZGVudGl0aWVzGAggASgLMhkucm9sbGNhbGwudjEuSWRlbnRpdHlMaXN0SAASIwoFZXJyb3IYCSABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAEi4KC3Jlc3VtZV9tYXJrGAogASgLMhcucm9sbGNhbGwudjEuUmVzdW1lTWFya0gAEhgKDnJlam9pbl9jb250ZXh0GAsgASgMSAASKgoJbm9kZV9saXN0GAwgASgLMhUucm9sbGNhbGwudjEuTm9kZUxpc3RIABIwCgxsb2JieV9yb3N0ZXIYDSABKAsyGC5yb2xsY2FsbC52MS5Mb2JieVJvc3RlckgAEi4KC3Jvc3Rlcl9wYWdlGB4gASgLMhcucm9sbGNhbGwudjEuUm9zdGVyUGFnZUgAQgYKBGJvZHkirQEKB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCRIRCglub2RlX3VybHMYAyADKAkSFAoMb3duX25vZGVfdXJsGAQgASgJEiUKHWhhc19jcm9zc19vcmlnaW5faGVhbHRoX2NoZWNrGAUgASgIEhcKD3NlbmRzX2ZyYWdtZW50cxgGIAEoCBITCgtoYXNfbG9iYmllcxgPIAEoCCIdCghOb2RlTGlzdBIRCglub2RlX3VybHMYASADKAkiMAoKUmVzdW1lTWFyaxIMCgR0ZXh0GAEgASgJEhQKDGlzX3N1YmRvbWFpbhgCIAEoCCJzCgVSZXBseRISCgpyZXF1ZXN0X2lkGAEgASgNEicKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0SAASIwoFZXJyb3IYAyABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAQggKBnJlc3VsdCKmAQoGTWVtYmVyEg4KBmhhbmRsZRgBIAEoDRIOCgZvcmlnaW4YAiABKA0SDwoHdXNlcl9pZBgDIAEoCRIRCglkZXZpY2VfaWQYBCABKAkSEgoKcHVibGljX2tleRgFIAEoDBIRCglpc19zZW5kZXIYBiABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgHIAEoDBIXCg9hY2NlcHRzX2J1Y2tldHMYCCABKAgiZAoMQ29uZmlybWF0aW9uEg4KBm9yaWdpbhgBIAEoDRIXCg9jb25maXJtZWRfYXRfdXMYAiABKAMSEgoKbGlua19lcG9jaBgDIAEoDRIXCg9yZWZ1c2VzX2J1Y2tldHMYBCABKAgiNAoNUm9zdGVyVmVyc2lvbhISCgpyZXBsaWNhX2lkGAEgASgGEg8KB2NvdW50ZXIYAiABKAQi2QEKDlJvc3RlclNuYXBzaG90EiQKB21lbWJlcnMYASADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgCIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIYChBrZWVwX2FsaXZlX2F0X3VzGAQgASgDEhIKCmlzX3N1bW1hcnkYByABKAgSFAoMbWVtYmVyX2NvdW50GAggASgNIpYCCgtSb3N0ZXJEZWx0YRImCghyZW1vdmFscxgBIAMoCzIULnJvbGxjYWxsLnYxLlJlbW92YWwSJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAMgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEg8KB2NvdW50ZXIYBCABKAQSEQoJaXNfcmVzdW1lGAUgASgIEhgKEGtlZXBfYWxpdmVfYXRfdXMYBiABKAMSFAoMbWVtYmVyX2NvdW50GAggASgNEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhgKEGRlcGFydHVyZV9wcm9vZnMYCiADKAYijAEKB1JlbW92YWwSDgoGaGFuZGxlGAEgASgNEigKBnJlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhcKD2NvbmZpcm1lZF9hdF91cxgDIAEoAxIXCg9kZXBhcnR1cmVfcHJvb2YYDiABKAYSFQoNYXJyaXZlZF9hdF91cxgPIAEoAyJ0Cg9NZW1iZXJzaGlwRW5kZWQSKAoGcmVhc29uGAEgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SEgoKcHVibGljX2tleRgCIAEoDBIjCgZkZW5pYWwYAyABKAsyEy5yb2xsY2FsbC52MS5EZW5pYWwiUQoORGVsaXZlcnlSZXBvcnQSEQoJcmVwb3J0X2lkGAEgASgNEg8KB29yaWdpbnMYAiADKA0SGwoTdW5jb25maXJtZWRfbWVtYmVycxgDIAMoDSI/CgxJZGVudGl0eUxpc3QSLwoKaWRlbnRpdGllcxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lbWJlcklkZW50aXR5IlIKDk1lbWJlcklkZW50aXR5Eg4KBmhhbmRsZRgBIAEoDRIUCgxpZGVudGl0eV9rZXkYAiABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAMgASgMIngKDExvYmJ5UmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhcKD29taXRzX2xpc3RlbmVycxgCIAEoCBIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIRCgloYXNfbmFtZXMYBCABKAgiowIKC0xvYmJ5Um9zdGVyEhIKCnJlcXVlc3RfaWQYASABKA0SEwoLaXNfY29tcGxldGUYAiABKAgSFwoPcmVtb3ZlZF9oYW5kbGVzGAMgAygNEiQKB21lbWJlcnMYBCADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgFIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAYgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxtZW1iZXJfY291bnQYByABKA0SEQoJaGFzX25hbWVzGAggASgIEhAKCGlzX2tub3duGAkgASgIEhIKCm93bl9vcmlnaW4YCiABKA0iSQoLTG9iYnlCdW5kbGUSEgoKcmVwbGljYV9pZBgBIAEoBhImCgZidW5kbGUYAiABKAsyFi5yb2xsY2FsbC52MS5LZXlCdW5kbGViBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -43,7 +43,7 @@ export const ClientFrameSchema: GenMessage<ClientFrame> = /*@__PURE__*/
  */
 export type ClientMessage = Message<"rollcall.v1.ClientMessage"> & {
   /**
-   * Chosen by the device for Join, Update and Leave, and repeated in their Reply.
+   * Chosen by the device for Join, Update, Leave and LobbyRequest, and repeated in their Reply.
    *
    * @generated from field: uint32 request_id = 1;
    */
@@ -106,6 +106,18 @@ export type ClientMessage = Message<"rollcall.v1.ClientMessage"> & {
      */
     value: IdentityRequest;
     case: "identityRequest";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.LobbyRequest lobby_request = 11;
+     */
+    value: LobbyRequest;
+    case: "lobbyRequest";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.LobbyBundle lobby_bundle = 12;
+     */
+    value: LobbyBundle;
+    case: "lobbyBundle";
   } | {
     /**
      * @generated from field: rollcall.v1.RosterQuery roster_query = 30;
@@ -798,6 +810,12 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
     case: "nodeList";
   } | {
     /**
+     * @generated from field: rollcall.v1.LobbyRoster lobby_roster = 13;
+     */
+    value: LobbyRoster;
+    case: "lobbyRoster";
+  } | {
+    /**
      * @generated from field: rollcall.v1.RosterPage roster_page = 30;
      */
     value: RosterPage;
@@ -856,6 +874,13 @@ export type Welcome = Message<"rollcall.v1.Welcome"> & {
    * @generated from field: bool sends_fragments = 6;
    */
   sendsFragments: boolean;
+
+  /**
+   * The server knows LobbyRequest and LobbyBundle.
+   *
+   * @generated from field: bool has_lobbies = 15;
+   */
+  hasLobbies: boolean;
 };
 
 /**
@@ -1352,4 +1377,146 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 29);
+
+/**
+ * LobbyRequest makes the server ready for a Join to a room, and asks for the part of its roster that the user may see. It is
+ * answered by one LobbyRoster, or by a Reply with an error, unless a Join follows first. The server keeps no state for it.
+ *
+ * @generated from message rollcall.v1.LobbyRequest
+ */
+export type LobbyRequest = Message<"rollcall.v1.LobbyRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+
+  /**
+   * Set by a device that will join as a listener, and so needs no agreement with other listeners.
+   *
+   * @generated from field: bool omits_listeners = 2;
+   */
+  omitsListeners: boolean;
+
+  /**
+   * The `version` and `has_names` of the last LobbyRoster for the same room and `omits_listeners`, if the device has kept it.
+   *
+   * @generated from field: rollcall.v1.RosterVersion version = 3;
+   */
+  version?: RosterVersion | undefined;
+
+  /**
+   * @generated from field: bool has_names = 4;
+   */
+  hasNames: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.LobbyRequest.
+ * Use `create(LobbyRequestSchema)` to create a new message.
+ */
+export const LobbyRequestSchema: GenMessage<LobbyRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 30);
+
+/**
+ * LobbyRoster is applied in field order.
+ *
+ * @generated from message rollcall.v1.LobbyRoster
+ */
+export type LobbyRoster = Message<"rollcall.v1.LobbyRoster"> & {
+  /**
+   * @generated from field: uint32 request_id = 1;
+   */
+  requestId: number;
+
+  /**
+   * The device discards its copy first. Otherwise this is the difference from the request's `version`.
+   *
+   * @generated from field: bool is_complete = 2;
+   */
+  isComplete: boolean;
+
+  /**
+   * It may include handles that the device lacks.
+   *
+   * @generated from field: repeated uint32 removed_handles = 3;
+   */
+  removedHandles: number[];
+
+  /**
+   * New and changed members. Without `has_names` they have only `handle`, `public_key` and `is_sender`.
+   *
+   * @generated from field: repeated rollcall.v1.Member members = 4;
+   */
+  members: Member[];
+
+  /**
+   * With `has_names`: those of all origins that have members, and of `own_origin`.
+   *
+   * @generated from field: repeated rollcall.v1.Confirmation confirmations = 5;
+   */
+  confirmations: Confirmation[];
+
+  /**
+   * @generated from field: rollcall.v1.RosterVersion version = 6;
+   */
+  version?: RosterVersion | undefined;
+
+  /**
+   * It includes omitted listeners.
+   *
+   * @generated from field: uint32 member_count = 7;
+   */
+  memberCount: number;
+
+  /**
+   * @generated from field: bool has_names = 8;
+   */
+  hasNames: boolean;
+
+  /**
+   * False while the home server is outside the room, and so has no roster.
+   *
+   * @generated from field: bool is_known = 9;
+   */
+  isKnown: boolean;
+
+  /**
+   * @generated from field: uint32 own_origin = 10;
+   */
+  ownOrigin: number;
+};
+
+/**
+ * Describes the message rollcall.v1.LobbyRoster.
+ * Use `create(LobbyRosterSchema)` to create a new message.
+ */
+export const LobbyRosterSchema: GenMessage<LobbyRoster> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 31);
+
+/**
+ * LobbyBundle may follow a membership's first Join before its snapshot. The server routes it once that Join is on its disk,
+ * if the snapshot has the same `replica_id`, and otherwise drops it without an answer.
+ *
+ * @generated from message rollcall.v1.LobbyBundle
+ */
+export type LobbyBundle = Message<"rollcall.v1.LobbyBundle"> & {
+  /**
+   * That of the LobbyRoster whose handles `bundle` uses.
+   *
+   * @generated from field: fixed64 replica_id = 1;
+   */
+  replicaId: bigint;
+
+  /**
+   * @generated from field: rollcall.v1.KeyBundle bundle = 2;
+   */
+  bundle?: KeyBundle | undefined;
+};
+
+/**
+ * Describes the message rollcall.v1.LobbyBundle.
+ * Use `create(LobbyBundleSchema)` to create a new message.
+ */
+export const LobbyBundleSchema: GenMessage<LobbyBundle> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 32);
 
