@@ -130,6 +130,9 @@ func (r *room) sendToOrigin(destination *origin, author *member, message *pb.Key
 	case message.Kind == kindRequest && !message.IsConditional && now < clock.Time(home.backloggedUntil.Load()):
 		r.edge.metrics.countDrop(dropPeerBacklogged)
 	default:
+		if home.hasCompactKeys() {
+			keyroute.AbbreviateReply(message, &r.abbreviatedID)
+		}
 		r.edge.sendToServer(home, message, false)
 	}
 }
@@ -189,7 +192,13 @@ func (r *room) receiveMessage(source *server, message *pb.KeyRouteMessage, canHo
 		r.receiveReport(id, r.findOrigin(source.name), message.ReportId, message.Targets, now)
 		return nil
 	}
-	switch author := r.byID[id]; {
+	var author *member
+	if keyroute.IsAbbreviated(message) {
+		author = r.byPrefix.findMember(r.byHandle, source, id.GetPrefix())
+	} else {
+		author = r.byID[id]
+	}
+	switch {
 	case author != nil && author.origin.server != source:
 		r.edge.metrics.countDrop(dropWrongOrigin)
 		return fmt.Errorf("membership %s is at home on %s", id, author.origin.server.name)

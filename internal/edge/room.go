@@ -40,6 +40,9 @@ type room struct {
 	// byHandle names members as devices do. A handle is never reused.
 	byHandle   memberTable
 	lastHandle uint32
+	byPrefix   prefixIndex
+	// abbreviatedID is scratch space for sendToOrigin.
+	abbreviatedID event.MembershipID
 	// origins is indexed by handle, less one. This server is the first.
 	origins []*origin
 
@@ -189,6 +192,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		changed.origin.memberCount++
 		r.byID[id], r.lastAddedVersion = changed, r.version
 		r.byHandle.addMember(changed)
+		r.byPrefix.addMember(changed)
 		// A sender can answer a join before the joiner is attached. With several edges, the leader's relay holds such keys.
 		if r.edge.isOnlyEdgeOf(changed.origin.server) {
 			r.ensureOutbox(id, now)
@@ -217,6 +221,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	}
 	delete(r.byID, id)
 	r.byHandle.removeMember(removed)
+	r.byPrefix.removeMember(removed)
 	removed.origin.memberCount--
 	summary.hasRemoval = true
 	if event.IsByModerator(removal.Reason) {

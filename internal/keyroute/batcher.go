@@ -52,7 +52,8 @@ type Queue struct {
 	batcher    *Batcher
 	serverName string
 	payloads   [][]byte
-	// openPayload follows payloads, and is nil while empty. size counts both.
+	// openPayload follows payloads, and is nil while empty. size counts both, and replies.
+	replies           replySet
 	openPayload       *[]byte
 	size              int
 	isDue, isDeferred bool
@@ -77,20 +78,20 @@ func (b *Batcher) NewQueue(serverName string) *Queue {
 
 // Send queues a copy of message, unless the queue is full. With canDefer it may wait up to 1 s for another message.
 func (q *Queue) Send(message *pb.KeyRouteMessage, canDefer bool) (isQueued bool) {
-	size := proto.Size(message)
+	isReply, size := IsAbbreviated(message), maxReplySize
+	if !isReply {
+		size = proto.Size(message)
+	}
 	q.batcher.mutex.Lock()
 	defer q.batcher.mutex.Unlock()
 	if q.size+size > maxQueueSize {
 		return false
 	}
-	if q.openPayload != nil && len(*q.openPayload)+protowire.SizeBytes(size) > targetPayloadSize {
-		q.closePayload()
+	if isReply {
+		q.replies.addReply(message)
+	} else {
+		q.appendMessage(message, size)
 	}
-	if q.openPayload == nil {
-		q.openPayload = payloadBuffers.Get().(*[]byte)
-	}
-	// Only an invalid string can fail, and room IDs are valid.
-	*q.openPayload, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(*q.openPayload, uint64(size)), message)
 	q.size += size
 	switch {
 	case !canDefer:
@@ -100,6 +101,18 @@ func (q *Queue) Send(message *pb.KeyRouteMessage, canDefer bool) (isQueued bool)
 		clock.AfterFunc(q.batcher.clock, maxDeferral, q.endDeferral)
 	}
 	return true
+}
+
+// appendMessage encodes message. size must be the result of proto.Size.
+func (q *Queue) appendMessage(message *pb.KeyRouteMessage, size int) {
+	if q.openPayload != nil && len(*q.openPayload)+protowire.SizeBytes(size) > targetPayloadSize {
+		q.closePayload()
+	}
+	if q.openPayload == nil {
+		q.openPayload = payloadBuffers.Get().(*[]byte)
+	}
+	// Only an invalid string can fail, and room IDs are valid.
+	*q.openPayload, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(*q.openPayload, uint64(size)), message)
 }
 
 func (q *Queue) endDeferral() {
@@ -137,6 +150,9 @@ func (b *Batcher) flushQueues() {
 	due := b.due
 	b.due, b.flushedAt = nil, b.clock.Now()
 	for _, queue := range due {
+		for _, merged := range queue.replies.takeMessages() {
+			queue.appendMessage(merged, proto.Size(merged))
+		}
 		queue.closePayload()
 		payloads := queue.payloads
 		queue.payloads, queue.size, queue.isDue = nil, 0, false

@@ -29,7 +29,9 @@ func DecodePayload(payload []byte, handle func(*pb.KeyRouteMessage) error) error
 		}
 		payload = payload[size:]
 		err := decodePeerMessage(encoded, &message)
-		if err == nil {
+		if err == nil && message.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_REPLIES {
+			err = splitReplies(&message, handle)
+		} else if err == nil {
 			err = handle(&message)
 		}
 		if err != nil {
@@ -52,7 +54,7 @@ func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
 	if len(encoded) > maxPeerMessageSize {
 		return fmt.Errorf("it has %d bytes, and the limit is %d", len(encoded), maxPeerMessageSize)
 	}
-	if err := decodeFields(encoded, message); err != nil {
+	if err := decodeFields(encoded, message); err != nil || message.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_REPLIES {
 		return err
 	}
 	if size := len(message.GetMembershipId()); size != len(event.MembershipID{}) {
@@ -84,7 +86,7 @@ func decodeFields(encoded []byte, message *pb.KeyRouteMessage) error {
 	message.CanDeferReport, message.IsConditional = fields.ReadVarint(8) != 0, fields.ReadVarint(9) != 0
 	var areSizesDecoded bool
 	message.BucketSizes, areSizesDecoded = fields.ReadPacked(10, message.BucketSizes[:0], limits.MaxCallSize)
-	message.EnrolmentCount = uint32(fields.ReadVarint(11))
+	message.EnrolmentCount, message.SenderPrefixes, message.KeyIndexes = uint32(fields.ReadVarint(11)), nil, nil
 	if len(fields) == 0 && len(targets) == 0 && areSizesDecoded && utf8.ValidString(message.RoomId) {
 		return nil
 	}
