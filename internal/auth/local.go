@@ -20,6 +20,9 @@ func IssueToken(secrets *config.Secrets, userID string, expiresAt time.Time) (st
 	if err := event.ValidateUserID(userID); err != nil {
 		return "", err
 	}
+	if event.IsServerUserID(userID) {
+		return "", fmt.Errorf("user ID %s is reserved for the server", userID)
+	}
 	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: localAlgorithm, Key: secrets.TokenKey}, (&jose.SignerOptions{}).WithType("JWT"))
 	if err != nil {
 		return "", fmt.Errorf("issue token: %w", err)
@@ -39,7 +42,7 @@ func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, err
 	if err = cmp.Or(err, claims.decodeClaim("sub", "a string", &userID)); err != nil {
 		return Identity{}, err
 	}
-	if event.ValidateUserID(userID) != nil || event.GetServerName(userID) != a.serverName {
+	if event.ValidateUserID(userID) != nil || event.IsServerUserID(userID) || event.GetServerName(userID) != a.serverName {
 		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", userID, a.serverName)
 	}
 	return claims.newIdentity(userID, key)

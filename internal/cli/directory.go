@@ -16,14 +16,15 @@ import (
 )
 
 type directoryCommand struct {
-	Create           directoryCreateCommand           `cmd:"" help:"Create an authority key and an empty directory."`
-	Add              directoryAddCommand              `cmd:"" help:"Add a server."`
-	SetAddress       directorySetAddressCommand       `cmd:"" help:"Change a server's federation address."`
-	RotateKey        directoryRotateKeyCommand        `cmd:"" help:"Make a new key current for a server, after 'rollcall key rotate' there."`
-	Revoke           directoryRevokeCommand           `cmd:"" help:"Exclude a server for good."`
-	ReplaceAuthority directoryReplaceAuthorityCommand `cmd:"" help:"Sign the directory with a new authority key, after the old one was lost or stolen."`
-	Show             directoryShowCommand             `cmd:"" help:"Check the signature of a directory file and list its servers."`
-	Publish          directoryPublishCommand          `cmd:"" help:"Install a directory file on one server, which spreads it to the others."`
+	Create                directoryCreateCommand                `cmd:"" help:"Create an authority key and an empty directory."`
+	Add                   directoryAddCommand                   `cmd:"" help:"Add a server."`
+	SetAddress            directorySetAddressCommand            `cmd:"" help:"Change a server's federation address."`
+	RotateKey             directoryRotateKeyCommand             `cmd:"" help:"Make a new key current for a server, after 'rollcall key rotate' there."`
+	Revoke                directoryRevokeCommand                `cmd:"" help:"Exclude a server for good."`
+	SetMinimumRoomVersion directorySetMinimumRoomVersionCommand `cmd:"" help:"Require a room version of every server, once all are upgraded. New rooms then have it, and others can be upgraded."`
+	ReplaceAuthority      directoryReplaceAuthorityCommand      `cmd:"" help:"Sign the directory with a new authority key, after the old one was lost or stolen."`
+	Show                  directoryShowCommand                  `cmd:"" help:"Check the signature of a directory file and list its servers."`
+	Publish               directoryPublishCommand               `cmd:"" help:"Install a directory file on one server, which spreads it to the others."`
 }
 
 type directoryFileFlag struct {
@@ -72,7 +73,7 @@ func readAuthorityKey(path string) (ed25519.PrivateKey, error) {
 }
 
 // createAuthority writes a new authority key and version 1 of its directory. It replaces no file.
-func createAuthority(keyPath, directoryPath string, servers ...directory.Server) (*directory.Directory, error) {
+func createAuthority(keyPath, directoryPath string, minimumRoomVersion uint32, servers ...directory.Server) (*directory.Directory, error) {
 	if err := checkAbsent(keyPath, directoryPath); err != nil {
 		return nil, err
 	}
@@ -80,7 +81,7 @@ func createAuthority(keyPath, directoryPath string, servers ...directory.Server)
 	if err != nil {
 		return nil, err
 	}
-	created, err := directory.Create(authority, servers...)
+	created, err := directory.CreateForRoomVersion(authority, minimumRoomVersion, servers...)
 	if err != nil {
 		return nil, err
 	}
@@ -99,10 +100,13 @@ func (a *publicKeyArgument) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-type directoryCreateCommand struct{ authorityFlags }
+type directoryCreateCommand struct {
+	authorityFlags
+	MinimumRoomVersion uint32 `default:"4" help:"The room version that every server must support. A server of release 0.3 needs 3."`
+}
 
 func (c *directoryCreateCommand) Run(console *Console) error {
-	created, err := createAuthority(c.AuthorityKey, c.File)
+	created, err := createAuthority(c.AuthorityKey, c.File, c.MinimumRoomVersion)
 	if err != nil {
 		return err
 	}
@@ -160,6 +164,17 @@ func (c *directoryRevokeCommand) Run(console *Console) error {
 	})
 }
 
+type directorySetMinimumRoomVersionCommand struct {
+	authorityFlags
+	RoomVersion uint32 `arg:"" help:"The room version. It cannot be lowered again."`
+}
+
+func (c *directorySetMinimumRoomVersionCommand) Run(console *Console) error {
+	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+		return current.RaiseMinimumRoomVersion(authority, c.RoomVersion)
+	})
+}
+
 type directoryReplaceAuthorityCommand struct {
 	authorityFlags
 	Installed []string `placeholder:"FILE" sep:"none" help:"A directory file that a server has installed, if a thief may have published it. Its further servers stay listed as revoked, and its further keys as retired. Repeatable."`
@@ -206,6 +221,7 @@ func (c *directoryShowCommand) Run(console *Console) error {
 	table := terminal.NewTable(console.Stdout)
 	table.AddRow("version", shown.GetVersion())
 	table.AddRow("authority", directory.FormatPublicKey(shown.GetAuthority()))
+	table.AddRow("minimum room version", shown.GetMinimumRoomVersion())
 	if count := shown.CountArchivedKeys(); count > 0 {
 		table.AddRow("archived keys", count)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/certificate"
@@ -63,7 +64,7 @@ func (c *initCommand) Run(console *Console) error {
 		return err
 	}
 	if c.isNewFederation() {
-		first, err := createAuthority(c.resolvePath(authorityKeyFileName), c.resolvePath(created.Federation.DirectoryFile), entry)
+		first, err := createAuthority(c.resolvePath(authorityKeyFileName), c.resolvePath(created.Federation.DirectoryFile), event.LatestRoomVersion, entry)
 		if err != nil {
 			return err
 		}

@@ -14,20 +14,22 @@ import (
 type roomCommand struct {
 	userFlags
 
-	Create roomCreateCommand `cmd:"" help:"Create a room and print its ID."`
-	Show   roomShowCommand   `cmd:"" help:"Show a room's settings and users."`
-	Join   roomJoinCommand   `cmd:"" help:"Enter a room without joining its call."`
-	Leave  roomLeaveCommand  `cmd:"" help:"Leave a room, and so its call."`
-	Invite roomInviteCommand `cmd:"" help:"Invite a user. Only a moderator may."`
-	Kick   roomKickCommand   `cmd:"" help:"Remove a user from the room. The user can return if the room is public."`
-	Ban    roomBanCommand    `cmd:"" help:"Remove a user from the room until an unban."`
-	Unban  roomUnbanCommand  `cmd:"" help:"Lift a ban."`
-	Name   roomNameCommand   `cmd:"" help:"Rename a room."`
-	Power  roomPowerCommand  `cmd:"" help:"Set a user's power level. Level 50 can moderate."`
-	Lock   roomLockCommand   `cmd:"" help:"Admit only invited users."`
-	Unlock roomUnlockCommand `cmd:"" help:"Admit every user who knows the room ID."`
-	Remove roomRemoveCommand `cmd:"" help:"Remove a user or one device from the call, but not from the room."`
-	End    roomEndCommand    `cmd:"" help:"End the call for everyone."`
+	Create  roomCreateCommand  `cmd:"" help:"Create a room and print its ID."`
+	Show    roomShowCommand    `cmd:"" help:"Show a room's settings and users."`
+	Join    roomJoinCommand    `cmd:"" help:"Enter a room without joining its call."`
+	Leave   roomLeaveCommand   `cmd:"" help:"Leave a room, and so its call."`
+	Invite  roomInviteCommand  `cmd:"" help:"Invite a user. That needs the room's invite_level."`
+	Kick    roomKickCommand    `cmd:"" help:"Remove a user from the room. The user can return if the room is public."`
+	Ban     roomBanCommand     `cmd:"" help:"Remove a user from the room until an unban."`
+	Unban   roomUnbanCommand   `cmd:"" help:"Lift a ban."`
+	Name    roomNameCommand    `cmd:"" help:"Rename a room."`
+	Power   roomPowerCommand   `cmd:"" help:"Set a user's power level. Level 50 can moderate."`
+	Lock    roomLockCommand    `cmd:"" help:"Admit only invited users."`
+	Unlock  roomUnlockCommand  `cmd:"" help:"Admit every user who knows the room ID."`
+	Set     roomSetCommand     `cmd:"" help:"Change a setting of a room, such as invite_level. 'room show' lists them."`
+	Upgrade roomUpgradeCommand `cmd:"" help:"Move a room to version 4, which has settings and attendees."`
+	Remove  roomRemoveCommand  `cmd:"" help:"Remove a user or one device from the call, but not from the room."`
+	End     roomEndCommand     `cmd:"" help:"End the call for everyone."`
 }
 
 type roomArgument struct {
@@ -69,12 +71,13 @@ func (c *Console) reportRemoval(response receiptResponse, err error) error {
 }
 
 type roomCreateCommand struct {
-	Name   string `arg:"" optional:"" help:"The room's name."`
-	Public bool   `help:"Admit every user who knows the room ID, instead of invited users only."`
+	Name        string `arg:"" optional:"" help:"The room's name."`
+	Public      bool   `help:"Admit every user who knows the room ID, instead of invited users only."`
+	RoomVersion uint32 `placeholder:"N" help:"3 or 4. The default is the directory's minimum room version."`
 }
 
 func (c *roomCreateCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
-	request := &pb.CreateRoomRequest{Name: c.Name, JoinRule: pb.JoinRule_JOIN_RULE_INVITE}
+	request := &pb.CreateRoomRequest{Name: c.Name, JoinRule: pb.JoinRule_JOIN_RULE_INVITE, RoomVersion: c.RoomVersion}
 	if c.Public {
 		request.JoinRule = pb.JoinRule_JOIN_RULE_PUBLIC
 	}
@@ -106,6 +109,12 @@ func (c *roomShowCommand) Run(ctx context.Context, console *Console, rooms roomC
 	table.AddRow("creator", room.Creator)
 	table.AddRow("join rule", terminal.FormatEnum(room.JoinRule))
 	table.AddRow("servers", strings.Join(room.Servers, ", "))
+	if room.RoomVersion != 0 {
+		table.AddRow("room version", room.RoomVersion)
+	}
+	for _, name := range slices.Sorted(maps.Keys(room.Settings)) {
+		table.AddRow("setting", name, room.Settings[name])
+	}
 	levels := room.PowerLevels.GetUsers()
 	for _, userID := range slices.Sorted(maps.Keys(levels)) {
 		table.AddRow("power level", userID, levels[userID])
@@ -188,6 +197,22 @@ type roomUnlockCommand struct{ roomArgument }
 
 func (c *roomUnlockCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
 	return console.checkReceipt(rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: c.Room, JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC}))
+}
+
+type roomSetCommand struct {
+	roomArgument
+	Name  string `arg:"" help:"The setting's name."`
+	Value string `arg:"" help:"The new value, or '' for the default."`
+}
+
+func (c *roomSetCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.SetRoomSetting(ctx, &pb.SetRoomSettingRequest{RoomId: c.Room, Name: c.Name, Value: c.Value}))
+}
+
+type roomUpgradeCommand struct{ roomArgument }
+
+func (c *roomUpgradeCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	return console.checkReceipt(rooms.UpgradeRoom(ctx, &pb.UpgradeRoomRequest{RoomId: c.Room}))
 }
 
 type roomRemoveCommand struct {

@@ -94,7 +94,7 @@ func (s *testServer) countMembers(roomID string) int {
 }
 
 func (s *testServer) createPrivateRoom() string {
-	roomID, _, err := s.engine.CreateRoom(context.Background(), s.getUserID("owner"), "secret name", pb.JoinRule_JOIN_RULE_INVITE)
+	roomID, _, err := s.engine.CreateRoom(context.Background(), s.getUserID("owner"), "secret name", pb.JoinRule_JOIN_RULE_INVITE, 0)
 	return must(roomID, err)
 }
 

@@ -26,8 +26,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.accounts.RaiseWriteValue)
 		e.rooms.WithCurrentRoom(effect.RoomID, effect.UserID, func(r *rooms.Room, err error) { e.calls.HandleBootstrap(effect.Join, r.GetCall(), err) })
 	case call.JoinRoom:
-		_, err := e.rooms.Loaded[effect.Room.ID].Join(effect.UserID, effect.Request)
-		e.calls.HandleRoomJoin(effect.Join, err)
+		e.calls.HandleRoomJoin(effect.Join, e.rooms.Loaded[effect.Room.ID].Attendees.AdmitToCall(effect.UserID, effect.Request))
 	case *call.Commit:
 		committed, err := e.rooms.Loaded[effect.Room.ID].CommitEvent(effect.Body)
 		var eventID event.ID

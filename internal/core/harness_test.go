@@ -96,7 +96,7 @@ func runFederation(t *testing.T, names []string, test func(*testFederation)) {
 			listed = append(listed, directory.Server{Name: name, Address: name + ":1", CurrentKey: key.Public().(ed25519.PublicKey)})
 		}
 		_, f.authority, _ = ed25519.GenerateKey(nil)
-		f.holder = directory.NewHolder(must(directory.Create(f.authority, listed...)), nil)
+		f.holder = directory.NewHolder(must(directory.CreateForRoomVersion(f.authority, event.RoomVersion3, listed...)), nil)
 		defer func() {
 			for _, server := range f.servers {
 				server.crash()
@@ -237,7 +237,7 @@ func (s *testServer) getUserID(user string) string { return "@" + user + ":" + s
 
 // createRoom creates a public room as the user "owner".
 func (s *testServer) createRoom() string {
-	roomID, _, err := s.engine.CreateRoom(context.Background(), s.getUserID("owner"), "", pb.JoinRule_JOIN_RULE_PUBLIC)
+	roomID, _, err := s.engine.CreateRoom(context.Background(), s.getUserID("owner"), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
 	return must(roomID, err)
 }
 

@@ -38,7 +38,7 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 		"repeated level of the target": {levelChange{"@target:b", 70}, levelChange{"@other:a", -1}},
 		"smaller promotion":            {levelChange{"@target:b", 70}, levelChange{"@target:b", 10}},
 	} {
-		for _, roomVersion := range []uint32{event.RoomVersion, event.LatestRoomVersion} {
+		for _, roomVersion := range []uint32{event.RoomVersion, event.RoomVersion3} {
 			runFederation(t, abm, func(f *testFederation) {
 				a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
 				if roomVersion == event.RoomVersion {
@@ -56,7 +56,7 @@ func TestStalePowerLevelsAuthorizeNoBan(t *testing.T) {
 				f.connect("a", "b")
 				// The lower of two concurrent levels of one user wins, so the resolved state itself authorises this ban.
 				// Version 2 keeps the higher one, and so does its upgrade.
-				expected := name == "smaller promotion" && roomVersion == event.LatestRoomVersion
+				expected := name == "smaller promotion" && roomVersion == event.RoomVersion3
 				if time.Sleep(5 * time.Second); a.isExcluded(roomID, "@target:b") != expected || b.isExcluded(roomID, "@target:b") != expected {
 					t.Errorf("%s, version %d: after the partition, expected that the ban applies: %t", name, roomVersion, expected)
 				}

@@ -56,7 +56,7 @@ func runFirstJoins(t testing.TB, e *Engine, joinCount int) (loopTime, wallTime t
 	creators.SetLimit(64)
 	for index := range roomIDs {
 		creators.Go(func() (err error) {
-			roomIDs[index], _, err = e.CreateRoom(t.Context(), fmt.Sprintf("@owner%d:a", index), "", pb.JoinRule_JOIN_RULE_PUBLIC)
+			roomIDs[index], _, err = e.CreateRoom(t.Context(), fmt.Sprintf("@owner%d:a", index), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
 			return err
 		})
 	}

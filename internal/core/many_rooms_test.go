@@ -18,7 +18,7 @@ import (
 func (s *testServer) createRooms(count int, guest *testServer) (roomIDs []string) {
 	for index := range count {
 		user := fmt.Sprint("u", index)
-		roomID, _, err := s.engine.CreateRoom(context.Background(), s.getUserID(user), "", pb.JoinRule_JOIN_RULE_PUBLIC)
+		roomID, _, err := s.engine.CreateRoom(context.Background(), s.getUserID(user), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
 		roomIDs = append(roomIDs, must(roomID, err))
 		if guest != nil {
 			go func() { must(0, guest.joinRoom(user, roomID)) }()

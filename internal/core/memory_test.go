@@ -40,7 +40,7 @@ func measureEngineHeap(t *testing.T, roomCount, userCount int) int {
 		server = f.servers["a"]
 		for range roomCount {
 			owner := rand.Text()
-			roomID, _, err := server.engine.CreateRoom(context.Background(), server.getUserID(owner), "", pb.JoinRule_JOIN_RULE_PUBLIC)
+			roomID, _, err := server.engine.CreateRoom(context.Background(), server.getUserID(owner), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
 			remainingDevices = append(remainingDevices, server.join(owner, must(roomID, err)))
 			server.addDepartedUsers(roomID, userCount)
 		}

@@ -75,7 +75,7 @@ func TestModerationSurvivesConcurrentEvents(t *testing.T) {
 				must(0, a.joinRoom("troll", roomID))
 				f.setKeepsVersion2(false)
 				time.Sleep(time.Second)
-				f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
+				f.expectRoomVersion(roomID, abc[:2], event.RoomVersion3)
 
 				f.cut("a", "b")
 				a.applyMemberAction("owner", roomID, "@troll:a", requests.ActionBan)
@@ -205,7 +205,7 @@ func TestMigrationRestoresWhatVersion2Loses(t *testing.T) {
 						f.servers[migrated].enableMigration()
 						time.Sleep(5 * time.Second)
 					}
-					f.expectRoomVersion(roomID, abc, event.LatestRoomVersion)
+					f.expectRoomVersion(roomID, abc, event.RoomVersion3)
 					for name, s := range f.servers {
 						if !inspectRoom(s, roomID, test.isCorrect) {
 							f.t.Errorf("server %s has the outcome of version 2", name)
@@ -237,7 +237,7 @@ func TestMigrationKeepsABanThatOnlyVersion2Authorises(t *testing.T) {
 					must(0, c.joinRoom("late", roomID))
 				}
 				f.healAll()
-				f.expectRoomVersion(roomID, abc, event.LatestRoomVersion)
+				f.expectRoomVersion(roomID, abc, event.RoomVersion3)
 				expected := map[bool]pb.RoomMembership{false: pb.RoomMembership_ROOM_MEMBERSHIP_BAN, true: pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE}[signsLate]
 				for _, s := range f.servers {
 					s.expectMembership(roomID, "@troll:b", expected)
@@ -311,7 +311,7 @@ func TestMigrationRestoresNoSupersededRepetition(t *testing.T) {
 		f.expectJoinRule(roomID, abc, pb.JoinRule_JOIN_RULE_PUBLIC)
 		f.setKeepsVersion2(false)
 		time.Sleep(15 * time.Second)
-		f.expectRoomVersion(roomID, abc, event.LatestRoomVersion)
+		f.expectRoomVersion(roomID, abc, event.RoomVersion3)
 		f.expectJoinRule(roomID, abc, pb.JoinRule_JOIN_RULE_PUBLIC)
 		if err := f.servers["c"].joinRoom("outsider", roomID); err != nil {
 			f.t.Errorf("a join after the migration failed: %v", err)
@@ -425,7 +425,7 @@ func TestServerMigratesARoomThatItEntersAndNoneThatItHasLeft(t *testing.T) {
 		f.expectRoomVersion(roomID, abc[:2], event.RoomVersion)
 		must(0, b.joinRoom("u", roomID))
 		time.Sleep(5 * time.Second)
-		f.expectRoomVersion(roomID, abc[:2], event.LatestRoomVersion)
+		f.expectRoomVersion(roomID, abc[:2], event.RoomVersion3)
 	})
 }
 

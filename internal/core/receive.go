@@ -122,6 +122,12 @@ func (from *sender) applyOrEnqueue(input inbound.Input) {
 // applyRoomInput is given nil for an unknown room. Events and proofs are signed; all else holds only on the link that carried it.
 func (from *sender) applyRoomInput(r *rooms.Room, input inbound.Input) {
 	isLinked := from.peer.link == from.link
+	if r != nil && r.IsWithheldFrom(from.Peer) {
+		if summary, isSummary := input.Body.(inbound.Summary); isSummary && summary.NeedsAnswer {
+			from.engine.replication.SendToPeer(from.Peer, r.NewVersionRefusal(from.Peer, summary.EnteringUserId))
+		}
+		return
+	}
 	switch body := input.Body.(type) {
 	case inbound.Events:
 		if r != nil {
@@ -130,7 +136,7 @@ func (from *sender) applyRoomInput(r *rooms.Room, input inbound.Input) {
 			r.ApplyPeerEvents(source, body, from.lane)
 		}
 	case inbound.ProofLinks:
-		if r != nil && r.IsCreated() {
+		if r != nil && r.IsCreated() && r.SupportsEvents(body.Events...) {
 			r.MarkNeedsPush()
 			r.Control.AddProofLinks(store.ProofSource{ServerName: from.Name, IsRelayed: body.Page.IsRelayed}, body.Links, body.Events)
 			r.ApplyGraphUpdate()

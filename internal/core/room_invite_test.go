@@ -77,7 +77,7 @@ func (f *testFederation) inviteGuests(guestCount int) string {
 
 func TestDeclinesDoNotKeepTheirServerOutOfTheRoom(t *testing.T) {
 	const guestCount = replication.MaxNonMemberEventCount + 10
-	for _, roomVersion := range []uint32{event.RoomVersion, event.LatestRoomVersion} {
+	for _, roomVersion := range []uint32{event.RoomVersion, event.RoomVersion3} {
 		runFederation(t, abc[:2], func(f *testFederation) {
 			a, b := f.servers["a"], f.servers["b"]
 			if roomVersion == event.RoomVersion {

@@ -226,7 +226,7 @@ func TestBadDeviceMessagesGetASpecificErrorAndChangeNothing(t *testing.T) {
 func TestOnlyMembersReadAndOnlyInvitedUsersEnter(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		ctx, a, b := context.Background(), f.servers["a"].engine, f.servers["b"].engine
-		roomID, _, err := a.CreateRoom(ctx, "@owner:a", "Closed session", pb.JoinRule_JOIN_RULE_UNSPECIFIED)
+		roomID, _, err := a.CreateRoom(ctx, "@owner:a", "Closed session", pb.JoinRule_JOIN_RULE_UNSPECIFIED, 0)
 		must(roomID, err)
 		_, err = a.GetRoster(ctx, roomID, "@outsider:a")
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "not in room")

@@ -68,7 +68,7 @@ func TestNewAuthorityCanEditAfterAThiefHasFilledTheDirectory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			location, forged := newTestLocation(t), []*Directory{}
 			for index, servers := range versions {
-				forged = append(forged, mustEdit(sign(stolen, uint64(2+index), servers, nil)))
+				forged = append(forged, mustEdit(sign(stolen, uint64(2+index), event.LatestRoomVersion, servers, nil)))
 				if err := location.Write(forged[index].EncodeFile()); err != nil {
 					t.Fatal(err)
 				}
@@ -103,7 +103,7 @@ func TestNewAuthorityCanEditAfterAThiefHasFilledTheDirectory(t *testing.T) {
 func createArchivedDirectory() *Directory {
 	stolen, rotated := deriveKey("stolen"), generateServers("t", 2, MaxRetiredKeyCount)
 	rotated[0].Name = "a.test"
-	return mustEdit(mustEdit(Create(stolen, newServer("a.test"))).ReplaceAuthority(deriveKey("authority"), mustEdit(sign(stolen, 2, rotated, nil))))
+	return mustEdit(mustEdit(Create(stolen, newServer("a.test"))).ReplaceAuthority(deriveKey("authority"), mustEdit(sign(stolen, 2, event.LatestRoomVersion, rotated, nil))))
 }
 
 func TestArchiveCannotBeChangedOrOmitted(t *testing.T) {
@@ -125,7 +125,7 @@ func TestArchiveCannotBeChangedOrOmitted(t *testing.T) {
 	if err := location.WriteCopy(started); err != nil {
 		t.Fatal(err)
 	}
-	unarchived := mustEdit(sign(authority, 3, archived.ListServers(), nil))
+	unarchived := mustEdit(sign(authority, 3, event.LatestRoomVersion, archived.ListServers(), nil))
 	expectError(t, NewHolder(started, nil).Install(unarchived.Encode()), ErrMalformed, "archive_digest")
 	second := mustEdit(unarchived.ReplaceAuthority(deriveKey("second")))
 	_, err = restartWithFile(location, second.EncodeFile(), second.GetAuthority())
@@ -148,7 +148,7 @@ func TestArchivedNamesAndKeysNeverAuthenticateAgain(t *testing.T) {
 func TestReplacementThatFitsHasNoArchive(t *testing.T) {
 	stolen := deriveKey("authority")
 	trusted := mustEdit(Create(stolen, newServer("a.test")))
-	replaced := mustEdit(trusted.ReplaceAuthority(deriveKey("replacement"), mustEdit(sign(stolen, 2, generateServers("t", 40, 2), nil))))
+	replaced := mustEdit(trusted.ReplaceAuthority(deriveKey("replacement"), mustEdit(sign(stolen, 2, event.LatestRoomVersion, generateServers("t", 40, 2), nil))))
 	if content := string(replaced.EncodeFile()); strings.Contains(content, "archive") || len(replaced.ListServers()) != 41 {
 		t.Errorf("the replacement has an archive, or %d servers instead of 41", len(replaced.ListServers()))
 	}
@@ -159,7 +159,7 @@ func TestEventVerifiesUnderAnyKeyWithItsID(t *testing.T) {
 	stolen, signer := deriveKey("authority"), newServer("t.test")
 	colliding := signer
 	colliding.CurrentKey = deriveCollidingKey(signer.CurrentKey)
-	first, second := mustEdit(sign(stolen, 2, []Server{signer}, nil)), mustEdit(sign(stolen, 3, []Server{colliding}, nil))
+	first, second := mustEdit(sign(stolen, 2, event.LatestRoomVersion, []Server{signer}, nil)), mustEdit(sign(stolen, 3, event.LatestRoomVersion, []Server{colliding}, nil))
 	body := event.NewMemberBody("@u:t.test", "@u:t.test", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")
 	body.RoomId, body.Origin, body.Sequence = event.FormatRoomID(event.ID{}, "a.test"), signer.Name, 1
 	body.Incarnation, body.ControlParents = make([]byte, 16), [][]byte{make([]byte, 32)}
@@ -180,14 +180,14 @@ func TestThiefCannotMakeAServerRetainKeysWithoutBound(t *testing.T) {
 	stolen := deriveKey("authority")
 	trusted := mustEdit(Create(stolen, newServer("a.test")))
 	for name, install := range map[string]func(*Holder, []byte) error{"newer versions": (*Holder).Install, "older versions": (*Holder).Merge} {
-		holder, versionStep := NewHolder(mustEdit(sign(stolen, 100, trusted.ListServers(), nil)), nil), map[string]int{"newer versions": 1, "older versions": -1}[name]
+		holder, versionStep := NewHolder(mustEdit(sign(stolen, 100, event.LatestRoomVersion, trusted.ListServers(), nil)), nil), map[string]int{"newer versions": 1, "older versions": -1}[name]
 		var err error
 		for round := 1; round <= 8 && err == nil; round++ {
 			servers := generateServers(fmt.Sprint(strings.Repeat("label.", 30), round, "t"), 10, MaxRetiredKeyCount)
 			for index := range 140 { // Copies spare the derivation of keys.
 				servers = append(servers, Server{Name: fmt.Sprint("c", index, servers[0].Name), Address: "t.test:1", CurrentKey: derivePublicKey(fmt.Sprint(round, index)), RetiredKeys: flipKeys(servers[0].RetiredKeys, index+1)})
 			}
-			err = install(holder, mustEdit(sign(stolen, uint64(100+round*versionStep), servers, nil)).Encode())
+			err = install(holder, mustEdit(sign(stolen, uint64(100+round*versionStep), event.LatestRoomVersion, servers, nil)).Encode())
 		}
 		expectError(t, err, ErrMalformed, "authority's key is probably stolen")
 		if size := indexServerKeys(holder.Get().servers).computeEncodedSize(); size > maxKeysInForceSize {

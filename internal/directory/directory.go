@@ -67,9 +67,11 @@ func (s Server) ListAddresses() []string { return append([]string{s.Address}, s.
 type Directory struct {
 	version   uint64
 	authority ed25519.PublicKey
-	servers   []Server // sorted by name
-	signature []byte
-	encoded   []byte // the canonical file, without the archive
+	// minimumRoomVersion is zero for event.RoomVersion3, since release 0.3 rejects a file that states it.
+	minimumRoomVersion uint32
+	servers            []Server // sorted by name
+	signature          []byte
+	encoded            []byte // the canonical file, without the archive
 	// archiveDigest is "" if there is no archive. archive is nil in a result of Parse or ParseSelfSigned.
 	archiveDigest string
 	archive       keyArchive
@@ -82,6 +84,11 @@ type Directory struct {
 
 // GetVersion returns the version, which starts at 1 and grows with every edit.
 func (d *Directory) GetVersion() uint64 { return d.version }
+
+// GetMinimumRoomVersion returns the room version that every server must support, and that new rooms have by default.
+func (d *Directory) GetMinimumRoomVersion() uint32 {
+	return max(d.minimumRoomVersion, event.RoomVersion3)
+}
 
 // GetAuthority returns the public key that signed the directory.
 func (d *Directory) GetAuthority() ed25519.PublicKey { return d.authority }
@@ -178,9 +185,14 @@ func (d *Directory) findIndex(name string) (int, bool) {
 
 // newUnsigned returns a directory without a signature. It takes ownership of servers, and sorts and validates
 // them.
-func newUnsigned(version uint64, authority ed25519.PublicKey, servers []Server) (*Directory, error) {
+func newUnsigned(version uint64, minimumRoomVersion uint32, authority ed25519.PublicKey, servers []Server) (*Directory, error) {
 	if version == 0 {
 		return nil, fmt.Errorf("%w: version must be at least 1", ErrMalformed)
+	}
+	if minimumRoomVersion == event.RoomVersion3 {
+		minimumRoomVersion = 0
+	} else if minimumRoomVersion != 0 && (minimumRoomVersion < event.RoomVersion3 || minimumRoomVersion > event.LatestRoomVersion) {
+		return nil, fmt.Errorf("%w: minimum_room_version is %d, and this release supports %d to %d", ErrMalformed, minimumRoomVersion, event.RoomVersion3, event.LatestRoomVersion)
 	}
 	if len(servers) > MaxServerCount {
 		return nil, fmt.Errorf("%w: it lists %d servers, limit is %d", ErrMalformed, len(servers), MaxServerCount)
@@ -198,7 +210,7 @@ func newUnsigned(version uint64, authority ed25519.PublicKey, servers []Server) 
 			return nil, fmt.Errorf("%w: server %q: %w", ErrMalformed, server.Name, err)
 		}
 	}
-	return &Directory{version: version, authority: authority, servers: servers}, nil
+	return &Directory{version: version, minimumRoomVersion: minimumRoomVersion, authority: authority, servers: servers}, nil
 }
 
 // validateKeys checks the keys of server and adds them to keyOwners.

@@ -108,7 +108,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{"revoked", "revokd", ErrMalformed, `field "revokd" is unknown`},
 		{"revoked = true", "revoked = [{a = 1}]", ErrMalformed, `field "revoked" is unknown or has the wrong structure`},
 		{"revoked", "revoked.a", ErrMalformed, `field "revoked" is unknown or has the wrong structure`},
-		{"[[server]]", "[server]", ErrMalformed, `line 7: field "server"`},
+		{"[[server]]", "[server]", ErrMalformed, `line 8: field "server"`},
 		{"name = 'a'", "name = 'ä'", ErrMalformed, `server name "ä"`},
 		{"name = 'a'", "name = 'b'", ErrMalformed, "listed twice"},
 		{"a:8448", "a", ErrMalformed, "must be host:port"},
@@ -188,7 +188,7 @@ func TestHolderInstallsOnlyNewerVersionsAndPersistsThem(t *testing.T) {
 	expectError(t, holder.Install(append([]byte("\n"), second.Encode()...)), nil, "")
 	expectError(t, holder.Install(first.Encode()), ErrOutdated, "older")
 	expectError(t, holder.Install(mustEdit(first.AddServer(authority, newServer("c"))).Encode()), ErrOutdated, "other content")
-	expectError(t, holder.Install(mustEdit(sign(deriveKey("other"), 9, nil, nil)).Encode()), ErrBadSignature, "signed by")
+	expectError(t, holder.Install(mustEdit(sign(deriveKey("other"), 9, event.LatestRoomVersion, nil, nil)).Encode()), ErrBadSignature, "signed by")
 }
 
 func TestEditsKeepEveryKeyAndRoundTrip(t *testing.T) {

@@ -5,14 +5,32 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+
+	"github.com/rollcall/rollcall/internal/event"
 )
 
 // maxInheritedVersion leaves a new authority half of the versions that a TOML integer can hold.
 const maxInheritedVersion = 1 << 62
 
-// Create returns version 1 of a directory that lists servers.
+// Create returns version 1 of a directory that lists servers, which must support the latest room version.
 func Create(authority ed25519.PrivateKey, servers ...Server) (*Directory, error) {
-	return sign(authority, 1, slices.Clone(servers), nil)
+	return CreateForRoomVersion(authority, event.LatestRoomVersion, servers...)
+}
+
+// CreateForRoomVersion is Create with another minimum room version.
+func CreateForRoomVersion(authority ed25519.PrivateKey, minimumRoomVersion uint32, servers ...Server) (*Directory, error) {
+	return sign(authority, 1, minimumRoomVersion, slices.Clone(servers), nil)
+}
+
+// RaiseMinimumRoomVersion returns the next version, in which every server must support roomVersion. That is final, because
+// rooms can then be upgraded to it.
+func (d *Directory) RaiseMinimumRoomVersion(authority ed25519.PrivateKey, roomVersion uint32) (*Directory, error) {
+	if roomVersion <= d.GetMinimumRoomVersion() {
+		return nil, fmt.Errorf("the minimum room version is %d, and can only be raised", d.GetMinimumRoomVersion())
+	}
+	raised := *d
+	raised.minimumRoomVersion = roomVersion
+	return raised.signSuccessor(authority, d.ListServers())
 }
 
 // AddServer returns the next version, which also lists server.
@@ -50,15 +68,16 @@ func (d *Directory) RevokeServer(authority ed25519.PrivateKey, name string) (*Di
 // to it one by one. A version above maxInheritedVersion is a thief's, and is ignored.
 // The keys go to the archive unless they can be listed within half of each limit.
 func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey, untrusted ...*Directory) (*Directory, error) {
-	version, sources := uint64(0), append([]*Directory{d}, untrusted...)
+	version, minimumRoomVersion, sources := uint64(0), uint32(0), append([]*Directory{d}, untrusted...)
 	for _, source := range sources {
+		minimumRoomVersion = max(minimumRoomVersion, source.minimumRoomVersion)
 		if source.version <= maxInheritedVersion {
 			version = max(version, source.version)
 		}
 	}
 	listing := d
 	for _, installed := range untrusted {
-		merged, err := sign(authority, 1, addForVerification(listing.ListServers(), installed), nil)
+		merged, err := sign(authority, 1, minimumRoomVersion, addForVerification(listing.ListServers(), installed), nil)
 		if err != nil || !merged.isWithinHalfLimits() {
 			listing = d
 			break
@@ -74,7 +93,7 @@ func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey, untrusted ...
 	if size := archive.computeEncodedSize(); size > maxArchiveSize {
 		return nil, fmt.Errorf("%w: the archive has %d bytes, limit is %d", ErrMalformed, size, maxArchiveSize)
 	}
-	return sign(authority, cmp.Or(version, maxInheritedVersion), listing.ListServers(), archive)
+	return sign(authority, cmp.Or(version, maxInheritedVersion), minimumRoomVersion, listing.ListServers(), archive)
 }
 
 func (d *Directory) isWithinHalfLimits() bool {
@@ -100,11 +119,11 @@ func (d *Directory) signSuccessor(authority ed25519.PrivateKey, servers []Server
 	if d.archiveDigest != "" && d.archive == nil {
 		return nil, fmt.Errorf("%w: version %d was parsed without its archive", ErrMalformed, d.version)
 	}
-	return sign(authority, d.version+1, servers, d.archive)
+	return sign(authority, d.version+1, d.minimumRoomVersion, servers, d.archive)
 }
 
-func sign(authority ed25519.PrivateKey, version uint64, servers []Server, archive keyArchive) (*Directory, error) {
-	directory, err := newUnsigned(version, authority.Public().(ed25519.PublicKey), servers)
+func sign(authority ed25519.PrivateKey, version uint64, minimumRoomVersion uint32, servers []Server, archive keyArchive) (*Directory, error) {
+	directory, err := newUnsigned(version, minimumRoomVersion, authority.Public().(ed25519.PublicKey), servers)
 	if err != nil {
 		return nil, err
 	}

@@ -22,17 +22,18 @@ const (
 
 // The fields of fileContent and fileServer.
 var (
-	topLevelFields = []string{"format", "version", "authority", "archive_digest", "signature"}
+	topLevelFields = []string{"format", "version", "minimum_room_version", "authority", "archive_digest", "signature"}
 	serverFields   = []string{"name", "address", "other_addresses", "current_key", "retired_keys", "revoked"}
 )
 
 type fileContent struct {
-	Format        uint64       `toml:"format"`
-	Version       uint64       `toml:"version"`
-	Authority     string       `toml:"authority"`
-	ArchiveDigest string       `toml:"archive_digest,omitempty"`
-	Signature     string       `toml:"signature"`
-	Servers       []fileServer `toml:"server,omitempty"`
+	Format             uint64       `toml:"format"`
+	Version            uint64       `toml:"version"`
+	MinimumRoomVersion uint32       `toml:"minimum_room_version,omitempty"`
+	Authority          string       `toml:"authority"`
+	ArchiveDigest      string       `toml:"archive_digest,omitempty"`
+	Signature          string       `toml:"signature"`
+	Servers            []fileServer `toml:"server,omitempty"`
 }
 
 type fileServer struct {
@@ -86,7 +87,7 @@ func ParseSelfSigned(content []byte) (*Directory, error) {
 			return nil, fmt.Errorf("%w: server %.80q: %w", ErrMalformed, entry.Name, err)
 		}
 	}
-	directory, err := newUnsigned(file.Version, authority, servers)
+	directory, err := newUnsigned(file.Version, file.MinimumRoomVersion, authority, servers)
 	if err != nil {
 		return nil, err
 	}
@@ -203,17 +204,21 @@ func (d *Directory) encodeStatement() []byte {
 	if d.archiveDigest != "" { // The line of a server has at least four fields.
 		statement = fmt.Appendf(statement, "archive %s\n", d.archiveDigest)
 	}
+	if d.minimumRoomVersion != 0 {
+		statement = fmt.Appendf(statement, "minimum_room_version %d\n", d.minimumRoomVersion)
+	}
 	return statement
 }
 
 // attachSignature completes an unsigned directory.
 func (d *Directory) attachSignature(signature []byte) (*Directory, error) {
 	file := fileContent{
-		Format:        formatVersion,
-		Version:       d.version,
-		Authority:     FormatPublicKey(d.authority),
-		ArchiveDigest: d.archiveDigest,
-		Signature:     base64.StdEncoding.EncodeToString(signature),
+		Format:             formatVersion,
+		Version:            d.version,
+		MinimumRoomVersion: d.minimumRoomVersion,
+		Authority:          FormatPublicKey(d.authority),
+		ArchiveDigest:      d.archiveDigest,
+		Signature:          base64.StdEncoding.EncodeToString(signature),
 	}
 	for _, server := range d.servers {
 		entry := fileServer{Name: server.Name, Address: server.Address, OtherAddresses: server.OtherAddresses, CurrentKey: FormatPublicKey(server.CurrentKey), IsRevoked: server.IsRevoked}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/rollcall/rollcall/internal/event"
 )
 
 func TestPeersDirectoryIsInstalledWithWhatItOmits(t *testing.T) {
@@ -52,7 +54,7 @@ func TestPeersDirectoryIsInstalledWithWhatItOmits(t *testing.T) {
 func TestNewAuthorityCanEditAfterAThiefsGreatestVersion(t *testing.T) {
 	stolen, replacement := deriveKey("authority"), deriveKey("replacement")
 	trusted := mustEdit(Create(stolen, newServer("a.test")))
-	forged := mustEdit(sign(stolen, math.MaxInt64, trusted.ListServers(), nil))
+	forged := mustEdit(sign(stolen, math.MaxInt64, event.LatestRoomVersion, trusted.ListServers(), nil))
 	for _, base := range []*Directory{trusted, forged} {
 		if _, err := mustEdit(base.ReplaceAuthority(replacement, forged)).RevokeServer(replacement, "a.test"); err != nil {
 			t.Errorf("an edit of the replacement of version %d gave %v", base.GetVersion(), err)

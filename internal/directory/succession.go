@@ -27,6 +27,9 @@ func (s Server) listMissingKeys(earlier Server) []ed25519.PublicKey {
 // checkSuccession returns ErrOmission unless d has every key of earlier, which stored events may need. It must have every
 // revocation too, unless it is from a new authority, which may undo those of a thief.
 func (d *Directory) checkSuccession(earlier *Directory) error {
+	if d.minimumRoomVersion < earlier.minimumRoomVersion && d.authority.Equal(earlier.authority) {
+		return fmt.Errorf("%w, but version %d omits minimum_room_version %d, which the installed version %d has", ErrOmission, d.version, earlier.minimumRoomVersion, earlier.version)
+	}
 	for _, previous := range earlier.servers {
 		server, isListed := d.GetServer(previous.Name)
 		var omitted string
@@ -64,6 +67,7 @@ func (d *Directory) retainOmitted(earlier *Directory) *Directory {
 	}
 	merged := *d
 	merged.servers, merged.omission = d.ListServers(), omission
+	merged.minimumRoomVersion = max(d.minimumRoomVersion, earlier.minimumRoomVersion)
 	merged.original, merged.retained = cmp.Or(d.original, d), slices.Clip(d.retained)
 	for _, source := range append(slices.Clip(earlier.retained), cmp.Or(earlier.original, earlier)) {
 		isListed := slices.ContainsFunc(merged.retained, func(listed *Directory) bool { return bytes.Equal(listed.signature, source.signature) })

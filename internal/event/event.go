@@ -120,7 +120,7 @@ func Decode(signed *pb.SignedEvent) (*Event, error) {
 	if err := validateBody(body); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if size := len(signed.GetBody()); size > MaxSmallEventSize && body.GetPowerLevels() == nil && body.GetCallRemoval() == nil {
+	if size := len(signed.GetBody()); size > MaxSmallEventSize && body.GetPowerLevels() == nil && body.GetCallRemoval() == nil && !ListsAttendees(body) {
 		return nil, fmt.Errorf("%w: body has %d bytes, limit for its type is %d", ErrMalformed, size, MaxSmallEventSize)
 	}
 	decoded := &Event{

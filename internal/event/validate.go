@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	// RoomVersion is the oldest supported room version, which release 0.3 can still create. The events of an earlier version
-	// decode, so that a store with such a room opens, but the room rejects them.
-	RoomVersion = 2
-	// LatestRoomVersion has the same auth rules, and a state resolution in which no event loses to its ancestor.
-	LatestRoomVersion = 3
 	// PublicKeySize is the size of a membership's X25519 public key.
 	PublicKeySize = 32
 	// maxSequence keeps arithmetic on sequence numbers from overflowing.
@@ -68,14 +63,16 @@ func ValidateContent(body *pb.Event) error {
 	case *pb.Event_Create:
 		return checkRange("room_version", content.Create.RoomVersion, LatestRoomVersion)
 	case *pb.Event_RoomUpgrade:
-		if version := content.RoomUpgrade.RoomVersion; version != LatestRoomVersion {
-			return fmt.Errorf("room_version of an upgrade is %d, expected %d", version, LatestRoomVersion)
+		if version := content.RoomUpgrade.RoomVersion; version < RoomVersion3 || version > LatestRoomVersion {
+			return fmt.Errorf("room_version of an upgrade is %d, expected %d to %d", version, RoomVersion3, LatestRoomVersion)
 		}
 		return nil
 	case *pb.Event_PowerLevels:
 		return validatePowerLevels(content.PowerLevels)
 	case *pb.Event_JoinRules:
-		return checkRange("join_rule", content.JoinRules.JoinRule, pb.JoinRule_JOIN_RULE_INVITE)
+		return cmp.Or(checkRange("join_rule", content.JoinRules.JoinRule, pb.JoinRule_JOIN_RULE_INVITE), validateKeptAttendees(content.JoinRules))
+	case *pb.Event_RoomSetting:
+		return validateSetting(content.RoomSetting)
 	case *pb.Event_Member:
 		return cmp.Or(
 			ValidateUserID(content.Member.UserId),

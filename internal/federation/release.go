@@ -11,7 +11,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// admitPeer authenticates the peer of c, and refuses a release before 0.3, which cannot decode this server's rooms. It ignores
+// admitPeer authenticates the peer of c, and refuses a release that lacks the directory's minimum room version. It ignores
 // has_older_nodes, which release 0.3 also sets while one of its nodes is down.
 func (n *Network) admitPeer(c *connection, current *directory.Directory) error {
 	if err := c.authenticate(current, n.options.ServerName); err != nil {
@@ -20,8 +20,11 @@ func (n *Network) admitPeer(c *connection, current *directory.Directory) error {
 	hello := c.peerHello
 	n.options.ElapsedSource.ObservePeer(hello.ServerName, decodeMeasurements(hello.PeerBoots), n.options.Clock.Now())
 	var refusal error
-	if hello.RoomVersion < event.LatestRoomVersion {
-		refusal = fmt.Errorf("server %q runs a release before 0.3 (version %q), which lacks room version %d; upgrade it to 0.3, or revoke it", hello.ServerName, hello.Version, event.LatestRoomVersion)
+	switch minimum := current.GetMinimumRoomVersion(); {
+	case hello.RoomVersion < event.RoomVersion3:
+		refusal = fmt.Errorf("server %q runs a release before 0.3 (version %q), which lacks room version %d; upgrade it to 0.3, or revoke it", hello.ServerName, hello.Version, event.RoomVersion3)
+	case hello.RoomVersion < minimum:
+		refusal = fmt.Errorf("server %q (version %q) lacks room version %d, which directory version %d requires; upgrade it, or revoke it", hello.ServerName, hello.Version, minimum, current.GetVersion())
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -34,7 +34,7 @@ func (g *Graph) CheckVersion() error {
 func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
 	checked.followsCreate = isCreateOnly(parents)
 	auth := g.findAuthEvents(checked, state)
-	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth, g.isVersion3(state))); err != nil {
+	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth, g.isVersion3(state)), checkVersion4(g, checked, auth, state)); err != nil {
 		return auth, err
 	}
 	return auth, g.checkIntent(checked, auth, state)
@@ -66,7 +66,7 @@ func (g *Graph) checkRules(checked *action, auth authEvents, isVersion3 bool) er
 		targetMembership: g.nodes.At(auth[authTarget]).getMembership(),
 	}
 	if checked.membership == membershipJoin {
-		rules.joinRule = g.readJoinRule(auth[authJoinRules])
+		rules.joinRule, rules.isKeptByLock = g.readJoinRule(auth[authJoinRules]), Attendance{g}.isKeptBy(auth[authJoinRules], checked.sender)
 	}
 	if isVersion3 {
 		rules.powerLevels = g.combineLevels(auth[authPowerLevels], checked.sender, checked.selectTargetLevels(auth, true), checked.getSubject())
@@ -81,6 +81,8 @@ type authState struct {
 	powerLevels
 	joinRule                           pb.JoinRule
 	senderMembership, targetMembership pb.RoomMembership
+	// isKeptByLock is set if the join rules list the sender of a join as an attendee.
+	isKeptByLock bool
 }
 
 func (s *authState) checkAction(checked *action) error {
@@ -98,8 +100,10 @@ func (s *authState) checkAction(checked *action) error {
 	}
 
 	switch checked.kind {
-	case kindUpgrade:
+	case kindUpgrade, kindVersion4:
 		return nil
+	case kindSetting:
+		return s.checkSetting(sender, checked.content.(*pb.RoomSetting))
 	case kindMember:
 		return s.checkModeration(sender, checked.keyName, checked.membership)
 	case kindCallRemoval:
@@ -125,7 +129,8 @@ func (s *authState) checkJoin(checked *action) error {
 		return nil
 	case s.senderMembership == membershipBan:
 		return newForbiddenError("%s is banned from the room", checked.sender)
-	case s.joinRule == pb.JoinRule_JOIN_RULE_PUBLIC, s.senderMembership == membershipInvite, s.senderMembership == membershipJoin:
+	case s.joinRule == pb.JoinRule_JOIN_RULE_PUBLIC, s.senderMembership == membershipInvite, s.senderMembership == membershipJoin,
+		s.isKeptByLock && s.senderMembership == membershipNone:
 		return nil
 	default:
 		return newForbiddenError("the room is invite-only and %s is not invited", checked.sender)

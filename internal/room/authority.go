@@ -44,7 +44,7 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 		auth, isVersion3 = g.findAuthEvents(&described, g.current), g.isVersion3(g.current)
 	}
 	named := [AuthRoleCount]nodeIndex{RoleSenderMembership: auth[authSender], RoleTargetMembership: auth[authTarget]}
-	if described.membership == membershipJoin && g.readJoinRule(auth[authJoinRules]) == pb.JoinRule_JOIN_RULE_PUBLIC {
+	if described.membership == membershipJoin && (g.readJoinRule(auth[authJoinRules]) == pb.JoinRule_JOIN_RULE_PUBLIC || Attendance{g}.isKeptBy(auth[authJoinRules], described.sender)) {
 		named[RoleJoinRules] = auth[authJoinRules]
 	}
 	if sender, levels := described.sender, auth[authPowerLevels]; sender != g.creator && sender != described.keyName {
@@ -122,6 +122,8 @@ func (g *Graph) overlayState(checked *action, authority Authority) *authState {
 	}
 	if rules := authority[RoleJoinRules].GetJoinRules(); rules.GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC {
 		state.joinRule = rules.JoinRule
+	} else if checked.membership == membershipJoin {
+		state.isKeptByLock = listsAttendee(rules, sender) || Attendance{g}.isKeptBy(g.keys.At(joinRulesKey).current, sender)
 	}
 	if member := authority[RoleSenderMembership].GetMember(); member != nil && member.UserId == sender {
 		state.senderMembership = selectMembership(senderMembershipRanks, state.senderMembership, member.Membership)

@@ -61,6 +61,9 @@ func (g *Graph) ListHeadIDs() (eventIDs [][]byte) {
 // newest first. Those decisions thus precede the result even if every copy of the heads is lost.
 func (g *Graph) ListPrecedingEvents(userID string) [][]byte {
 	pending := []nodeIndex{g.keys.At(g.findKey(userID)).latest}
+	if (Attendance{g}).IsAttendee(userID) {
+		pending = append(pending, g.keys.At(g.findKey(GetServerUserID(userID))).latest)
+	}
 	for _, sender := range g.removalSenders {
 		pending = append(pending, g.getRemovalKey(sender, "").latest, g.getRemovalKey(sender, userID).latest)
 	}

@@ -17,7 +17,8 @@ import (
 // Graph.contents holds the contents of accepted events, with little-endian integers of 64 bits:
 //
 //	string        the length, the bytes
-//	join rule     the value
+//	join rule     the value, the salt, the number of kept attendees, and for each the hashes of its server name and user ID, sorted
+//	setting       the protobuf encoding as a string
 //	call removal  the number of prefixes, the prefixes, the user ID as a string
 //	power levels  the number of users, a row for each user, the protobuf encoding of the other fields as a string, the
 //	              user IDs as strings
@@ -38,8 +39,10 @@ func (g *Graph) storeContent(content any) int64 {
 	switch content := content.(type) {
 	case string:
 		g.contents.Append(appendString(nil, content))
-	case pb.JoinRule:
-		g.contents.Append(appendIntegers(nil, int64(content)))
+	case *pb.JoinRules:
+		g.contents.Append(encodeJoinRules(content))
+	case *pb.RoomSetting:
+		g.contents.Append(appendString(nil, string(wire.Encode(content))))
 	case *callRemoval:
 		g.contents.Append(appendString(appendIntegers(appendIntegers(nil, len(content.prefixes)), content.prefixes...), content.userID))
 	case *pb.PowerLevels:

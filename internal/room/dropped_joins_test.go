@@ -30,7 +30,7 @@ func TestKickedModeratorLosesItsEventsWithItsReturn(t *testing.T) {
 	for name, addReturn := range droppedReturns {
 		for _, revoker := range []int{0, 2} {
 			t.Run(fmt.Sprintf("%s by user %d", name, revoker), func(t *testing.T) {
-				h := newHistory(t, event.LatestRoomVersion)
+				h := newHistory(t, event.RoomVersion3)
 				join := addReturn(h, h.sendStep(opKick, 0, 1, h.base), revoker)
 				if ban := h.sendStep(opBan, 1, 6, join); revoker == 0 {
 					h.expectEffects(nil, []int{join, ban, h.sendStep(opUnlock, 1, 0, ban)})
@@ -47,7 +47,7 @@ func TestEventsAfterADroppedReturnAreIndependentOfTheOrder(t *testing.T) {
 	for name, addReturn := range droppedReturns {
 		t.Run(name, func(t *testing.T) {
 			for seed := range uint64(300) {
-				h, random := newHistory(t, event.LatestRoomVersion), rand.New(rand.NewPCG(seed, 4))
+				h, random := newHistory(t, event.RoomVersion3), rand.New(rand.NewPCG(seed, 4))
 				kick := h.sendStep(opKick, 0, 1, h.base)
 				join := addReturn(h, kick, pick(random, 0, 2))
 				h.generateSteps(random, []int{kick, join, pick(random, kick, join)}, 6+random.IntN(25))

@@ -1,6 +1,6 @@
 // Package room holds one room's control graph: the hash-linked events that set its members, permissions and name.
 // It applies the auth rules of Matrix room version 12, and uses that specification's terms, such as auth events,
-// conflicted set and mainline. Rooms of version 2 use state resolution v2.1, and those of version 3 revocation.go. A head is an accepted event without an accepted
+// conflicted set and mainline. Rooms of version 2 use state resolution v2.1, and those of versions 3 and 4 revocation.go. A head is an accepted event without an accepted
 // descendant, which Matrix calls a forward extremity.
 //
 // Every answer of a Graph is a pure function of the events added to it. An event is authorised against the
@@ -79,8 +79,9 @@ type Graph struct {
 	lineages paged.Array[nodeIndex, lineage]
 	// levelKeys has the key of each user whose level an event with a lineage has changed.
 	levelKeys []keyIndex
-	// upgradeKey is noKey until an upgrade is accepted.
+	// upgradeKey is noKey until an upgrade to version 3 is accepted.
 	upgradeKey keyIndex
+	version4   version4Index
 	migration  migration
 
 	keys       paged.Array[keyIndex, stateKey]
@@ -341,6 +342,7 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	}
 	index := g.appendNode(appended)
 	g.linkNode(index)
+	g.version4.addEvent(g.nodes.At(index), added)
 	if added.kind == kindCallRemoval && !slices.Contains(g.removalSenders, appended.sender) {
 		g.removalSenders = append(g.removalSenders, appended.sender)
 	}

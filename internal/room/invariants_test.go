@@ -141,7 +141,7 @@ func (h *history) addStep(step historyEvent, createdAtMs int64, parents []int) i
 	case opLock, opUnlock:
 		body = setJoinRule(sender, pb.JoinRule(value))
 	case opUpgrade:
-		body = NewUpgradeBody(sender)
+		body = NewUpgradeBody(sender, event.RoomVersion3)
 	case opKick:
 		body.Intent = intentKick
 	case opUnban:
@@ -368,7 +368,7 @@ func generateHistory(t failer, roomVersion uint32, seed uint64) *history {
 func TestUncontestedEventsHold(t *testing.T) {
 	totalCount, forbiddenCount := 0, 0
 	for seed := range uint64(historySeedCount) {
-		h := generateHistory(t, event.LatestRoomVersion, seed)
+		h := generateHistory(t, event.RoomVersion3, seed)
 		checkedCount, err := h.findViolation(1)
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -384,7 +384,7 @@ func TestUncontestedEventsHold(t *testing.T) {
 // This is the only seed below 18,000 for which isUndercut exempts an event.
 func TestUndercutLevelRevokesNoEvent(t *testing.T) {
 	const seed = 14994
-	generateHistory(t, event.LatestRoomVersion, seed).expectRevocations(seed)
+	generateHistory(t, event.RoomVersion3, seed).expectRevocations(seed)
 }
 
 // Servers of earlier releases share rooms of version 2, so its resolution must not change. This also shows that

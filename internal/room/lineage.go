@@ -33,7 +33,7 @@ func (g *Graph) extendLineages() {
 
 // appendLineage gives the last node its lineage, unless the room has version 2.
 func (g *Graph) appendLineage(dropped stateSet) {
-	if g.GetVersion() == event.LatestRoomVersion {
+	if g.GetVersion() >= event.RoomVersion3 {
 		g.lineages.Append(g.buildLineage(g.nodes.Len()-1, dropped))
 	}
 }

@@ -13,7 +13,7 @@ import (
 // generateBusyRoom returns a room of version 3 to which three servers write in turn. Each lacks the others' events among the
 // last lag. createBody returns a server's next request, which is skipped if the server refuses it.
 func generateBusyRoom(t failer, eventCount, lag int, createBody func(view *Graph, sender string) *pb.Event) []*event.Event {
-	f, senders := newEmptyFixtureOfVersion(t, event.LatestRoomVersion), []string{creator, moderator, member}
+	f, senders := newEmptyFixtureOfVersion(t, event.RoomVersion3), []string{creator, moderator, member}
 	f.send(join(creator))
 	f.send(setJoinRule(creator, public))
 	for _, sender := range senders[1:] {

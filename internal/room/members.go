@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -40,8 +41,16 @@ func (g *Graph) ReadMemberPage(list *MemberList) (isComplete bool, err error) {
 	return list.next == g.keys.Len(), nil
 }
 
-// SortMembers returns the members in the order of their user IDs. It does not use the graph.
+// AddAttendee lists userID as joined, unless it has a membership. It must follow the last page.
+func (l *MemberList) AddAttendee(userID string) {
+	l.members = append(l.members, &pb.RoomMember{UserId: userID, Membership: membershipJoin})
+}
+
+// SortMembers returns the members in the order of their user IDs, with the server users only if they are banned. It does not use the graph.
 func (l *MemberList) SortMembers() []*pb.RoomMember {
-	slices.SortFunc(l.members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
-	return l.members
+	slices.SortStableFunc(l.members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
+	l.members = slices.CompactFunc(l.members, func(a, b *pb.RoomMember) bool { return a.UserId == b.UserId })
+	return slices.DeleteFunc(l.members, func(member *pb.RoomMember) bool {
+		return event.IsServerUserID(member.UserId) && member.Membership != membershipBan
+	})
 }

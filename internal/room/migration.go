@@ -196,7 +196,7 @@ func (g *Graph) selectUpgradeParent(current stateSet) (baseline nodeIndex) {
 // A decision is later than a repetition if it follows the original.
 func (g *Graph) isLifted(index nodeIndex, state stateSet) bool {
 	source := *g.nodes.At(index)
-	if !source.isPowerEvent() {
+	if !source.isPowerEvent() || source.kind == kindSetting {
 		return false
 	}
 	winner, original := g.findKeyEvent(state, g.lineages.At(index).key), cmp.Or(g.migration.originals[index], index)
@@ -240,10 +240,10 @@ func (g *Graph) HasLostValues() bool { return g.migration.upgradeParent != noNod
 // BuildUpgrade returns the unsigned upgrade of LocalServer, which needs a member. It has ControlParents if HasLostValues holds.
 func (g *Graph) BuildUpgrade() *pb.Event {
 	if !g.HasLostValues() {
-		return NewUpgradeBody(g.findLocalMember(g.current))
+		return NewUpgradeBody(g.findLocalMember(g.current), event.RoomVersion3)
 	}
 	parent := *g.nodes.At(g.migration.upgradeParent)
-	body := NewUpgradeBody(g.findLocalMember(parent.state))
+	body := NewUpgradeBody(g.findLocalMember(parent.state), event.RoomVersion3)
 	body.ControlParents = [][]byte{parent.id[:]}
 	return body
 }

@@ -17,6 +17,8 @@ const (
 	TypeName        = "m.room.name"
 	TypeCallRemoval = "m.rtc.removal"
 	TypeUpgrade     = "m.room.upgrade"
+	TypeVersion4    = "m.room.upgrade 4"
+	TypeSetting     = "m.room.setting"
 )
 
 const (
@@ -46,7 +48,7 @@ const (
 
 // stateKey is a Matrix pair of event type and state key.
 type stateKey struct {
-	// name is the user ID for a member, formatRemovalKey for a removal, and otherwise the type.
+	// name is the user ID for a member, formatRemovalKey for a removal, formatSettingKey for a setting, and otherwise the type.
 	name paged.StringRef
 	// latest is the accepted event with the greatest index, and starts the list node.previousOfKey.
 	latest nodeIndex
@@ -64,11 +66,13 @@ type eventKind uint8
 const (
 	kindCreate      eventKind = iota // no content
 	kindPowerLevels                  // *pb.PowerLevels
-	kindJoinRules                    // pb.JoinRule
+	kindJoinRules                    // *pb.JoinRules
 	kindMember                       // the reason as a string, or no content
 	kindCallRemoval                  // *callRemoval
 	kindGeneric                      // a string: the room name
-	kindUpgrade                      // no content
+	kindUpgrade                      // no content: the upgrade to version 3
+	kindVersion4                     // no content: the upgrade to version 4
+	kindSetting                      // *pb.RoomSetting
 	kindRejected                     // only the ID, the state, the depth and the parents are set
 )
 
@@ -123,7 +127,7 @@ func (n *node) isPowerEvent() bool {
 	if n.kind == kindMember {
 		return n.sender != n.key && (n.getMembership() == membershipLeave || n.getMembership() == membershipBan)
 	}
-	return n.kind == kindPowerLevels || n.kind == kindJoinRules || n.kind == kindCallRemoval
+	return n.kind == kindPowerLevels || n.kind == kindJoinRules || n.kind == kindCallRemoval || n.kind == kindSetting
 }
 
 type callRemoval struct {
@@ -146,7 +150,7 @@ type action struct {
 	membership    pb.RoomMembership
 	content       any
 	followsCreate bool
-	// Only describeBody sets these: intentUserID for kindPowerLevels, and roomVersion for kindCreate.
+	// Only describeBody sets these: intentUserID for kindPowerLevels, and roomVersion to event.GetRequiredVersion, or for kindCreate as stated.
 	intent       pb.Intent
 	intentUserID string
 	roomVersion  uint32
@@ -156,7 +160,7 @@ type action struct {
 
 // describeBody returns the action of a control event. Its content shares memory with body.
 func describeBody(body *pb.Event) action {
-	described := action{sender: body.Sender, intent: body.Intent, isBaseline: body.IsBaseline, repeatedID: body.RepeatedEvent}
+	described := action{sender: body.Sender, intent: body.Intent, isBaseline: body.IsBaseline, repeatedID: body.RepeatedEvent, roomVersion: event.GetRequiredVersion(body)}
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
 		described.roomVersion = content.Create.GetRoomVersion()
@@ -164,9 +168,14 @@ func describeBody(body *pb.Event) action {
 		described.kind, described.keyName, described.content = kindPowerLevels, TypePowerLevels, cmp.Or(content.PowerLevels, &pb.PowerLevels{})
 		described.intentUserID = string(body.IntentUserId)
 	case *pb.Event_JoinRules:
-		described.kind, described.keyName, described.content = kindJoinRules, TypeJoinRules, content.JoinRules.GetJoinRule()
+		described.kind, described.keyName, described.content = kindJoinRules, TypeJoinRules, content.JoinRules
 	case *pb.Event_RoomUpgrade:
 		described.kind, described.keyName = kindUpgrade, TypeUpgrade
+		if described.roomVersion == event.RoomVersion4 {
+			described.kind, described.keyName = kindVersion4, TypeVersion4
+		}
+	case *pb.Event_RoomSetting:
+		described.kind, described.keyName, described.content = kindSetting, formatSettingKey(content.RoomSetting.GetName()), content.RoomSetting
 	case *pb.Event_Name:
 		described.kind, described.keyName, described.content = kindGeneric, TypeName, content.Name.GetName()
 	case *pb.Event_Member:
@@ -200,6 +209,8 @@ func (g *Graph) readAuthContent(index nodeIndex) any {
 		return g.readPowerLevels(index)
 	case kindCallRemoval:
 		return &callRemoval{userID: g.readRemovedUser(index)}
+	case kindSetting:
+		return Settings{g}.readSetting(index)
 	default:
 		return nil
 	}

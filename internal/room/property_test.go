@@ -58,7 +58,7 @@ func pick[Element any](random *rand.Rand, elements ...Element) Element {
 func (g *generator) generateBody(state stateSet) *pb.Event {
 	sender, target := pick(g.random, g.users...), pick(g.random, g.users...)
 	if g.upgradeInterval > 0 && g.random.IntN(g.upgradeInterval) == 0 && !g.isVersion3(state) {
-		return NewUpgradeBody(sender)
+		return NewUpgradeBody(sender, event.RoomVersion3)
 	}
 	levels := map[string]int64{}
 	for _, userID := range g.users[1:] {

@@ -7,7 +7,7 @@ import (
 
 // The state resolution of version 3 is a function of a set of events that includes their ancestors:
 //
-//  1. A ban, kick, join rule or level change revokes each concurrent event that it would have forbidden, unless a
+//  1. A ban, kick, join rule, invite level or level change revokes each concurrent event that it would have forbidden, unless a
 //     concurrent invite or level change permits that event again.
 //  2. An event is dropped if a kept event revokes it, or if the kept ones of its ancestors do not authorise it.
 //  3. Events that wait for each other are decided by cycles.go.
@@ -133,7 +133,7 @@ type dependencies struct {
 // decideEvent returns the status of index. If that is statusUndecided, awaited has the reasons.
 func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventStatus {
 	r.countStep()
-	if r.nodes.At(index).kind == kindUpgrade {
+	if kind := r.nodes.At(index).kind; kind == kindUpgrade || kind == kindVersion4 {
 		return statusKept
 	}
 	if r.upgrades.hasLost(index) {
@@ -315,6 +315,9 @@ func (g *Graph) canAffectConcurrent(index nodeIndex) bool {
 // canRevoke reports whether an event can revoke a concurrent one, or reverse an event that does.
 func (g *Graph) canRevoke(index nodeIndex) bool {
 	source := g.nodes.At(index)
+	if source.kind == kindSetting {
+		return source.key == g.version4.inviteLevelKey
+	}
 	return source.isPowerEvent() && source.kind != kindCallRemoval && !g.isUnban(source)
 }
 
@@ -332,6 +335,8 @@ const (
 	inputSenderLevel
 	inputTargetLevel
 	inputCount
+	// No invite reads the join rules.
+	inputInviteLevel = inputJoinRules
 )
 
 // checkedEvent is an accepted event with the keys that authorise it, and their events at its parents.
@@ -360,6 +365,9 @@ func (g *Graph) newCheckedEvent(index nodeIndex) checkedEvent {
 	case kindMember:
 		if checked.membership != membershipBan {
 			checked.keys[inputTarget], checked.auth[inputTarget] = source.key, source.auth[authTarget]
+		}
+		if checked.membership == membershipInvite {
+			checked.keys[inputInviteLevel], checked.auth[inputInviteLevel] = g.version4.inviteLevelKey, g.lookup(source.state, g.version4.inviteLevelKey)
 		}
 	case kindPowerLevels:
 		checked.intentUserID = g.readLevelUser(index)
@@ -392,6 +400,13 @@ func (g *Graph) permitsEvent(checked *checkedEvent, auth authInputs) bool {
 		targetMembership: g.nodes.At(auth[inputTarget]).getMembership(),
 	}
 	rules.powerLevels = g.combineLevels(auth[inputSenderLevel], checked.sender, auth[inputTargetLevel], checked.getSubject())
+	switch checked.membership {
+	case membershipJoin:
+		rules.isKeptByLock = Attendance{g}.isKeptBy(auth[inputJoinRules], checked.sender)
+	case membershipInvite:
+		rules.content.Invite = new(Settings{g}.readInviteLevel(auth[inputInviteLevel], g.nodes.At(checked.index).state))
+	default:
+	}
 	wasBanned := g.nodes.At(checked.auth[inputTarget]).getMembership() == membershipBan
 	if checked.isKickOrUnban() && wasBanned != (rules.targetMembership == membershipBan) {
 		return false // A kick lifts no ban, and an unban removes no member.

@@ -170,7 +170,7 @@ var conflictCases = map[string]conflictCase{
 
 func TestConcurrentEventsOfVersion3(t *testing.T) {
 	for name, addEvents := range conflictCases {
-		for _, roomVersion := range []uint32{event.RoomVersion, event.LatestRoomVersion} {
+		for _, roomVersion := range []uint32{event.RoomVersion, event.RoomVersion3} {
 			t.Run(fmt.Sprintf("%s/created with version %d", name, roomVersion), func(t *testing.T) {
 				h := newHistory(t, roomVersion)
 				if roomVersion == event.RoomVersion {
@@ -215,13 +215,13 @@ func TestBackdatedUpgradeShieldsNoEvent(t *testing.T) {
 
 func TestUpgradeNeedsAMemberAndVersion2(t *testing.T) {
 	f := newFixture(t)
-	expectError(t, f.Authorize(NewUpgradeBody(outsider)), "not joined")
-	f.send(NewUpgradeBody(member))
-	expectError(t, f.Authorize(NewUpgradeBody(member)), "version 3 already")
+	expectError(t, f.Authorize(NewUpgradeBody(outsider, event.RoomVersion3)), "not joined")
+	f.send(NewUpgradeBody(member, event.RoomVersion3))
+	expectError(t, f.Authorize(NewUpgradeBody(member, event.RoomVersion3)), "version 3 already")
 }
 
 func TestLaterCallRemovalReplacesAnEarlierOneOfALowerLevel(t *testing.T) {
-	h, second := newHistory(t, event.LatestRoomVersion), event.MembershipID{2}
+	h, second := newHistory(t, event.RoomVersion3), event.MembershipID{2}
 	h.send(removeDevices(historyUsers[2], "", 1))
 	promotion := h.BuildLevelChange(historyUsers[2], 100)
 	promotion.Sender = creator
@@ -234,7 +234,7 @@ func TestLaterCallRemovalReplacesAnEarlierOneOfALowerLevel(t *testing.T) {
 }
 
 func TestLevelsAboveTheLimitOfOneEventCanBeLowered(t *testing.T) {
-	f := newEmptyFixtureOfVersion(t, event.LatestRoomVersion)
+	f := newEmptyFixtureOfVersion(t, event.RoomVersion3)
 	head := f.send(join(creator))
 	for index := range limits.MaxPowerLevelCount + 2 {
 		userID := fmt.Sprintf("@user%d:b", index)
@@ -252,7 +252,7 @@ func TestOverlappingBansCostTimeInProportionToTheRoom(t *testing.T) {
 	var stepCounts []int
 	for _, eventCount := range []int{1000, 4000} {
 		f := newFixture(t)
-		f.send(NewUpgradeBody(creator))
+		f.send(NewUpgradeBody(creator, event.RoomVersion3))
 		f.sendJoinsAndBans(eventCount, 40)
 		stepCounts = append(stepCounts, f.GetStepCount())
 	}

@@ -120,6 +120,9 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 		case kindCallRemoval:
 			change.Type, change.UserID = TypeCallRemoval, g.readRemovedUser(index)
 			g.countRemovals(change.UserID, previous, current)
+		case kindSetting:
+			change.Type = TypeSetting
+			Settings{g}.observeChange(keyIndex, current)
 		}
 		changes.addChange(change)
 	})

@@ -14,22 +14,25 @@ import (
 // Several servers can upgrade a room concurrently. An outcome is kept only if all upgrades have it, so an upgrade at
 // old parents can only leave more events to the rules of version 3.
 
-// NewUpgradeBody returns the unsigned upgrade by sender, who must be joined.
-func NewUpgradeBody(sender string) *pb.Event {
-	return &pb.Event{Sender: sender, Content: &pb.Event_RoomUpgrade{RoomUpgrade: &pb.RoomUpgrade{RoomVersion: event.LatestRoomVersion}}}
+// NewUpgradeBody returns the unsigned upgrade to roomVersion by sender, who must be joined.
+func NewUpgradeBody(sender string, roomVersion uint32) *pb.Event {
+	return &pb.Event{Sender: sender, Content: &pb.Event_RoomUpgrade{RoomUpgrade: &pb.RoomUpgrade{RoomVersion: roomVersion}}}
 }
 
 // GetVersion returns the highest version that an accepted event states, or 0 for an empty graph.
 func (g *Graph) GetVersion() uint32 {
-	if g.upgradeKey != noKey {
-		return event.LatestRoomVersion
+	switch {
+	case g.version4.upgradeKey != noKey:
+		return event.RoomVersion4
+	case g.upgradeKey != noKey:
+		return event.RoomVersion3
 	}
 	return g.roomVersion
 }
 
 // isVersion3 reports whether the rules of version 3 apply to state.
 func (g *Graph) isVersion3(state stateSet) bool {
-	return g.roomVersion == event.LatestRoomVersion || g.lookup(state, g.upgradeKey) != noNode
+	return g.roomVersion >= event.RoomVersion3 || g.lookup(state, g.upgradeKey) != noNode
 }
 
 func (g *Graph) followsVersion3(parents []nodeIndex) bool {

@@ -30,7 +30,7 @@ func (c vectorCase) runWithVersion3(t *testing.T) {
 		converted := source.convertToAction(graph.GetCreator())
 		switch converted.kind {
 		case kindCreate:
-			converted.roomVersion = event.LatestRoomVersion
+			converted.roomVersion = event.RoomVersion3
 			insertAction(converted)
 		case kindPowerLevels:
 			levels := graph.collectPowerLevels(graph.resolveEvents(parents))

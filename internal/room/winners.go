@@ -103,6 +103,8 @@ func (g *Graph) getRestrictiveness(index nodeIndex) int64 {
 		return 0
 	case source.kind == kindJoinRules && g.readJoinRule(index) != pb.JoinRule_JOIN_RULE_PUBLIC:
 		return 1
+	case source.kind == kindSetting:
+		return getSettingNumber(Settings{g}.readSetting(index))
 	case source.kind != kindMember:
 		return 0
 	case source.getMembership() == membershipBan:

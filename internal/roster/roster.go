@@ -58,6 +58,9 @@ func (e *Entry) WasListed() bool { return e.wasListed }
 // IsUnconfirmed reports whether the confirmations of the entry's origin leave it out.
 func (e *Entry) IsUnconfirmed() bool { return e.isUnconfirmed || e.isSuspect }
 
+// IsWithheld reports whether the entry's origin has stated that it has left, by a checkpoint.
+func (e *Entry) IsWithheld() bool { return e.isWithheld }
+
 // GetHiddenReason returns why the entry was last hidden or removed, or UNSPECIFIED.
 func (e *Entry) GetHiddenReason() pb.LeaveReason { return e.hiddenReason }
 

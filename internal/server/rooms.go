@@ -31,7 +31,7 @@ func (s roomService) changeMember(ctx context.Context, roomID, targetID string, 
 
 func (s roomService) CreateRoom(ctx context.Context, request *pb.CreateRoomRequest) (*pb.CreateRoomResponse, error) {
 	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.CreateRoomResponse, error) {
-		roomID, receipt, err := e.CreateRoom(ctx, userID, request.Name, request.JoinRule)
+		roomID, receipt, err := e.CreateRoom(ctx, userID, request.Name, request.JoinRule, request.RoomVersion)
 		return &pb.CreateRoomResponse{RoomId: roomID, Receipt: receipt}, err
 	})
 }
@@ -105,6 +105,20 @@ func (s roomService) SetPowerLevel(ctx context.Context, request *pb.SetPowerLeve
 	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.SetPowerLevelResponse, error) {
 		receipt, err := e.SetPowerLevel(ctx, request.RoomId, userID, request.UserId, request.Level)
 		return &pb.SetPowerLevelResponse{Receipt: receipt}, err
+	})
+}
+
+func (s roomService) SetRoomSetting(ctx context.Context, request *pb.SetRoomSettingRequest) (*pb.SetRoomSettingResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.SetRoomSettingResponse, error) {
+		receipt, err := e.SetRoomSetting(ctx, request.RoomId, userID, request.Name, request.Value)
+		return &pb.SetRoomSettingResponse{Receipt: receipt}, err
+	})
+}
+
+func (s roomService) UpgradeRoom(ctx context.Context, request *pb.UpgradeRoomRequest) (*pb.UpgradeRoomResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.UpgradeRoomResponse, error) {
+		receipt, err := e.UpgradeRoom(ctx, request.RoomId, userID)
+		return &pb.UpgradeRoomResponse{Receipt: receipt}, err
 	})
 }
 

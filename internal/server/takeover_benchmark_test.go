@@ -245,7 +245,7 @@ func (f *takeoverFixture) fillRooms() {
 	}
 	f.roomIDs = make([]string, *takeoverDeviceCount/devicesPerRoom)
 	runAll(len(f.roomIDs), func(index int) (err error) {
-		f.roomIDs[index], _, err = current.engine.CreateRoom(f.Context(), f.newUserID(f.leader), "", pb.JoinRule_JOIN_RULE_PUBLIC)
+		f.roomIDs[index], _, err = current.engine.CreateRoom(f.Context(), f.newUserID(f.leader), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
 		return err
 	})
 	runAll(len(f.roomIDs), func(index int) (err error) {

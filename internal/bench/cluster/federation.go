@@ -28,6 +28,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/certificate"
 )
@@ -42,6 +43,8 @@ var (
 type Options struct {
 	// RootDirectory gets one subdirectory for each local server. The caller removes it.
 	RootDirectory string
+	// MinimumRoomVersion is that of the directory, and so the default version of its rooms. Zero means the latest.
+	MinimumRoomVersion uint32
 	// Secret determines every key. Empty means random.
 	Secret string
 	// Executable is the rollcall binary that Start runs.
@@ -139,7 +142,7 @@ func (f *Federation) deriveServers() (err error) {
 		}
 		entries = append(entries, entry)
 	}
-	f.Directory, err = directory.Create(f.DirectoryAuthority, entries...)
+	f.Directory, err = directory.CreateForRoomVersion(f.DirectoryAuthority, cmp.Or(f.options.MinimumRoomVersion, event.RoomVersion3), entries...)
 	return err
 }
 

@@ -36,7 +36,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 	var watermarks []*pb.StreamMark
 	for _, remote := range r.ListRemoteOrigins() {
 		m.checkExit(remote)
-		if !remote.Peer.isLinked {
+		if !remote.Peer.isLinked || r.IsWithheldFrom(remote.Peer) {
 			continue
 		}
 		m.askForOmittedOffers(remote) // It may have been a non-member server.
@@ -121,7 +121,7 @@ func (o *Origin) wasAdmitted() bool {
 
 // MayRead reports whether a server is sent the room's events.
 func (m *Machine) MayRead(o *Origin) bool {
-	return o.IsParticipant || m.now < o.bootstrapAccessUntil
+	return (o.IsParticipant || m.now < o.bootstrapAccessUntil) && !o.Room.IsWithheldFrom(o.Peer)
 }
 
 func newNotInRoomError(serverName string) error {

@@ -72,7 +72,7 @@ func (s *Service) checkAccessTarget(userID string, request *pb.SetAccessRequest)
 func (s *Service) isInAnyRoom(userID string) bool {
 	roomCount, err := s.rooms.GetStore().CountJoinedRooms(userID)
 	s.rooms.CheckStore(err)
-	return roomCount > 0
+	return roomCount > 0 || len(s.rooms.Calls.ListDevices(userID)) > 0
 }
 
 func (s *Service) countPermittedMemberships(userID string) (membershipCount int) {

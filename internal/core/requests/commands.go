@@ -30,9 +30,23 @@ func (s *Service) findMemberRoom(roomID, userID string) (*Room, error) {
 	return r, cmp.Or(r.CheckIdle(), r.CheckRequest(roomsync.ReadEvents))
 }
 
-// findJoinedRoom returns the room if userID has joined it, and no ban or kick of userID is waiting to be attached
-// to its graph. Any other user gets the same error whether or not the room exists.
+// findJoinedRoom is findAdmittingRoom, but refuses an attendee who is neither in the call nor a moderator. That user could
+// otherwise read the room and leave no record.
 func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
+	r, err := s.findAdmittingRoom(roomID, userID)
+	if err == nil && !r.isJoined(userID) && !r.isModerator(userID) && !r.Attendees.IsInCall(userID) {
+		return nil, cmp.Or(r.CheckIdle(), newNotInRoomError(roomID, userID))
+	}
+	return r, err
+}
+
+func newNotInRoomError(roomID, userID string) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID)
+}
+
+// findAdmittingRoom returns the room if userID has joined it or may attend it, and no ban or kick of userID is waiting to be
+// attached to its graph. Any other user gets the same error whether or not the room exists.
+func (s *Service) findAdmittingRoom(roomID, userID string) (*Room, error) {
 	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.rooms.CheckReady(), s.rooms.Accounts.CheckAccess(userID, "")); err != nil {
 		return nil, err
 	}
@@ -43,28 +57,30 @@ func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
 		err = r.GetState().CheckVersion()
 	case r.CheckRequest(roomsync.UseState) != nil:
 		err = r.CheckRequest(roomsync.UseState)
-	case r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !r.Control.HasWaitingExclusion(userID):
+	case r.IsInRoom(userID) && !r.Control.HasWaitingExclusion(userID):
 		return r, nil
 	case r.GetState().GetCreator() != "" && r.GetState().HasDroppedJoin(userID):
 		err = cmp.Or(r.CheckIdle(), r.CheckRequest(roomsync.RefuseJoin))
 	default:
 		err = r.CheckIdle()
 	}
-	return nil, cmp.Or[error](err, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID))
+	return nil, cmp.Or(err, newNotInRoomError(roomID, userID))
 }
 
 // commitControl commits the control event that build returns, as the member userID.
 func (s *Service) commitControl(ctx context.Context, roomID, userID string, build func(*Room) (*pb.Event, error)) (*pb.Receipt, error) {
-	return s.commitControls(ctx, roomID, userID, func(r *Room, commit func(*pb.Event, error) error) error { return commit(build(r)) })
+	return s.commitControls(ctx, roomID, userID, s.findJoinedRoom, func(r *Room, commit func(*pb.Event, error) error) error { return commit(build(r)) })
 }
 
-// commitControls commits several control events on behalf of the member userID. change calls commit with each
+// commitControls commits several control events on behalf of userID, in the room that findRoom returns. change calls commit with each
 // event, or with the error that prevented building it. The receipt is that of the last event.
-func (s *Service) commitControls(ctx context.Context, roomID, userID string, change func(r *Room, commit func(*pb.Event, error) error) error) (*pb.Receipt, error) {
+func (s *Service) commitControls(ctx context.Context, roomID, userID string, findRoom func(roomID, userID string) (*Room, error),
+	change func(r *Room, commit func(*pb.Event, error) error) error,
+) (*pb.Receipt, error) {
 	var affectedServers []string
 	var committedAt clock.Time
 	receipt, err := s.commitRequest(ctx, func() (committed *event.Event, err error) {
-		r, err := s.findJoinedRoom(roomID, userID)
+		r, err := findRoom(roomID, userID)
 		if err != nil {
 			return nil, err
 		}
@@ -80,6 +96,9 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 				}
 			}
 			body.Sender = userID
+			if err := r.joinBeforeEvent(body); err != nil {
+				return r.checkRefusal(err)
+			}
 			if committed, err = r.CommitRequest(body); apierror.IsFinal(err) {
 				return r.checkRefusal(err)
 			}
@@ -94,10 +113,10 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, cha
 	return receipt, err
 }
 
-// mayGrantAccess reports whether body is an invite, an unban, an unlock or a change of a level.
+// mayGrantAccess reports whether body is an invite, an unban, an unlock, or a change of a level or a setting.
 func mayGrantAccess(body *pb.Event) bool {
 	return body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE || body.Intent == pb.Intent_INTENT_UNBAN ||
-		body.GetJoinRules().GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC || body.GetPowerLevels() != nil
+		body.GetJoinRules().GetJoinRule() == pb.JoinRule_JOIN_RULE_PUBLIC || body.GetPowerLevels() != nil || body.GetRoomSetting() != nil
 }
 
 // checkRefusal returns err, unless it is final and the room may lack an event that would change it.
@@ -108,8 +127,8 @@ func (r *Room) checkRefusal(err error) error {
 	return cmp.Or(r.CheckRequest(roomsync.RefuseRequest), err)
 }
 
-// CreateRoom creates a room whose only member is userID.
-func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule pb.JoinRule) (roomID string, receipt *pb.Receipt, err error) {
+// CreateRoom creates a room whose only member is userID. roomVersion is zero for the default.
+func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule pb.JoinRule, roomVersion uint32) (roomID string, receipt *pb.Receipt, err error) {
 	joinRules := &pb.JoinRules{JoinRule: cmp.Or(joinRule, pb.JoinRule_JOIN_RULE_INVITE)}
 	settings := []*pb.Event{
 		event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""),
@@ -128,7 +147,7 @@ func (s *Service) CreateRoom(ctx context.Context, userID, name string, joinRule 
 		if err := cmp.Or(s.rooms.Accounts.CheckAccess(userID, ""), s.rooms.CheckLoad()); err != nil {
 			return nil, err
 		}
-		r, create, err := s.rooms.CreateRoom(userID)
+		r, create, err := s.rooms.CreateRoom(userID, roomVersion)
 		if err != nil {
 			return nil, err
 		}
@@ -196,7 +215,7 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %.80q is not banned", typedID)
 		case action == ActionLeave && isBanned:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "user %s is banned already", targetID)
-		case action == ActionLeave && relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED:
+		case action == ActionLeave && relation == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED && !r.IsInRoom(targetID): // An attendee whose lease has fired has no entry.
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q has never been in the room", typedID)
 		}
 		body := event.NewMemberBody(userID, targetID, action.result, reason)
@@ -216,8 +235,12 @@ func (s *Service) SetRoomName(ctx context.Context, roomID, userID, name string) 
 
 // SetJoinRule locks or unlocks a room.
 func (s *Service) SetJoinRule(ctx context.Context, roomID, userID string, joinRule pb.JoinRule) (*pb.Receipt, error) {
-	return s.commitControl(ctx, roomID, userID, func(*Room) (*pb.Event, error) {
-		return &pb.Event{Content: &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: joinRule}}}, nil
+	return s.commitControl(ctx, roomID, userID, func(r *Room) (_ *pb.Event, err error) {
+		rules := &pb.JoinRules{JoinRule: joinRule}
+		if joinRule == pb.JoinRule_JOIN_RULE_INVITE && r.isModerator(userID) {
+			rules, err = r.Attendees.BuildLock()
+		}
+		return &pb.Event{Content: &pb.Event_JoinRules{JoinRules: rules}}, err
 	})
 }
 
@@ -228,6 +251,8 @@ func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID str
 		switch {
 		case targetID == r.GetState().GetCreator():
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s created the room, so their power level cannot be changed", targetID)
+		case event.IsServerUserID(targetID):
+			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s stands for the attendees of its server, and can have no power level", targetID)
 		case len(body.GetPowerLevels().GetUsers()) > limits.MaxPowerLevelCount:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has reached its limit of %d users with a power level; set another user's to 0", r.ID, limits.MaxPowerLevelCount)
 		}
@@ -261,12 +286,12 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 	return attachResult(receipt, result), err
 }
 
-// checkRemovalTarget accepts a member of the room without a matching entry, since a device whose lease has fired is in no roster
+// checkRemovalTarget accepts a member or an attendee without a matching entry, since a device whose lease has fired is in no roster
 // and could rejoin. It does not if the request probably means another entry: one of another login ID of typedID, or one whose
 // device ID differs only in case.
 func (r *Room) checkRemovalTarget(typedID, targetID, deviceID string) error {
 	loginIDs, _ := event.ListLoginIDs(typedID) // resolveMember has validated typedID.
-	isAccepted := r.GetState().GetMembership(targetID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	isAccepted := r.IsInRoom(targetID)
 	for entry := range r.Roster.ListEntries() {
 		if entry.UserID == targetID && (deviceID == "" || entry.Content.DeviceId == deviceID) {
 			return nil

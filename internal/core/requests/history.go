@@ -50,16 +50,13 @@ func newPageTokenError() error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is not valid for this reader: list again from the first page")
 }
 
-// isModerator reports whether userID may end the call, and so read its attendance.
-func (r *Room) isModerator(userID string) bool {
-	return r.GetState().Authorize(&pb.Event{Sender: userID, Content: &pb.Event_CallRemoval{CallRemoval: &pb.CallRemoval{}}}) == nil
-}
-
 // isReadableByMember reports whether body shows nothing about the attendance of a user other than userID.
 func isReadableByMember(body *pb.Event, userID string) bool {
 	switch content := body.Content.(type) {
-	case *pb.Event_Create, *pb.Event_PowerLevels, *pb.Event_JoinRules, *pb.Event_Name:
+	case *pb.Event_Create, *pb.Event_PowerLevels, *pb.Event_Name, *pb.Event_RoomSetting:
 		return true
+	case *pb.Event_JoinRules:
+		return !event.ListsAttendees(body) // A hash confirms a guessed user ID.
 	case *pb.Event_Member:
 		return body.Sender == userID || content.Member.UserId == userID
 	case *pb.Event_CallRemoval:

@@ -55,6 +55,9 @@ func (s *Service) GetRoom(ctx context.Context, roomID, userID string) (*pb.GetRo
 			return nil, err
 		}
 	}
+	for _, entry := range response.Entries {
+		members.AddAttendee(entry.UserId)
+	}
 	response.Members = members.SortMembers()
 	sortEntries(response.Entries)
 	return response, nil

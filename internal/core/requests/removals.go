@@ -62,7 +62,7 @@ func (s *Service) waitForDelivery(ctx context.Context, roomID string, serverName
 func (s *Service) hangUpOwnDevice(ctx context.Context, roomID, userID, deviceID string) (*pb.Receipt, error) {
 	result := &pb.ModerationResult{UserIds: []string{userID}, IsKnownUser: true}
 	receipt, err := s.commitRequest(ctx, func() (*event.Event, error) {
-		r, err := s.findJoinedRoom(roomID, userID)
+		r, err := s.findAdmittingRoom(roomID, userID)
 		if err != nil {
 			return nil, err
 		}

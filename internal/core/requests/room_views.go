@@ -66,5 +66,7 @@ func describeSettings(r *Room) *pb.GetRoomResponse {
 		JoinRule:    r.GetState().GetEnforcedJoinRule(),
 		PowerLevels: r.GetState().GetPowerLevels(),
 		Servers:     r.GetState().ListServers(),
+		RoomVersion: r.GetState().GetVersion(),
+		Settings:    r.GetSettings().ListValues(),
 	}
 }

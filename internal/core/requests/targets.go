@@ -46,7 +46,11 @@ func (s *Service) commitModeration(ctx context.Context, roomID, userID, typedID 
 	build func(r *Room, targetID string) (*pb.Event, error),
 ) (*pb.Receipt, error) {
 	var result *pb.ModerationResult
-	receipt, err := s.commitControls(ctx, roomID, userID, func(r *Room, commit func(*pb.Event, error) error) (err error) {
+	findRoom := s.findJoinedRoom
+	if typedID == userID {
+		findRoom = s.findAdmittingRoom
+	}
+	receipt, err := s.commitControls(ctx, roomID, userID, findRoom, func(r *Room, commit func(*pb.Event, error) error) (err error) {
 		result, err = r.resolveMember(userID, typedID, relations)
 		if err == nil {
 			result.UserIds, err = r.authorizeTargets(userID, result.UserIds, build)
@@ -89,6 +93,9 @@ func (r *Room) getRelation(userID string) pb.RoomMembership {
 	if r.GetState().HasRetainedBan(userID) {
 		return pb.RoomMembership_ROOM_MEMBERSHIP_BAN
 	}
+	if r.Attendees.IsKnown(userID) {
+		return pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	}
 	return r.GetState().GetMembership(userID)
 }
 
@@ -98,8 +105,8 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 	var buildError error
 	for _, targetID := range targetIDs {
 		body, err := build(r, targetID)
-		if targetID != userID && !r.isModerator(userID) { // err could reveal whether targetID has attended.
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s does not have the power level of a moderator in room %s", userID, r.ID)
+		if targetID != userID && !r.hasLevelFor(userID, body) { // err could reveal whether targetID has attended.
+			return nil, r.newNoModeratorError(userID)
 		}
 		if err != nil {
 			buildError = cmp.Or(buildError, err)
@@ -107,6 +114,9 @@ func (r *Room) authorizeTargets(userID string, targetIDs []string, build func(*R
 		}
 		// The commit of a single event validates and authorises it.
 		if body.Sender = userID; len(targetIDs) > 1 {
+			if err := r.joinBeforeEvent(body); err != nil {
+				return nil, err
+			}
 			if err := r.GetState().Authorize(body); err != nil {
 				return nil, err
 			}

@@ -114,6 +114,10 @@ func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
 // quota, unless it is awaited, and reports whether the event was new.
 func (r *Room) ApplyEvent(applied *event.Event, source graph.Source) bool {
 	writer := r.EnsureOrigin(applied.Stream.Origin)
+	if source == graph.FromPeer && applied.Stream.Class == event.ClassControl && !r.SupportsEvents(applied) {
+		r.table.Metrics.RefusedEvents.WithLabelValues(writer.Peer.Name).Inc()
+		return false
+	}
 	if writer.Streams.FindDeletion(applied.Stream).Contains(applied.Body.Sequence) {
 		r.ignoreDeletedEvent(writer, applied, source)
 		return false
@@ -214,6 +218,9 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 	case *pb.Event_CallLeave:
 		if writer == r.Own && source == graph.FromPeer {
 			r.table.Calls.RestoreExpiry(applied)
+		}
+		if source != graph.FromMirror {
+			r.Attendees.observeLeave(writer.Entries.Find(applied.MembershipID), content.CallLeave.Reason)
 		}
 		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		r.table.GetWrites().PutLeave(r.Hash, applied)

@@ -163,6 +163,7 @@ func (b *Backlog) deferRefusal() bool {
 
 // deferDroppedJoin reports whether entry, whose user is not joined, stays in the roster while the backlog arrives.
 func (b *Backlog) deferDroppedJoin(entry *roster.Entry) bool {
-	return b.sync.IsPending(roomsync.Backlog) && entry.Origin == b.Own.Entries && entry.IsShown() && b.GetState().HasDroppedJoin(entry.UserID) &&
+	return b.sync.IsPending(roomsync.Backlog) && entry.Origin == b.Own.Entries && entry.IsShown() &&
+		(b.GetState().HasDroppedJoin(entry.UserID) || b.Attendees.mayBeReadmitted(entry.UserID)) &&
 		b.Control.GetExclusion(entry.UserID, entry.ID) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && b.deferRefusal()
 }

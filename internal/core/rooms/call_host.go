@@ -114,7 +114,7 @@ func (h CallHost) GetLogStatus() (isKnown, isIntact bool) {
 // roomState implements call.RoomState.
 type roomState struct{ *Room }
 
-func (r roomState) GetGraph() call.Graph { return r.GetState() }
+func (r roomState) GetGraph() call.Graph { return callGraph{r.GetState(), &r.Attendees} }
 func (r roomState) MayJoin(userID string) bool {
 	return !r.HasCurrentGraph() || r.AuthorizeJoin(userID) == nil
 }
@@ -135,7 +135,7 @@ func (r *Room) ListEntryParents(id event.MembershipID) [][]byte {
 }
 
 func (r roomState) GetMember(userID string) (pb.RoomMembership, event.ID) {
-	member := r.GetState().GetMemberEvent(userID)
+	member := r.GetState().GetMemberEvent(r.Attendees.getRepresentative(userID))
 	return member.Membership, member.ID
 }
 

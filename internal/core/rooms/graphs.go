@@ -44,6 +44,7 @@ func (r *Room) ApplyGraphUpdate() {
 		r.Control.StartRebuild()
 	}
 	update := r.Control.TakeUpdate()
+	r.SetVersion(r.GetState().GetVersion())
 	for _, write := range update.Writes {
 		write(r.table.GetWrites())
 	}
@@ -75,7 +76,7 @@ func (r *Room) resetParticipants() {
 func (r *Room) applyStateChanges(changes []roomgraph.Change) {
 	wasParticipant, mayExclude, mayAdmitAny := r.Own.IsParticipant, false, false
 	for _, change := range changes {
-		if change.Type == roomgraph.TypeCallRemoval {
+		if change.Type == roomgraph.TypeCallRemoval || r.GetState().GetVersion() >= event.RoomVersion4 && affectsEntries(change) {
 			mayExclude, mayAdmitAny = true, true
 		}
 		isJoined, wasJoined := change.Current == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
@@ -85,7 +86,7 @@ func (r *Room) applyStateChanges(changes []roomgraph.Change) {
 		}
 		home := r.EnsureOrigin(event.GetServerName(change.UserID))
 		r.table.Replication.SetParticipant(home, r.GetState().HasServer(home.Peer.Name))
-		if home == r.Own {
+		if home == r.Own && !event.IsServerUserID(change.UserID) {
 			r.table.Accounts.SetRoomJoined(change.UserID, r.Hash, isJoined)
 		}
 		mayExclude = mayExclude || wasJoined
@@ -99,6 +100,14 @@ func (r *Room) applyStateChanges(changes []roomgraph.Change) {
 			r.table.admitEligible(o)
 		}
 	}
+}
+
+// affectsEntries reports whether a change other than a join or its end can hide or show entries in a room of version 4.
+func affectsEntries(change roomgraph.Change) bool {
+	if change.Type == roomgraph.TypeMember {
+		return change.Previous != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && change.Current != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	}
+	return change.Type == roomgraph.TypeJoinRules || change.Type == roomgraph.TypeSetting || change.Type == roomgraph.TypeVersion4
 }
 
 // admitEligible shows the entries that the present renewal covers and only the room's state hid.

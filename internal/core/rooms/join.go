@@ -19,13 +19,26 @@ func (r *Room) Join(userID string, request roomsync.Request) (*event.Event, erro
 	if err := r.checkJoin(userID, request); err != nil {
 		return nil, err
 	}
+	return r.commitJoin(userID)
+}
+
+func (r *Room) checkWaitingExclusion(userID string) error {
 	if r.Control.HasWaitingExclusion(userID) {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
 	}
-	if r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
-		return nil, nil
+	return nil
+}
+
+// commitJoin is Join after checkJoin.
+func (r *Room) commitJoin(userID string) (*event.Event, error) {
+	if err := r.checkWaitingExclusion(userID); err != nil || r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+		return nil, err
 	}
-	if err := cmp.Or(r.checkSplit(), r.table.Accounts.CheckRoomCount(userID)); err != nil {
+	err := r.checkSplit()
+	if err == nil && !event.IsServerUserID(userID) {
+		err = r.table.Accounts.CheckRoomCount(userID)
+	}
+	if err != nil {
 		return nil, err
 	}
 	r.table.Calls.EndExcludedMembershipsOf(userID)
@@ -138,12 +151,13 @@ func (r *Room) FinishBootstrap(result replication.BootstrapResult) {
 	}
 }
 
-// CreateRoom commits the create event of a new room.
-func (t *Table) CreateRoom(userID string) (*Room, *event.Event, error) {
-	if err := t.Accounts.CheckRoomCount(userID); err != nil {
+// CreateRoom commits the create event of a new room. requestedVersion is zero for the default.
+func (t *Table) CreateRoom(userID string, requestedVersion uint32) (*Room, *event.Event, error) {
+	roomVersion, err := t.selectRoomVersion(requestedVersion)
+	if err := cmp.Or(err, t.Accounts.CheckRoomCount(userID)); err != nil {
 		return nil, nil, err
 	}
-	content := &pb.RoomCreate{RoomVersion: t.selectRoomVersion(), Nonce: make([]byte, 16)}
+	content := &pb.RoomCreate{RoomVersion: roomVersion, Nonce: make([]byte, 16)}
 	rand.Read(content.Nonce)
 	create, err := t.SignEvent(nil, &pb.Event{Sender: userID, Content: &pb.Event_Create{Create: content}})
 	if err != nil {

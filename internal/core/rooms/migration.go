@@ -11,13 +11,6 @@ import (
 
 // This file moves the rooms of version 2, which release 0.3 still creates, to version 3; see room/migration.go.
 
-func (t *Table) selectRoomVersion() uint32 {
-	if t.KeepsVersion2 {
-		return event.RoomVersion
-	}
-	return event.LatestRoomVersion
-}
-
 // isMigrating reports whether Migrate may have an event to write.
 func (r *Room) isMigrating() bool {
 	return r.Own.IsParticipant && r.GetState().IsMigrating() && !r.hasFailedMigration && !r.table.KeepsVersion2
@@ -38,7 +31,7 @@ func (r *Room) Migrate() {
 		return remote.IsParticipant && (!remote.HasSummary() || remote.HasUnfetchedControlEvents()) && r.table.Directory.IsActive(remote.Peer.Name)
 	}
 	state := r.GetState()
-	if state.GetVersion() == event.LatestRoomVersion || state.HasLostValues() || state.BuildEnforcement() != nil || !slices.ContainsFunc(r.ListRemoteOrigins(), isUnheard) {
+	if state.GetVersion() >= event.RoomVersion3 || state.HasLostValues() || state.BuildEnforcement() != nil || !slices.ContainsFunc(r.ListRemoteOrigins(), isUnheard) {
 		_ = r.commitMigration() // The end of the graph's job calls Migrate again.
 	}
 }

@@ -25,8 +25,9 @@ type Room struct {
 	Control *graph.Graph
 	leaves  leaveFilter
 
-	sync    roomsync.State
-	Backlog Backlog
+	sync      roomsync.State
+	Backlog   Backlog
+	Attendees Attendees
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
@@ -49,15 +50,19 @@ func (r *Room) MarkDirty() { r.table.Replication.MarkDirty(r.Room) }
 // GetExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
 // its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
 func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
-	if r.GetState().GetMembership(entry.UserID) != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN {
+	if !r.IsInRoom(entry.UserID) {
 		if r.Backlog.deferDroppedJoin(entry) {
 			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		}
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
 	reason := r.Control.GetExclusion(entry.UserID, entry.ID)
-	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !r.Own.IsParticipant {
+	switch {
+	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
+	case !r.Own.IsParticipant:
 		return pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+	case entry.Origin == r.Own.Entries && r.GetSettings().HasUnsupportedSetting():
+		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names the setting.
 	}
 	return reason
 }

@@ -12,7 +12,11 @@ func (r *Room) isSuspect(entry *roster.Entry) (isSuspect bool) {
 	if isSuspect = r.GetState().HasRetainedBan(entry.UserID); isSuspect && !entry.IsUnconfirmed() {
 		r.table.Logger.Warn("a banned user is in the call, and gets no keys from this server; repeat the ban, or upgrade that user's server", "room", r.ID, "user", entry.UserID)
 	}
-	for _, serverName := range r.Control.ListSuspectingServers(entry.UserID, entry.ID) {
+	serverNames := r.Control.ListSuspectingServers(entry.UserID, entry.ID)
+	if representative := r.Attendees.getRepresentative(entry.UserID); representative != entry.UserID {
+		serverNames = append(serverNames, r.Control.ListSuspectingServers(representative, entry.ID)...)
+	}
+	for _, serverName := range serverNames {
 		if !r.table.Directory.IsActive(serverName) {
 			continue
 		}

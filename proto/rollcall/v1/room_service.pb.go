@@ -79,7 +79,9 @@ type CreateRoomRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Defaults to JOIN_RULE_INVITE.
-	JoinRule      JoinRule `protobuf:"varint,2,opt,name=join_rule,json=joinRule,proto3,enum=rollcall.v1.JoinRule" json:"join_rule,omitempty"`
+	JoinRule JoinRule `protobuf:"varint,2,opt,name=join_rule,json=joinRule,proto3,enum=rollcall.v1.JoinRule" json:"join_rule,omitempty"`
+	// 3 or 4. Defaults to the directory's minimum room version. A server that lacks the version cannot enter the room.
+	RoomVersion   uint32 `protobuf:"varint,3,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *CreateRoomRequest) GetJoinRule() JoinRule {
 		return x.JoinRule
 	}
 	return JoinRule_JOIN_RULE_UNSPECIFIED
+}
+
+func (x *CreateRoomRequest) GetRoomVersion() uint32 {
+	if x != nil {
+		return x.RoomVersion
+	}
+	return 0
 }
 
 type CreateRoomResponse struct {
@@ -1061,6 +1070,201 @@ func (x *SetPowerLevelResponse) GetReceipt() *Receipt {
 	return nil
 }
 
+type SetRoomSettingRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	// A key of GetRoomResponse.settings, such as "invite_level".
+	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// In the form of GetRoomResponse.settings. Empty to restore the default.
+	Value         string `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRoomSettingRequest) Reset() {
+	*x = SetRoomSettingRequest{}
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRoomSettingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRoomSettingRequest) ProtoMessage() {}
+
+func (x *SetRoomSettingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRoomSettingRequest.ProtoReflect.Descriptor instead.
+func (*SetRoomSettingRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SetRoomSettingRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *SetRoomSettingRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetRoomSettingRequest) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+type SetRoomSettingResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetRoomSettingResponse) Reset() {
+	*x = SetRoomSettingResponse{}
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetRoomSettingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetRoomSettingResponse) ProtoMessage() {}
+
+func (x *SetRoomSettingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetRoomSettingResponse.ProtoReflect.Descriptor instead.
+func (*SetRoomSettingResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SetRoomSettingResponse) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type UpgradeRoomRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRoomRequest) Reset() {
+	*x = UpgradeRoomRequest{}
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRoomRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRoomRequest) ProtoMessage() {}
+
+func (x *UpgradeRoomRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRoomRequest.ProtoReflect.Descriptor instead.
+func (*UpgradeRoomRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *UpgradeRoomRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+type UpgradeRoomResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no event ID if the room had version 4 already.
+	Receipt       *Receipt `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeRoomResponse) Reset() {
+	*x = UpgradeRoomResponse{}
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeRoomResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeRoomResponse) ProtoMessage() {}
+
+func (x *UpgradeRoomResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeRoomResponse.ProtoReflect.Descriptor instead.
+func (*UpgradeRoomResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *UpgradeRoomResponse) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type RemoveFromCallRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
@@ -1073,7 +1277,7 @@ type RemoveFromCallRequest struct {
 
 func (x *RemoveFromCallRequest) Reset() {
 	*x = RemoveFromCallRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1289,7 @@ func (x *RemoveFromCallRequest) String() string {
 func (*RemoveFromCallRequest) ProtoMessage() {}
 
 func (x *RemoveFromCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1302,7 @@ func (x *RemoveFromCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveFromCallRequest.ProtoReflect.Descriptor instead.
 func (*RemoveFromCallRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RemoveFromCallRequest) GetRoomId() string {
@@ -1131,7 +1335,7 @@ type RemoveFromCallResponse struct {
 
 func (x *RemoveFromCallResponse) Reset() {
 	*x = RemoveFromCallResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1347,7 @@ func (x *RemoveFromCallResponse) String() string {
 func (*RemoveFromCallResponse) ProtoMessage() {}
 
 func (x *RemoveFromCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1360,7 @@ func (x *RemoveFromCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveFromCallResponse.ProtoReflect.Descriptor instead.
 func (*RemoveFromCallResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RemoveFromCallResponse) GetReceipt() *Receipt {
@@ -1175,7 +1379,7 @@ type EndCallRequest struct {
 
 func (x *EndCallRequest) Reset() {
 	*x = EndCallRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1391,7 @@ func (x *EndCallRequest) String() string {
 func (*EndCallRequest) ProtoMessage() {}
 
 func (x *EndCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1404,7 @@ func (x *EndCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCallRequest.ProtoReflect.Descriptor instead.
 func (*EndCallRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EndCallRequest) GetRoomId() string {
@@ -1219,7 +1423,7 @@ type EndCallResponse struct {
 
 func (x *EndCallResponse) Reset() {
 	*x = EndCallResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1435,7 @@ func (x *EndCallResponse) String() string {
 func (*EndCallResponse) ProtoMessage() {}
 
 func (x *EndCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1448,7 @@ func (x *EndCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCallResponse.ProtoReflect.Descriptor instead.
 func (*EndCallResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndCallResponse) GetReceipt() *Receipt {
@@ -1264,7 +1468,7 @@ type GetRoomRequest struct {
 
 func (x *GetRoomRequest) Reset() {
 	*x = GetRoomRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1480,7 @@ func (x *GetRoomRequest) String() string {
 func (*GetRoomRequest) ProtoMessage() {}
 
 func (x *GetRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1493,7 @@ func (x *GetRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoomRequest.ProtoReflect.Descriptor instead.
 func (*GetRoomRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRoomRequest) GetRoomId() string {
@@ -1313,21 +1517,26 @@ type GetRoomResponse struct {
 	Creator     string                 `protobuf:"bytes,2,opt,name=creator,proto3" json:"creator,omitempty"`
 	JoinRule    JoinRule               `protobuf:"varint,3,opt,name=join_rule,json=joinRule,proto3,enum=rollcall.v1.JoinRule" json:"join_rule,omitempty"`
 	PowerLevels *PowerLevels           `protobuf:"bytes,4,opt,name=power_levels,json=powerLevels,proto3" json:"power_levels,omitempty"`
-	// Sorted by user ID.
+	// Sorted by user ID. An attendee is listed as joined while it has one of `entries`.
 	Members []*RoomMember `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	// The servers that have a joined user, sorted.
 	Servers []string `protobuf:"bytes,6,rep,name=servers,proto3" json:"servers,omitempty"`
 	// The entries that have not left, expired ones included, sorted by membership ID.
 	Entries []*RosterEntry `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Set unless the caller is a moderator: `members` then has only the caller, the users of `entries`, invites and bans.
-	IsRestricted  bool `protobuf:"varint,8,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
+	IsRestricted bool `protobuf:"varint,8,opt,name=is_restricted,json=isRestricted,proto3" json:"is_restricted,omitempty"`
+	// Zero from release 0.3.
+	RoomVersion uint32 `protobuf:"varint,9,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	// From room version 4 on: every setting that the server knows, with its value or default, and up to 64 unknown ones.
+	// A level is a decimal integer.
+	Settings      map[string]string `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoomResponse) Reset() {
 	*x = GetRoomResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1548,7 @@ func (x *GetRoomResponse) String() string {
 func (*GetRoomResponse) ProtoMessage() {}
 
 func (x *GetRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1561,7 @@ func (x *GetRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoomResponse.ProtoReflect.Descriptor instead.
 func (*GetRoomResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRoomResponse) GetName() string {
@@ -1411,6 +1620,20 @@ func (x *GetRoomResponse) GetIsRestricted() bool {
 	return false
 }
 
+func (x *GetRoomResponse) GetRoomVersion() uint32 {
+	if x != nil {
+		return x.RoomVersion
+	}
+	return 0
+}
+
+func (x *GetRoomResponse) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type RosterEntry struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	MembershipId    []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
@@ -1429,7 +1652,7 @@ type RosterEntry struct {
 
 func (x *RosterEntry) Reset() {
 	*x = RosterEntry{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1664,7 @@ func (x *RosterEntry) String() string {
 func (*RosterEntry) ProtoMessage() {}
 
 func (x *RosterEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1677,7 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
 func (*RosterEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RosterEntry) GetMembershipId() []byte {
@@ -1522,7 +1745,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1757,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1770,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRosterRequest) GetRoomId() string {
@@ -1570,7 +1793,7 @@ type GetRosterResponse struct {
 
 func (x *GetRosterResponse) Reset() {
 	*x = GetRosterResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1805,7 @@ func (x *GetRosterResponse) String() string {
 func (*GetRosterResponse) ProtoMessage() {}
 
 func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1818,7 @@ func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterResponse.ProtoReflect.Descriptor instead.
 func (*GetRosterResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetRosterResponse) GetEntries() []*RosterEntry {
@@ -1621,7 +1844,7 @@ type CompareRostersRequest struct {
 
 func (x *CompareRostersRequest) Reset() {
 	*x = CompareRostersRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1856,7 @@ func (x *CompareRostersRequest) String() string {
 func (*CompareRostersRequest) ProtoMessage() {}
 
 func (x *CompareRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1869,7 @@ func (x *CompareRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRostersRequest.ProtoReflect.Descriptor instead.
 func (*CompareRostersRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CompareRostersRequest) GetRoomId() string {
@@ -1666,7 +1889,7 @@ type CompareRostersResponse struct {
 
 func (x *CompareRostersResponse) Reset() {
 	*x = CompareRostersResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1901,7 @@ func (x *CompareRostersResponse) String() string {
 func (*CompareRostersResponse) ProtoMessage() {}
 
 func (x *CompareRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1914,7 @@ func (x *CompareRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRostersResponse.ProtoReflect.Descriptor instead.
 func (*CompareRostersResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CompareRostersResponse) GetDigests() []*RosterDigest {
@@ -1714,7 +1937,7 @@ type RosterDigest struct {
 
 func (x *RosterDigest) Reset() {
 	*x = RosterDigest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1949,7 @@ func (x *RosterDigest) String() string {
 func (*RosterDigest) ProtoMessage() {}
 
 func (x *RosterDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1962,7 @@ func (x *RosterDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDigest.ProtoReflect.Descriptor instead.
 func (*RosterDigest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RosterDigest) GetServerName() string {
@@ -1782,7 +2005,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1794,7 +2017,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1807,7 +2030,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListEventsRequest) GetRoomId() string {
@@ -1847,7 +2070,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +2082,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +2095,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEventsResponse) GetEvents() []*HistoryEvent {
@@ -1919,7 +2142,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2154,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2167,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HistoryEvent) GetEventId() []byte {
@@ -1986,10 +2209,11 @@ var File_rollcall_v1_room_service_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1erollcall/v1/room_service.proto\x12\vrollcall.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"[\n" +
+	"\x1erollcall/v1/room_service.proto\x12\vrollcall.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"~\n" +
 	"\x11CreateRoomRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x122\n" +
-	"\tjoin_rule\x18\x02 \x01(\x0e2\x15.rollcall.v1.JoinRuleR\bjoinRule\"]\n" +
+	"\tjoin_rule\x18\x02 \x01(\x0e2\x15.rollcall.v1.JoinRuleR\bjoinRule\x12!\n" +
+	"\froom_version\x18\x03 \x01(\rR\vroomVersion\"]\n" +
 	"\x12CreateRoomResponse\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12.\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"*\n" +
@@ -2039,6 +2263,16 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\x03R\x05level\"G\n" +
 	"\x15SetPowerLevelResponse\x12.\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"Z\n" +
+	"\x15SetRoomSettingRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\tR\x05value\"H\n" +
+	"\x16SetRoomSettingResponse\x12.\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"-\n" +
+	"\x12UpgradeRoomRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"E\n" +
+	"\x13UpgradeRoomResponse\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"f\n" +
 	"\x15RemoveFromCallRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
@@ -2052,7 +2286,7 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"T\n" +
 	"\x0eGetRoomRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12)\n" +
-	"\x04view\x18\x02 \x01(\x0e2\x15.rollcall.v1.RoomViewR\x04view\"\xd6\x02\n" +
+	"\x04view\x18\x02 \x01(\x0e2\x15.rollcall.v1.RoomViewR\x04view\"\xfe\x03\n" +
 	"\x0fGetRoomResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x122\n" +
@@ -2061,7 +2295,13 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\amembers\x18\x05 \x03(\v2\x17.rollcall.v1.RoomMemberR\amembers\x12\x18\n" +
 	"\aservers\x18\x06 \x03(\tR\aservers\x122\n" +
 	"\aentries\x18\a \x03(\v2\x18.rollcall.v1.RosterEntryR\aentries\x12#\n" +
-	"\ris_restricted\x18\b \x01(\bR\fisRestricted\"\xad\x02\n" +
+	"\ris_restricted\x18\b \x01(\bR\fisRestricted\x12!\n" +
+	"\froom_version\x18\t \x01(\rR\vroomVersion\x12F\n" +
+	"\bsettings\x18\n" +
+	" \x03(\v2*.rollcall.v1.GetRoomResponse.SettingsEntryR\bsettings\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x02\n" +
 	"\vRosterEntry\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +
@@ -2107,7 +2347,7 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\bRoomView\x12\x19\n" +
 	"\x15ROOM_VIEW_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ROOM_VIEW_SETTINGS\x10\x01\x12\x1e\n" +
-	"\x1aROOM_VIEW_INVITES_AND_BANS\x10\x022\xf4\t\n" +
+	"\x1aROOM_VIEW_INVITES_AND_BANS\x10\x022\xa1\v\n" +
 	"\vRoomService\x12M\n" +
 	"\n" +
 	"CreateRoom\x12\x1e.rollcall.v1.CreateRoomRequest\x1a\x1f.rollcall.v1.CreateRoomResponse\x12G\n" +
@@ -2121,6 +2361,8 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\vSetRoomName\x12\x1f.rollcall.v1.SetRoomNameRequest\x1a .rollcall.v1.SetRoomNameResponse\x12P\n" +
 	"\vSetJoinRule\x12\x1f.rollcall.v1.SetJoinRuleRequest\x1a .rollcall.v1.SetJoinRuleResponse\x12V\n" +
 	"\rSetPowerLevel\x12!.rollcall.v1.SetPowerLevelRequest\x1a\".rollcall.v1.SetPowerLevelResponse\x12Y\n" +
+	"\x0eSetRoomSetting\x12\".rollcall.v1.SetRoomSettingRequest\x1a#.rollcall.v1.SetRoomSettingResponse\x12P\n" +
+	"\vUpgradeRoom\x12\x1f.rollcall.v1.UpgradeRoomRequest\x1a .rollcall.v1.UpgradeRoomResponse\x12Y\n" +
 	"\x0eRemoveFromCall\x12\".rollcall.v1.RemoveFromCallRequest\x1a#.rollcall.v1.RemoveFromCallResponse\x12D\n" +
 	"\aEndCall\x12\x1b.rollcall.v1.EndCallRequest\x1a\x1c.rollcall.v1.EndCallResponse\x12D\n" +
 	"\aGetRoom\x12\x1b.rollcall.v1.GetRoomRequest\x1a\x1c.rollcall.v1.GetRoomResponse\x12J\n" +
@@ -2143,7 +2385,7 @@ func file_rollcall_v1_room_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_room_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_room_service_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_rollcall_v1_room_service_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_rollcall_v1_room_service_proto_goTypes = []any{
 	(RoomView)(0),                  // 0: rollcall.v1.RoomView
 	(*CreateRoomRequest)(nil),      // 1: rollcall.v1.CreateRoomRequest
@@ -2166,92 +2408,104 @@ var file_rollcall_v1_room_service_proto_goTypes = []any{
 	(*SetJoinRuleResponse)(nil),    // 18: rollcall.v1.SetJoinRuleResponse
 	(*SetPowerLevelRequest)(nil),   // 19: rollcall.v1.SetPowerLevelRequest
 	(*SetPowerLevelResponse)(nil),  // 20: rollcall.v1.SetPowerLevelResponse
-	(*RemoveFromCallRequest)(nil),  // 21: rollcall.v1.RemoveFromCallRequest
-	(*RemoveFromCallResponse)(nil), // 22: rollcall.v1.RemoveFromCallResponse
-	(*EndCallRequest)(nil),         // 23: rollcall.v1.EndCallRequest
-	(*EndCallResponse)(nil),        // 24: rollcall.v1.EndCallResponse
-	(*GetRoomRequest)(nil),         // 25: rollcall.v1.GetRoomRequest
-	(*GetRoomResponse)(nil),        // 26: rollcall.v1.GetRoomResponse
-	(*RosterEntry)(nil),            // 27: rollcall.v1.RosterEntry
-	(*GetRosterRequest)(nil),       // 28: rollcall.v1.GetRosterRequest
-	(*GetRosterResponse)(nil),      // 29: rollcall.v1.GetRosterResponse
-	(*CompareRostersRequest)(nil),  // 30: rollcall.v1.CompareRostersRequest
-	(*CompareRostersResponse)(nil), // 31: rollcall.v1.CompareRostersResponse
-	(*RosterDigest)(nil),           // 32: rollcall.v1.RosterDigest
-	(*ListEventsRequest)(nil),      // 33: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 34: rollcall.v1.ListEventsResponse
-	(*HistoryEvent)(nil),           // 35: rollcall.v1.HistoryEvent
-	(JoinRule)(0),                  // 36: rollcall.v1.JoinRule
-	(*Receipt)(nil),                // 37: rollcall.v1.Receipt
-	(*PowerLevels)(nil),            // 38: rollcall.v1.PowerLevels
-	(*RoomMember)(nil),             // 39: rollcall.v1.RoomMember
-	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
-	(*SignedEvent)(nil),            // 41: rollcall.v1.SignedEvent
-	(*Event)(nil),                  // 42: rollcall.v1.Event
+	(*SetRoomSettingRequest)(nil),  // 21: rollcall.v1.SetRoomSettingRequest
+	(*SetRoomSettingResponse)(nil), // 22: rollcall.v1.SetRoomSettingResponse
+	(*UpgradeRoomRequest)(nil),     // 23: rollcall.v1.UpgradeRoomRequest
+	(*UpgradeRoomResponse)(nil),    // 24: rollcall.v1.UpgradeRoomResponse
+	(*RemoveFromCallRequest)(nil),  // 25: rollcall.v1.RemoveFromCallRequest
+	(*RemoveFromCallResponse)(nil), // 26: rollcall.v1.RemoveFromCallResponse
+	(*EndCallRequest)(nil),         // 27: rollcall.v1.EndCallRequest
+	(*EndCallResponse)(nil),        // 28: rollcall.v1.EndCallResponse
+	(*GetRoomRequest)(nil),         // 29: rollcall.v1.GetRoomRequest
+	(*GetRoomResponse)(nil),        // 30: rollcall.v1.GetRoomResponse
+	(*RosterEntry)(nil),            // 31: rollcall.v1.RosterEntry
+	(*GetRosterRequest)(nil),       // 32: rollcall.v1.GetRosterRequest
+	(*GetRosterResponse)(nil),      // 33: rollcall.v1.GetRosterResponse
+	(*CompareRostersRequest)(nil),  // 34: rollcall.v1.CompareRostersRequest
+	(*CompareRostersResponse)(nil), // 35: rollcall.v1.CompareRostersResponse
+	(*RosterDigest)(nil),           // 36: rollcall.v1.RosterDigest
+	(*ListEventsRequest)(nil),      // 37: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 38: rollcall.v1.ListEventsResponse
+	(*HistoryEvent)(nil),           // 39: rollcall.v1.HistoryEvent
+	nil,                            // 40: rollcall.v1.GetRoomResponse.SettingsEntry
+	(JoinRule)(0),                  // 41: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 42: rollcall.v1.Receipt
+	(*PowerLevels)(nil),            // 43: rollcall.v1.PowerLevels
+	(*RoomMember)(nil),             // 44: rollcall.v1.RoomMember
+	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
+	(*SignedEvent)(nil),            // 46: rollcall.v1.SignedEvent
+	(*Event)(nil),                  // 47: rollcall.v1.Event
 }
 var file_rollcall_v1_room_service_proto_depIdxs = []int32{
-	36, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
-	37, // 1: rollcall.v1.CreateRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 2: rollcall.v1.JoinRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 3: rollcall.v1.LeaveRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 4: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 5: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 6: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 7: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 8: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
-	36, // 9: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
-	37, // 10: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 11: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 12: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 13: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	0,  // 14: rollcall.v1.GetRoomRequest.view:type_name -> rollcall.v1.RoomView
-	36, // 15: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
-	38, // 16: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
-	39, // 17: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
-	27, // 18: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
-	40, // 19: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
-	27, // 20: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
-	32, // 21: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
-	35, // 22: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
-	41, // 23: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
-	42, // 24: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
-	1,  // 25: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
-	3,  // 26: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
-	5,  // 27: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
-	7,  // 28: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
-	9,  // 29: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
-	11, // 30: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
-	13, // 31: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
-	15, // 32: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
-	17, // 33: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
-	19, // 34: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
-	21, // 35: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
-	23, // 36: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
-	25, // 37: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
-	28, // 38: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
-	30, // 39: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
-	33, // 40: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
-	2,  // 41: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
-	4,  // 42: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
-	6,  // 43: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
-	8,  // 44: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
-	10, // 45: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
-	12, // 46: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
-	14, // 47: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
-	16, // 48: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
-	18, // 49: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
-	20, // 50: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
-	22, // 51: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
-	24, // 52: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
-	26, // 53: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
-	29, // 54: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
-	31, // 55: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
-	34, // 56: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
-	41, // [41:57] is the sub-list for method output_type
-	25, // [25:41] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	41, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
+	42, // 1: rollcall.v1.CreateRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 2: rollcall.v1.JoinRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 3: rollcall.v1.LeaveRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 4: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 5: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 6: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 7: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 8: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
+	41, // 9: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
+	42, // 10: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 11: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 12: rollcall.v1.SetRoomSettingResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 13: rollcall.v1.UpgradeRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 14: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 15: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	0,  // 16: rollcall.v1.GetRoomRequest.view:type_name -> rollcall.v1.RoomView
+	41, // 17: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
+	43, // 18: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
+	44, // 19: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
+	31, // 20: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
+	40, // 21: rollcall.v1.GetRoomResponse.settings:type_name -> rollcall.v1.GetRoomResponse.SettingsEntry
+	45, // 22: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
+	31, // 23: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
+	36, // 24: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
+	39, // 25: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
+	46, // 26: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
+	47, // 27: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
+	1,  // 28: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
+	3,  // 29: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
+	5,  // 30: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
+	7,  // 31: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
+	9,  // 32: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
+	11, // 33: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
+	13, // 34: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
+	15, // 35: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
+	17, // 36: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
+	19, // 37: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
+	21, // 38: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
+	23, // 39: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
+	25, // 40: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
+	27, // 41: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
+	29, // 42: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
+	32, // 43: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
+	34, // 44: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
+	37, // 45: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
+	2,  // 46: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
+	4,  // 47: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
+	6,  // 48: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
+	8,  // 49: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
+	10, // 50: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
+	12, // 51: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
+	14, // 52: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
+	16, // 53: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
+	18, // 54: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
+	20, // 55: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
+	22, // 56: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
+	24, // 57: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
+	26, // 58: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
+	28, // 59: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
+	30, // 60: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
+	33, // 61: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
+	35, // 62: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
+	38, // 63: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
+	46, // [46:64] is the sub-list for method output_type
+	28, // [28:46] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_room_service_proto_init() }
@@ -2267,7 +2521,7 @@ func file_rollcall_v1_room_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_room_service_proto_rawDesc), len(file_rollcall_v1_room_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,11 @@ const (
 	// RoomServiceSetPowerLevelProcedure is the fully-qualified name of the RoomService's SetPowerLevel
 	// RPC.
 	RoomServiceSetPowerLevelProcedure = "/rollcall.v1.RoomService/SetPowerLevel"
+	// RoomServiceSetRoomSettingProcedure is the fully-qualified name of the RoomService's
+	// SetRoomSetting RPC.
+	RoomServiceSetRoomSettingProcedure = "/rollcall.v1.RoomService/SetRoomSetting"
+	// RoomServiceUpgradeRoomProcedure is the fully-qualified name of the RoomService's UpgradeRoom RPC.
+	RoomServiceUpgradeRoomProcedure = "/rollcall.v1.RoomService/UpgradeRoom"
 	// RoomServiceRemoveFromCallProcedure is the fully-qualified name of the RoomService's
 	// RemoveFromCall RPC.
 	RoomServiceRemoveFromCallProcedure = "/rollcall.v1.RoomService/RemoveFromCall"
@@ -75,7 +80,7 @@ type RoomServiceClient interface {
 	CreateRoom(context.Context, *v1.CreateRoomRequest) (*v1.CreateRoomResponse, error)
 	JoinRoom(context.Context, *v1.JoinRoomRequest) (*v1.JoinRoomResponse, error)
 	LeaveRoom(context.Context, *v1.LeaveRoomRequest) (*v1.LeaveRoomResponse, error)
-	// InviteUser needs the power level of a moderator.
+	// InviteUser needs the room's invite_level, which is that of a moderator by default.
 	InviteUser(context.Context, *v1.InviteUserRequest) (*v1.InviteUserResponse, error)
 	KickUser(context.Context, *v1.KickUserRequest) (*v1.KickUserResponse, error)
 	BanUser(context.Context, *v1.BanUserRequest) (*v1.BanUserResponse, error)
@@ -84,6 +89,10 @@ type RoomServiceClient interface {
 	// SetJoinRule locks a room with JOIN_RULE_INVITE and unlocks it with JOIN_RULE_PUBLIC.
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
+	// SetRoomSetting needs room version 4 and the power level of a moderator. GetRoom returns the settings.
+	SetRoomSetting(context.Context, *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error)
+	// UpgradeRoom moves a room to version 4. It needs the power level of a moderator, and a directory with that minimum version.
+	UpgradeRoom(context.Context, *v1.UpgradeRoomRequest) (*v1.UpgradeRoomResponse, error)
 	// RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
 	// rejoins, so it accepts a member of the room who is not in the roster. Any member may remove one of their own devices.
 	RemoveFromCall(context.Context, *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error)
@@ -93,6 +102,7 @@ type RoomServiceClient interface {
 	// CompareRosters asks every server of the room for a digest of its roster.
 	CompareRosters(context.Context, *v1.CompareRostersRequest) (*v1.CompareRostersResponse, error)
 	// ListEvents gives a moderator every event, and any other member the room's settings and the events by or about that member.
+	// That excludes a lock that lists attendees.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 }
 
@@ -167,6 +177,18 @@ func NewRoomServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(roomServiceMethods.ByName("SetPowerLevel")),
 			connect.WithClientOptions(opts...),
 		),
+		setRoomSetting: connect.NewClient[v1.SetRoomSettingRequest, v1.SetRoomSettingResponse](
+			httpClient,
+			baseURL+RoomServiceSetRoomSettingProcedure,
+			connect.WithSchema(roomServiceMethods.ByName("SetRoomSetting")),
+			connect.WithClientOptions(opts...),
+		),
+		upgradeRoom: connect.NewClient[v1.UpgradeRoomRequest, v1.UpgradeRoomResponse](
+			httpClient,
+			baseURL+RoomServiceUpgradeRoomProcedure,
+			connect.WithSchema(roomServiceMethods.ByName("UpgradeRoom")),
+			connect.WithClientOptions(opts...),
+		),
 		removeFromCall: connect.NewClient[v1.RemoveFromCallRequest, v1.RemoveFromCallResponse](
 			httpClient,
 			baseURL+RoomServiceRemoveFromCallProcedure,
@@ -218,6 +240,8 @@ type roomServiceClient struct {
 	setRoomName    *connect.Client[v1.SetRoomNameRequest, v1.SetRoomNameResponse]
 	setJoinRule    *connect.Client[v1.SetJoinRuleRequest, v1.SetJoinRuleResponse]
 	setPowerLevel  *connect.Client[v1.SetPowerLevelRequest, v1.SetPowerLevelResponse]
+	setRoomSetting *connect.Client[v1.SetRoomSettingRequest, v1.SetRoomSettingResponse]
+	upgradeRoom    *connect.Client[v1.UpgradeRoomRequest, v1.UpgradeRoomResponse]
 	removeFromCall *connect.Client[v1.RemoveFromCallRequest, v1.RemoveFromCallResponse]
 	endCall        *connect.Client[v1.EndCallRequest, v1.EndCallResponse]
 	getRoom        *connect.Client[v1.GetRoomRequest, v1.GetRoomResponse]
@@ -316,6 +340,24 @@ func (c *roomServiceClient) SetPowerLevel(ctx context.Context, req *v1.SetPowerL
 	return nil, err
 }
 
+// SetRoomSetting calls rollcall.v1.RoomService.SetRoomSetting.
+func (c *roomServiceClient) SetRoomSetting(ctx context.Context, req *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error) {
+	response, err := c.setRoomSetting.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpgradeRoom calls rollcall.v1.RoomService.UpgradeRoom.
+func (c *roomServiceClient) UpgradeRoom(ctx context.Context, req *v1.UpgradeRoomRequest) (*v1.UpgradeRoomResponse, error) {
+	response, err := c.upgradeRoom.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RemoveFromCall calls rollcall.v1.RoomService.RemoveFromCall.
 func (c *roomServiceClient) RemoveFromCall(ctx context.Context, req *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error) {
 	response, err := c.removeFromCall.CallUnary(ctx, connect.NewRequest(req))
@@ -375,7 +417,7 @@ type RoomServiceHandler interface {
 	CreateRoom(context.Context, *v1.CreateRoomRequest) (*v1.CreateRoomResponse, error)
 	JoinRoom(context.Context, *v1.JoinRoomRequest) (*v1.JoinRoomResponse, error)
 	LeaveRoom(context.Context, *v1.LeaveRoomRequest) (*v1.LeaveRoomResponse, error)
-	// InviteUser needs the power level of a moderator.
+	// InviteUser needs the room's invite_level, which is that of a moderator by default.
 	InviteUser(context.Context, *v1.InviteUserRequest) (*v1.InviteUserResponse, error)
 	KickUser(context.Context, *v1.KickUserRequest) (*v1.KickUserResponse, error)
 	BanUser(context.Context, *v1.BanUserRequest) (*v1.BanUserResponse, error)
@@ -384,6 +426,10 @@ type RoomServiceHandler interface {
 	// SetJoinRule locks a room with JOIN_RULE_INVITE and unlocks it with JOIN_RULE_PUBLIC.
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
+	// SetRoomSetting needs room version 4 and the power level of a moderator. GetRoom returns the settings.
+	SetRoomSetting(context.Context, *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error)
+	// UpgradeRoom moves a room to version 4. It needs the power level of a moderator, and a directory with that minimum version.
+	UpgradeRoom(context.Context, *v1.UpgradeRoomRequest) (*v1.UpgradeRoomResponse, error)
 	// RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
 	// rejoins, so it accepts a member of the room who is not in the roster. Any member may remove one of their own devices.
 	RemoveFromCall(context.Context, *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error)
@@ -393,6 +439,7 @@ type RoomServiceHandler interface {
 	// CompareRosters asks every server of the room for a digest of its roster.
 	CompareRosters(context.Context, *v1.CompareRostersRequest) (*v1.CompareRostersResponse, error)
 	// ListEvents gives a moderator every event, and any other member the room's settings and the events by or about that member.
+	// That excludes a lock that lists attendees.
 	ListEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 }
 
@@ -463,6 +510,18 @@ func NewRoomServiceHandler(svc RoomServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(roomServiceMethods.ByName("SetPowerLevel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	roomServiceSetRoomSettingHandler := connect.NewUnaryHandlerSimple(
+		RoomServiceSetRoomSettingProcedure,
+		svc.SetRoomSetting,
+		connect.WithSchema(roomServiceMethods.ByName("SetRoomSetting")),
+		connect.WithHandlerOptions(opts...),
+	)
+	roomServiceUpgradeRoomHandler := connect.NewUnaryHandlerSimple(
+		RoomServiceUpgradeRoomProcedure,
+		svc.UpgradeRoom,
+		connect.WithSchema(roomServiceMethods.ByName("UpgradeRoom")),
+		connect.WithHandlerOptions(opts...),
+	)
 	roomServiceRemoveFromCallHandler := connect.NewUnaryHandlerSimple(
 		RoomServiceRemoveFromCallProcedure,
 		svc.RemoveFromCall,
@@ -521,6 +580,10 @@ func NewRoomServiceHandler(svc RoomServiceHandler, opts ...connect.HandlerOption
 			roomServiceSetJoinRuleHandler.ServeHTTP(w, r)
 		case RoomServiceSetPowerLevelProcedure:
 			roomServiceSetPowerLevelHandler.ServeHTTP(w, r)
+		case RoomServiceSetRoomSettingProcedure:
+			roomServiceSetRoomSettingHandler.ServeHTTP(w, r)
+		case RoomServiceUpgradeRoomProcedure:
+			roomServiceUpgradeRoomHandler.ServeHTTP(w, r)
 		case RoomServiceRemoveFromCallProcedure:
 			roomServiceRemoveFromCallHandler.ServeHTTP(w, r)
 		case RoomServiceEndCallProcedure:
@@ -580,6 +643,14 @@ func (UnimplementedRoomServiceHandler) SetJoinRule(context.Context, *v1.SetJoinR
 
 func (UnimplementedRoomServiceHandler) SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.RoomService.SetPowerLevel is not implemented"))
+}
+
+func (UnimplementedRoomServiceHandler) SetRoomSetting(context.Context, *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.RoomService.SetRoomSetting is not implemented"))
+}
+
+func (UnimplementedRoomServiceHandler) UpgradeRoom(context.Context, *v1.UpgradeRoomRequest) (*v1.UpgradeRoomResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.RoomService.UpgradeRoom is not implemented"))
 }
 
 func (UnimplementedRoomServiceHandler) RemoveFromCall(context.Context, *v1.RemoveFromCallRequest) (*v1.RemoveFromCallResponse, error) {

@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/room_service.proto.
  */
 export const file_rollcall_v1_room_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch5yb2xsY2FsbC92MS9yb29tX3NlcnZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIksKEUNyZWF0ZVJvb21SZXF1ZXN0EgwKBG5hbWUYASABKAkSKAoJam9pbl9ydWxlGAIgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUiTAoSQ3JlYXRlUm9vbVJlc3BvbnNlEg8KB3Jvb21faWQYASABKAkSJQoHcmVjZWlwdBgCIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiIgoPSm9pblJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiOQoQSm9pblJvb21SZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCIjChBMZWF2ZVJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiOgoRTGVhdmVSb29tUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiNQoRSW52aXRlVXNlclJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJIjsKEkludml0ZVVzZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJcCg9LaWNrVXNlclJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEg4KBnJlYXNvbhgDIAEoCRIXCg9vbmx5X2lmX2ludml0ZWQYBCABKAgiOQoQS2lja1VzZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJCCg5CYW5Vc2VyUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEg8KB3VzZXJfaWQYAiABKAkSDgoGcmVhc29uGAMgASgJIjgKD0JhblVzZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCI0ChBVbmJhblVzZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCSI6ChFVbmJhblVzZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCIzChJTZXRSb29tTmFtZVJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIMCgRuYW1lGAIgASgJIjwKE1NldFJvb21OYW1lUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiTwoSU2V0Sm9pblJ1bGVSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSKAoJam9pbl9ydWxlGAIgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUiPAoTU2V0Sm9pblJ1bGVSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJHChRTZXRQb3dlckxldmVsUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEg8KB3VzZXJfaWQYAiABKAkSDQoFbGV2ZWwYAyABKAMiPgoVU2V0UG93ZXJMZXZlbFJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IkwKFVJlbW92ZUZyb21DYWxsUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEg8KB3VzZXJfaWQYAiABKAkSEQoJZGV2aWNlX2lkGAMgASgJIj8KFlJlbW92ZUZyb21DYWxsUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiIQoORW5kQ2FsbFJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCSI4Cg9FbmRDYWxsUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiRgoOR2V0Um9vbVJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIjCgR2aWV3GAIgASgOMhUucm9sbGNhbGwudjEuUm9vbVZpZXcihwIKD0dldFJvb21SZXNwb25zZRIMCgRuYW1lGAEgASgJEg8KB2NyZWF0b3IYAiABKAkSKAoJam9pbl9ydWxlGAMgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUSLgoMcG93ZXJfbGV2ZWxzGAQgASgLMhgucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMSKAoHbWVtYmVycxgFIAMoCzIXLnJvbGxjYWxsLnYxLlJvb21NZW1iZXISDwoHc2VydmVycxgGIAMoCRIpCgdlbnRyaWVzGAcgAygLMhgucm9sbGNhbGwudjEuUm9zdGVyRW50cnkSFQoNaXNfcmVzdHJpY3RlZBgIIAEoCCLPAQoLUm9zdGVyRW50cnkSFQoNbWVtYmVyc2hpcF9pZBgBIAEoDBIPCgd1c2VyX2lkGAIgASgJEhEKCWRldmljZV9pZBgDIAEoCRISCgpwdWJsaWNfa2V5GAQgASgMEhQKDGlkZW50aXR5X2tleRgFIAEoDBIRCglpc19zZW5kZXIYBiABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgHIAEoDBIuCgpleHBpcmVzX2F0GAggASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCIjChBHZXRSb3N0ZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiTQoRR2V0Um9zdGVyUmVzcG9uc2USKQoHZW50cmllcxgBIAMoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckVudHJ5Eg0KBWhlYWRzGAIgAygMIigKFUNvbXBhcmVSb3N0ZXJzUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIkQKFkNvbXBhcmVSb3N0ZXJzUmVzcG9uc2USKgoHZGlnZXN0cxgBIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCJfCgxSb3N0ZXJEaWdlc3QSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaGFzX2Fuc3dlcmVkGAIgASgIEhQKDG1lbWJlcl9jb3VudBgDIAEoDRIOCgZkaWdlc3QYBCABKAwiSwoRTGlzdEV2ZW50c1JlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoDCKLAQoSTGlzdEV2ZW50c1Jlc3BvbnNlEikKBmV2ZW50cxgBIAMoCzIZLnJvbGxjYWxsLnYxLkhpc3RvcnlFdmVudBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAwSFQoNaXNfcmVzdHJpY3RlZBgDIAEoCBIaChJoYXNfZGVsZXRlZF9ldmVudHMYBCABKAgiqAEKDEhpc3RvcnlFdmVudBIQCghldmVudF9pZBgBIAEoDBIuCgxzaWduZWRfZXZlbnQYAiABKAsyGC5yb2xsY2FsbC52MS5TaWduZWRFdmVudBIhCgVldmVudBgDIAEoCzISLnJvbGxjYWxsLnYxLkV2ZW50EhUKDW1lbWJlcnNoaXBfaWQYBCABKAwSHAoUaXNfZGVsZXRlZF9ieV9vcmlnaW4YBSABKAgqXQoIUm9vbVZpZXcSGQoVUk9PTV9WSUVXX1VOU1BFQ0lGSUVEEAASFgoSUk9PTV9WSUVXX1NFVFRJTkdTEAESHgoaUk9PTV9WSUVXX0lOVklURVNfQU5EX0JBTlMQAjL0CQoLUm9vbVNlcnZpY2USTQoKQ3JlYXRlUm9vbRIeLnJvbGxjYWxsLnYxLkNyZWF0ZVJvb21SZXF1ZXN0Gh8ucm9sbGNhbGwudjEuQ3JlYXRlUm9vbVJlc3BvbnNlEkcKCEpvaW5Sb29tEhwucm9sbGNhbGwudjEuSm9pblJvb21SZXF1ZXN0Gh0ucm9sbGNhbGwudjEuSm9pblJvb21SZXNwb25zZRJKCglMZWF2ZVJvb20SHS5yb2xsY2FsbC52MS5MZWF2ZVJvb21SZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGVhdmVSb29tUmVzcG9uc2USTQoKSW52aXRlVXNlchIeLnJvbGxjYWxsLnYxLkludml0ZVVzZXJSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuSW52aXRlVXNlclJlc3BvbnNlEkcKCEtpY2tVc2VyEhwucm9sbGNhbGwudjEuS2lja1VzZXJSZXF1ZXN0Gh0ucm9sbGNhbGwudjEuS2lja1VzZXJSZXNwb25zZRJECgdCYW5Vc2VyEhsucm9sbGNhbGwudjEuQmFuVXNlclJlcXVlc3QaHC5yb2xsY2FsbC52MS5CYW5Vc2VyUmVzcG9uc2USSgoJVW5iYW5Vc2VyEh0ucm9sbGNhbGwudjEuVW5iYW5Vc2VyUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlVuYmFuVXNlclJlc3BvbnNlElAKC1NldFJvb21OYW1lEh8ucm9sbGNhbGwudjEuU2V0Um9vbU5hbWVSZXF1ZXN0GiAucm9sbGNhbGwudjEuU2V0Um9vbU5hbWVSZXNwb25zZRJQCgtTZXRKb2luUnVsZRIfLnJvbGxjYWxsLnYxLlNldEpvaW5SdWxlUmVxdWVzdBogLnJvbGxjYWxsLnYxLlNldEpvaW5SdWxlUmVzcG9uc2USVgoNU2V0UG93ZXJMZXZlbBIhLnJvbGxjYWxsLnYxLlNldFBvd2VyTGV2ZWxSZXF1ZXN0GiIucm9sbGNhbGwudjEuU2V0UG93ZXJMZXZlbFJlc3BvbnNlElkKDlJlbW92ZUZyb21DYWxsEiIucm9sbGNhbGwudjEuUmVtb3ZlRnJvbUNhbGxSZXF1ZXN0GiMucm9sbGNhbGwudjEuUmVtb3ZlRnJvbUNhbGxSZXNwb25zZRJECgdFbmRDYWxsEhsucm9sbGNhbGwudjEuRW5kQ2FsbFJlcXVlc3QaHC5yb2xsY2FsbC52MS5FbmRDYWxsUmVzcG9uc2USRAoHR2V0Um9vbRIbLnJvbGxjYWxsLnYxLkdldFJvb21SZXF1ZXN0Ghwucm9sbGNhbGwudjEuR2V0Um9vbVJlc3BvbnNlEkoKCUdldFJvc3RlchIdLnJvbGxjYWxsLnYxLkdldFJvc3RlclJlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRSb3N0ZXJSZXNwb25zZRJZCg5Db21wYXJlUm9zdGVycxIiLnJvbGxjYWxsLnYxLkNvbXBhcmVSb3N0ZXJzUmVxdWVzdBojLnJvbGxjYWxsLnYxLkNvbXBhcmVSb3N0ZXJzUmVzcG9uc2USTQoKTGlzdEV2ZW50cxIeLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1Jlc3BvbnNlYgZwcm90bzM", [file_google_protobuf_timestamp, file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Ch5yb2xsY2FsbC92MS9yb29tX3NlcnZpY2UucHJvdG8SC3JvbGxjYWxsLnYxImEKEUNyZWF0ZVJvb21SZXF1ZXN0EgwKBG5hbWUYASABKAkSKAoJam9pbl9ydWxlGAIgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUSFAoMcm9vbV92ZXJzaW9uGAMgASgNIkwKEkNyZWF0ZVJvb21SZXNwb25zZRIPCgdyb29tX2lkGAEgASgJEiUKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IiIKD0pvaW5Sb29tUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIjkKEEpvaW5Sb29tUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiIwoQTGVhdmVSb29tUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIjoKEUxlYXZlUm9vbVJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IjUKEUludml0ZVVzZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCSI7ChJJbnZpdGVVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiXAoPS2lja1VzZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCRIOCgZyZWFzb24YAyABKAkSFwoPb25seV9pZl9pbnZpdGVkGAQgASgIIjkKEEtpY2tVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiQgoOQmFuVXNlclJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEg4KBnJlYXNvbhgDIAEoCSI4Cg9CYW5Vc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiNAoQVW5iYW5Vc2VyUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEg8KB3VzZXJfaWQYAiABKAkiOgoRVW5iYW5Vc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiMwoSU2V0Um9vbU5hbWVSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCSI8ChNTZXRSb29tTmFtZVJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0Ik8KElNldEpvaW5SdWxlUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEigKCWpvaW5fcnVsZRgCIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIjwKE1NldEpvaW5SdWxlUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiRwoUU2V0UG93ZXJMZXZlbFJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEg0KBWxldmVsGAMgASgDIj4KFVNldFBvd2VyTGV2ZWxSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJFChVTZXRSb29tU2V0dGluZ1JlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg0KBXZhbHVlGAMgASgJIj8KFlNldFJvb21TZXR0aW5nUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiJQoSVXBncmFkZVJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiPAoTVXBncmFkZVJvb21SZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJMChVSZW1vdmVGcm9tQ2FsbFJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEhEKCWRldmljZV9pZBgDIAEoCSI/ChZSZW1vdmVGcm9tQ2FsbFJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IiEKDkVuZENhbGxSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiOAoPRW5kQ2FsbFJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IkYKDkdldFJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSIwoEdmlldxgCIAEoDjIVLnJvbGxjYWxsLnYxLlJvb21WaWV3IowDCg9HZXRSb29tUmVzcG9uc2USDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEi4KDHBvd2VyX2xldmVscxgEIAEoCzIYLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzEigKB21lbWJlcnMYBSADKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyEg8KB3NlcnZlcnMYBiADKAkSKQoHZW50cmllcxgHIAMoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckVudHJ5EhUKDWlzX3Jlc3RyaWN0ZWQYCCABKAgSFAoMcm9vbV92ZXJzaW9uGAkgASgNEjwKCHNldHRpbmdzGAogAygLMioucm9sbGNhbGwudjEuR2V0Um9vbVJlc3BvbnNlLlNldHRpbmdzRW50cnkaLwoNU2V0dGluZ3NFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIs8BCgtSb3N0ZXJFbnRyeRIVCg1tZW1iZXJzaGlwX2lkGAEgASgMEg8KB3VzZXJfaWQYAiABKAkSEQoJZGV2aWNlX2lkGAMgASgJEhIKCnB1YmxpY19rZXkYBCABKAwSFAoMaWRlbnRpdHlfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEi4KCmV4cGlyZXNfYXQYCCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wIiMKEEdldFJvc3RlclJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCSJNChFHZXRSb3N0ZXJSZXNwb25zZRIpCgdlbnRyaWVzGAEgAygLMhgucm9sbGNhbGwudjEuUm9zdGVyRW50cnkSDQoFaGVhZHMYAiADKAwiKAoVQ29tcGFyZVJvc3RlcnNSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiRAoWQ29tcGFyZVJvc3RlcnNSZXNwb25zZRIqCgdkaWdlc3RzGAEgAygLMhkucm9sbGNhbGwudjEuUm9zdGVyRGlnZXN0Il8KDFJvc3RlckRpZ2VzdBITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIUCgxoYXNfYW5zd2VyZWQYAiABKAgSFAoMbWVtYmVyX2NvdW50GAMgASgNEg4KBmRpZ2VzdBgEIAEoDCJLChFMaXN0RXZlbnRzUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhEKCXBhZ2Vfc2l6ZRgCIAEoDRISCgpwYWdlX3Rva2VuGAMgASgMIosBChJMaXN0RXZlbnRzUmVzcG9uc2USKQoGZXZlbnRzGAEgAygLMhkucm9sbGNhbGwudjEuSGlzdG9yeUV2ZW50EhcKD25leHRfcGFnZV90b2tlbhgCIAEoDBIVCg1pc19yZXN0cmljdGVkGAMgASgIEhoKEmhhc19kZWxldGVkX2V2ZW50cxgEIAEoCCKoAQoMSGlzdG9yeUV2ZW50EhAKCGV2ZW50X2lkGAEgASgMEi4KDHNpZ25lZF9ldmVudBgCIAEoCzIYLnJvbGxjYWxsLnYxLlNpZ25lZEV2ZW50EiEKBWV2ZW50GAMgASgLMhIucm9sbGNhbGwudjEuRXZlbnQSFQoNbWVtYmVyc2hpcF9pZBgEIAEoDBIcChRpc19kZWxldGVkX2J5X29yaWdpbhgFIAEoCCpdCghSb29tVmlldxIZChVST09NX1ZJRVdfVU5TUEVDSUZJRUQQABIWChJST09NX1ZJRVdfU0VUVElOR1MQARIeChpST09NX1ZJRVdfSU5WSVRFU19BTkRfQkFOUxACMqELCgtSb29tU2VydmljZRJNCgpDcmVhdGVSb29tEh4ucm9sbGNhbGwudjEuQ3JlYXRlUm9vbVJlcXVlc3QaHy5yb2xsY2FsbC52MS5DcmVhdGVSb29tUmVzcG9uc2USRwoISm9pblJvb20SHC5yb2xsY2FsbC52MS5Kb2luUm9vbVJlcXVlc3QaHS5yb2xsY2FsbC52MS5Kb2luUm9vbVJlc3BvbnNlEkoKCUxlYXZlUm9vbRIdLnJvbGxjYWxsLnYxLkxlYXZlUm9vbVJlcXVlc3QaHi5yb2xsY2FsbC52MS5MZWF2ZVJvb21SZXNwb25zZRJNCgpJbnZpdGVVc2VyEh4ucm9sbGNhbGwudjEuSW52aXRlVXNlclJlcXVlc3QaHy5yb2xsY2FsbC52MS5JbnZpdGVVc2VyUmVzcG9uc2USRwoIS2lja1VzZXISHC5yb2xsY2FsbC52MS5LaWNrVXNlclJlcXVlc3QaHS5yb2xsY2FsbC52MS5LaWNrVXNlclJlc3BvbnNlEkQKB0JhblVzZXISGy5yb2xsY2FsbC52MS5CYW5Vc2VyUmVxdWVzdBocLnJvbGxjYWxsLnYxLkJhblVzZXJSZXNwb25zZRJKCglVbmJhblVzZXISHS5yb2xsY2FsbC52MS5VbmJhblVzZXJSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuVW5iYW5Vc2VyUmVzcG9uc2USUAoLU2V0Um9vbU5hbWUSHy5yb2xsY2FsbC52MS5TZXRSb29tTmFtZVJlcXVlc3QaIC5yb2xsY2FsbC52MS5TZXRSb29tTmFtZVJlc3BvbnNlElAKC1NldEpvaW5SdWxlEh8ucm9sbGNhbGwudjEuU2V0Sm9pblJ1bGVSZXF1ZXN0GiAucm9sbGNhbGwudjEuU2V0Sm9pblJ1bGVSZXNwb25zZRJWCg1TZXRQb3dlckxldmVsEiEucm9sbGNhbGwudjEuU2V0UG93ZXJMZXZlbFJlcXVlc3QaIi5yb2xsY2FsbC52MS5TZXRQb3dlckxldmVsUmVzcG9uc2USWQoOU2V0Um9vbVNldHRpbmcSIi5yb2xsY2FsbC52MS5TZXRSb29tU2V0dGluZ1JlcXVlc3QaIy5yb2xsY2FsbC52MS5TZXRSb29tU2V0dGluZ1Jlc3BvbnNlElAKC1VwZ3JhZGVSb29tEh8ucm9sbGNhbGwudjEuVXBncmFkZVJvb21SZXF1ZXN0GiAucm9sbGNhbGwudjEuVXBncmFkZVJvb21SZXNwb25zZRJZCg5SZW1vdmVGcm9tQ2FsbBIiLnJvbGxjYWxsLnYxLlJlbW92ZUZyb21DYWxsUmVxdWVzdBojLnJvbGxjYWxsLnYxLlJlbW92ZUZyb21DYWxsUmVzcG9uc2USRAoHRW5kQ2FsbBIbLnJvbGxjYWxsLnYxLkVuZENhbGxSZXF1ZXN0Ghwucm9sbGNhbGwudjEuRW5kQ2FsbFJlc3BvbnNlEkQKB0dldFJvb20SGy5yb2xsY2FsbC52MS5HZXRSb29tUmVxdWVzdBocLnJvbGxjYWxsLnYxLkdldFJvb21SZXNwb25zZRJKCglHZXRSb3N0ZXISHS5yb2xsY2FsbC52MS5HZXRSb3N0ZXJSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuR2V0Um9zdGVyUmVzcG9uc2USWQoOQ29tcGFyZVJvc3RlcnMSIi5yb2xsY2FsbC52MS5Db21wYXJlUm9zdGVyc1JlcXVlc3QaIy5yb2xsY2FsbC52MS5Db21wYXJlUm9zdGVyc1Jlc3BvbnNlEk0KCkxpc3RFdmVudHMSHi5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVxdWVzdBofLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXNwb25zZWIGcHJvdG8z", [file_google_protobuf_timestamp, file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.CreateRoomRequest
@@ -33,6 +33,13 @@ export type CreateRoomRequest = Message<"rollcall.v1.CreateRoomRequest"> & {
    * @generated from field: rollcall.v1.JoinRule join_rule = 2;
    */
   joinRule: JoinRule;
+
+  /**
+   * 3 or 4. Defaults to the directory's minimum room version. A server that lacks the version cannot enter the room.
+   *
+   * @generated from field: uint32 room_version = 3;
+   */
+  roomVersion: number;
 };
 
 /**
@@ -428,6 +435,90 @@ export const SetPowerLevelResponseSchema: GenMessage<SetPowerLevelResponse> = /*
   messageDesc(file_rollcall_v1_room_service, 19);
 
 /**
+ * @generated from message rollcall.v1.SetRoomSettingRequest
+ */
+export type SetRoomSettingRequest = Message<"rollcall.v1.SetRoomSettingRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+
+  /**
+   * A key of GetRoomResponse.settings, such as "invite_level".
+   *
+   * @generated from field: string name = 2;
+   */
+  name: string;
+
+  /**
+   * In the form of GetRoomResponse.settings. Empty to restore the default.
+   *
+   * @generated from field: string value = 3;
+   */
+  value: string;
+};
+
+/**
+ * Describes the message rollcall.v1.SetRoomSettingRequest.
+ * Use `create(SetRoomSettingRequestSchema)` to create a new message.
+ */
+export const SetRoomSettingRequestSchema: GenMessage<SetRoomSettingRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_room_service, 20);
+
+/**
+ * @generated from message rollcall.v1.SetRoomSettingResponse
+ */
+export type SetRoomSettingResponse = Message<"rollcall.v1.SetRoomSettingResponse"> & {
+  /**
+   * @generated from field: rollcall.v1.Receipt receipt = 1;
+   */
+  receipt?: Receipt | undefined;
+};
+
+/**
+ * Describes the message rollcall.v1.SetRoomSettingResponse.
+ * Use `create(SetRoomSettingResponseSchema)` to create a new message.
+ */
+export const SetRoomSettingResponseSchema: GenMessage<SetRoomSettingResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_room_service, 21);
+
+/**
+ * @generated from message rollcall.v1.UpgradeRoomRequest
+ */
+export type UpgradeRoomRequest = Message<"rollcall.v1.UpgradeRoomRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+};
+
+/**
+ * Describes the message rollcall.v1.UpgradeRoomRequest.
+ * Use `create(UpgradeRoomRequestSchema)` to create a new message.
+ */
+export const UpgradeRoomRequestSchema: GenMessage<UpgradeRoomRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_room_service, 22);
+
+/**
+ * @generated from message rollcall.v1.UpgradeRoomResponse
+ */
+export type UpgradeRoomResponse = Message<"rollcall.v1.UpgradeRoomResponse"> & {
+  /**
+   * It has no event ID if the room had version 4 already.
+   *
+   * @generated from field: rollcall.v1.Receipt receipt = 1;
+   */
+  receipt?: Receipt | undefined;
+};
+
+/**
+ * Describes the message rollcall.v1.UpgradeRoomResponse.
+ * Use `create(UpgradeRoomResponseSchema)` to create a new message.
+ */
+export const UpgradeRoomResponseSchema: GenMessage<UpgradeRoomResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_room_service, 23);
+
+/**
  * @generated from message rollcall.v1.RemoveFromCallRequest
  */
 export type RemoveFromCallRequest = Message<"rollcall.v1.RemoveFromCallRequest"> & {
@@ -454,7 +545,7 @@ export type RemoveFromCallRequest = Message<"rollcall.v1.RemoveFromCallRequest">
  * Use `create(RemoveFromCallRequestSchema)` to create a new message.
  */
 export const RemoveFromCallRequestSchema: GenMessage<RemoveFromCallRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 20);
+  messageDesc(file_rollcall_v1_room_service, 24);
 
 /**
  * @generated from message rollcall.v1.RemoveFromCallResponse
@@ -471,7 +562,7 @@ export type RemoveFromCallResponse = Message<"rollcall.v1.RemoveFromCallResponse
  * Use `create(RemoveFromCallResponseSchema)` to create a new message.
  */
 export const RemoveFromCallResponseSchema: GenMessage<RemoveFromCallResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 21);
+  messageDesc(file_rollcall_v1_room_service, 25);
 
 /**
  * @generated from message rollcall.v1.EndCallRequest
@@ -488,7 +579,7 @@ export type EndCallRequest = Message<"rollcall.v1.EndCallRequest"> & {
  * Use `create(EndCallRequestSchema)` to create a new message.
  */
 export const EndCallRequestSchema: GenMessage<EndCallRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 22);
+  messageDesc(file_rollcall_v1_room_service, 26);
 
 /**
  * @generated from message rollcall.v1.EndCallResponse
@@ -505,7 +596,7 @@ export type EndCallResponse = Message<"rollcall.v1.EndCallResponse"> & {
  * Use `create(EndCallResponseSchema)` to create a new message.
  */
 export const EndCallResponseSchema: GenMessage<EndCallResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 23);
+  messageDesc(file_rollcall_v1_room_service, 27);
 
 /**
  * @generated from message rollcall.v1.GetRoomRequest
@@ -527,7 +618,7 @@ export type GetRoomRequest = Message<"rollcall.v1.GetRoomRequest"> & {
  * Use `create(GetRoomRequestSchema)` to create a new message.
  */
 export const GetRoomRequestSchema: GenMessage<GetRoomRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 24);
+  messageDesc(file_rollcall_v1_room_service, 28);
 
 /**
  * GetRoomResponse is the resolved state. Apart from `expires_at`, it depends on the graph alone.
@@ -556,7 +647,7 @@ export type GetRoomResponse = Message<"rollcall.v1.GetRoomResponse"> & {
   powerLevels?: PowerLevels | undefined;
 
   /**
-   * Sorted by user ID.
+   * Sorted by user ID. An attendee is listed as joined while it has one of `entries`.
    *
    * @generated from field: repeated rollcall.v1.RoomMember members = 5;
    */
@@ -582,6 +673,21 @@ export type GetRoomResponse = Message<"rollcall.v1.GetRoomResponse"> & {
    * @generated from field: bool is_restricted = 8;
    */
   isRestricted: boolean;
+
+  /**
+   * Zero from release 0.3.
+   *
+   * @generated from field: uint32 room_version = 9;
+   */
+  roomVersion: number;
+
+  /**
+   * From room version 4 on: every setting that the server knows, with its value or default, and up to 64 unknown ones.
+   * A level is a decimal integer.
+   *
+   * @generated from field: map<string, string> settings = 10;
+   */
+  settings: { [key: string]: string };
 };
 
 /**
@@ -589,7 +695,7 @@ export type GetRoomResponse = Message<"rollcall.v1.GetRoomResponse"> & {
  * Use `create(GetRoomResponseSchema)` to create a new message.
  */
 export const GetRoomResponseSchema: GenMessage<GetRoomResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 25);
+  messageDesc(file_rollcall_v1_room_service, 29);
 
 /**
  * @generated from message rollcall.v1.RosterEntry
@@ -644,7 +750,7 @@ export type RosterEntry = Message<"rollcall.v1.RosterEntry"> & {
  * Use `create(RosterEntrySchema)` to create a new message.
  */
 export const RosterEntrySchema: GenMessage<RosterEntry> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 26);
+  messageDesc(file_rollcall_v1_room_service, 30);
 
 /**
  * @generated from message rollcall.v1.GetRosterRequest
@@ -661,7 +767,7 @@ export type GetRosterRequest = Message<"rollcall.v1.GetRosterRequest"> & {
  * Use `create(GetRosterRequestSchema)` to create a new message.
  */
 export const GetRosterRequestSchema: GenMessage<GetRosterRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 27);
+  messageDesc(file_rollcall_v1_room_service, 31);
 
 /**
  * @generated from message rollcall.v1.GetRosterResponse
@@ -688,7 +794,7 @@ export type GetRosterResponse = Message<"rollcall.v1.GetRosterResponse"> & {
  * Use `create(GetRosterResponseSchema)` to create a new message.
  */
 export const GetRosterResponseSchema: GenMessage<GetRosterResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 28);
+  messageDesc(file_rollcall_v1_room_service, 32);
 
 /**
  * @generated from message rollcall.v1.CompareRostersRequest
@@ -705,7 +811,7 @@ export type CompareRostersRequest = Message<"rollcall.v1.CompareRostersRequest">
  * Use `create(CompareRostersRequestSchema)` to create a new message.
  */
 export const CompareRostersRequestSchema: GenMessage<CompareRostersRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 29);
+  messageDesc(file_rollcall_v1_room_service, 33);
 
 /**
  * @generated from message rollcall.v1.CompareRostersResponse
@@ -724,7 +830,7 @@ export type CompareRostersResponse = Message<"rollcall.v1.CompareRostersResponse
  * Use `create(CompareRostersResponseSchema)` to create a new message.
  */
 export const CompareRostersResponseSchema: GenMessage<CompareRostersResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 30);
+  messageDesc(file_rollcall_v1_room_service, 34);
 
 /**
  * @generated from message rollcall.v1.RosterDigest
@@ -758,7 +864,7 @@ export type RosterDigest = Message<"rollcall.v1.RosterDigest"> & {
  * Use `create(RosterDigestSchema)` to create a new message.
  */
 export const RosterDigestSchema: GenMessage<RosterDigest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 31);
+  messageDesc(file_rollcall_v1_room_service, 35);
 
 /**
  * @generated from message rollcall.v1.ListEventsRequest
@@ -787,7 +893,7 @@ export type ListEventsRequest = Message<"rollcall.v1.ListEventsRequest"> & {
  * Use `create(ListEventsRequestSchema)` to create a new message.
  */
 export const ListEventsRequestSchema: GenMessage<ListEventsRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 32);
+  messageDesc(file_rollcall_v1_room_service, 36);
 
 /**
  * ListEventsResponse lists events by stream and sequence, which is not time order.
@@ -827,7 +933,7 @@ export type ListEventsResponse = Message<"rollcall.v1.ListEventsResponse"> & {
  * Use `create(ListEventsResponseSchema)` to create a new message.
  */
 export const ListEventsResponseSchema: GenMessage<ListEventsResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 33);
+  messageDesc(file_rollcall_v1_room_service, 37);
 
 /**
  * @generated from message rollcall.v1.HistoryEvent
@@ -870,7 +976,7 @@ export type HistoryEvent = Message<"rollcall.v1.HistoryEvent"> & {
  * Use `create(HistoryEventSchema)` to create a new message.
  */
 export const HistoryEventSchema: GenMessage<HistoryEvent> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 34);
+  messageDesc(file_rollcall_v1_room_service, 38);
 
 /**
  * RoomView selects the `members` and `entries` of a GetRoomResponse.
@@ -907,7 +1013,7 @@ export const RoomViewSchema: GenEnum<RoomView> = /*@__PURE__*/
   enumDesc(file_rollcall_v1_room_service, 0);
 
 /**
- * RoomService needs a user's token in "Authorization: Bearer". Only a room's members can read it.
+ * RoomService needs a user's token in "Authorization: Bearer". Only a room's members, and its attendees while they are in the call, can read it.
  * An error carries an Error as its detail.
  *
  * @generated from service rollcall.v1.RoomService
@@ -938,7 +1044,7 @@ export const RoomService: GenService<{
     output: typeof LeaveRoomResponseSchema;
   },
   /**
-   * InviteUser needs the power level of a moderator.
+   * InviteUser needs the room's invite_level, which is that of a moderator by default.
    *
    * @generated from rpc rollcall.v1.RoomService.InviteUser
    */
@@ -998,6 +1104,26 @@ export const RoomService: GenService<{
     output: typeof SetPowerLevelResponseSchema;
   },
   /**
+   * SetRoomSetting needs room version 4 and the power level of a moderator. GetRoom returns the settings.
+   *
+   * @generated from rpc rollcall.v1.RoomService.SetRoomSetting
+   */
+  setRoomSetting: {
+    methodKind: "unary";
+    input: typeof SetRoomSettingRequestSchema;
+    output: typeof SetRoomSettingResponseSchema;
+  },
+  /**
+   * UpgradeRoom moves a room to version 4. It needs the power level of a moderator, and a directory with that minimum version.
+   *
+   * @generated from rpc rollcall.v1.RoomService.UpgradeRoom
+   */
+  upgradeRoom: {
+    methodKind: "unary";
+    input: typeof UpgradeRoomRequestSchema;
+    output: typeof UpgradeRoomResponseSchema;
+  },
+  /**
    * RemoveFromCall ends the memberships of one device or one user, who stays in the room. It also forbids their automatic
    * rejoins, so it accepts a member of the room who is not in the roster. Any member may remove one of their own devices.
    *
@@ -1044,6 +1170,7 @@ export const RoomService: GenService<{
   },
   /**
    * ListEvents gives a moderator every event, and any other member the room's settings and the events by or about that member.
+   * That excludes a lock that lists attendees.
    *
    * @generated from rpc rollcall.v1.RoomService.ListEvents
    */

@@ -1,0 +1,207 @@
+package rooms
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/roster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// recentDepartureAge is how long after its last membership an attendee is still kept by a lock. It covers a reload of the
+// page, and the rejoin after an expired lease.
+const recentDepartureAge = time.Minute
+
+// Attendees admits users to the call of a room without a control event. room.Attendance has the rule.
+type Attendees struct {
+	room *Room
+	// departures has, oldest first, the attendees' memberships that ended without a moderator.
+	departures []departure
+}
+
+type departure struct {
+	userID  string
+	endedAt clock.Time
+}
+
+func (a *Attendees) getAttendance() roomgraph.Attendance {
+	return roomgraph.Attendance{Graph: a.room.GetState()}
+}
+
+// isEligible reports whether userID is an attendee who is admitted if its server user is. Any further source of admission,
+// such as a grant that is no control event, belongs here.
+func (a *Attendees) isEligible(userID string) bool { return a.getAttendance().IsEligible(userID) }
+
+// IsAdmitted reports whether userID is an attendee whose entries are shown.
+func (a *Attendees) IsAdmitted(userID string) bool {
+	return a.isEligible(userID) && a.hasServerUser(roomgraph.GetServerUserID(userID))
+}
+
+func (a *Attendees) hasServerUser(serverUserID string) bool {
+	return a.room.GetState().GetMembership(serverUserID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && !a.room.Control.HasWaitingExclusion(serverUserID)
+}
+
+// IsInRoom reports whether userID is joined, or is an admitted attendee.
+func (r *Room) IsInRoom(userID string) bool {
+	return r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN || r.Attendees.IsAdmitted(userID)
+}
+
+// getRepresentative returns the user whose member events decide whether userID has been in the room without a break: the server
+// user for an eligible attendee, and otherwise userID.
+func (a *Attendees) getRepresentative(userID string) string {
+	if a.isEligible(userID) {
+		if serverUserID := roomgraph.GetServerUserID(userID); a.room.GetState().GetMembership(serverUserID) != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED {
+			return serverUserID
+		}
+	}
+	return userID
+}
+
+// mayBeReadmitted reports whether userID is an attendee whom no ban or kick excludes, but only a lock.
+func (a *Attendees) mayBeReadmitted(userID string) bool {
+	serverUserID := roomgraph.GetServerUserID(userID)
+	return a.getAttendance().IsAttendee(userID) &&
+		(a.hasServerUser(serverUserID) || a.room.GetState().HasDroppedJoin(serverUserID) && !a.room.Control.HasWaitingExclusion(serverUserID))
+}
+
+// AdmitToCall precedes the entry of a local user. It commits the join of that user, or of the server user, if one is needed. An
+// invited user accepts the invite.
+func (a *Attendees) AdmitToCall(userID string, request roomsync.Request) error {
+	r := a.room
+	if err := cmp.Or(r.checkJoin(userID, request), r.GetSettings().CheckSupport()); err != nil {
+		return err
+	}
+	if !a.isEligible(userID) || r.GetState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED {
+		_, err := r.commitJoin(userID)
+		return err
+	}
+	if err := cmp.Or(r.checkWaitingExclusion(userID), r.checkSplit()); err != nil {
+		return err
+	}
+	r.table.Calls.EndExcludedMembershipsOf(userID)
+	return a.joinServerUser(request)
+}
+
+// EnterAsServer makes this server take part in a public room of version 4, and names no user. It does nothing in any other
+// room, or if the server takes part already. It needs a current graph, as WithCurrentRoom gives.
+func (r *Room) EnterAsServer() error {
+	if state := r.GetState(); r.Own.IsParticipant || state.GetVersion() < event.RoomVersion4 || state.GetEnforcedJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC {
+		return nil
+	}
+	return r.Attendees.joinServerUser(roomsync.Request{})
+}
+
+func (a *Attendees) joinServerUser(request roomsync.Request) error {
+	serverUserID := event.FormatServerUserID(a.room.table.ServerName)
+	if a.hasServerUser(serverUserID) {
+		return nil
+	}
+	a.room.table.Calls.EndExcludedMemberships(a.room.Call) // The join would revive those that a kick of the server user ends.
+	_, err := a.room.Join(serverUserID, request)
+	return err
+}
+
+// observeLeave must precede the removal of entry, which may be nil, for reason.
+func (a *Attendees) observeLeave(entry *roster.Entry, reason pb.LeaveReason) {
+	if entry == nil || entry.IsWithheld() || event.IsByModerator(reason) || !a.getAttendance().IsAttendee(entry.UserID) {
+		return
+	}
+	a.departures = append(a.listDepartures(), departure{entry.UserID, a.room.table.Now})
+}
+
+// listDepartures forgets the old departures, and those that no lock could fit.
+func (a *Attendees) listDepartures() []departure {
+	for len(a.departures) > 0 && (a.room.table.Now.Sub(a.departures[0].endedAt) > recentDepartureAge || len(a.departures) > limits.MaxCallSize) {
+		a.departures[0], a.departures = departure{}, a.departures[1:]
+	}
+	if len(a.departures) == 0 {
+		a.departures = nil
+	}
+	return a.departures
+}
+
+// listPresent yields the users of the entries that nothing excludes, shown or expired, and then those of the recent departures.
+func (a *Attendees) listPresent(yield func(userID string) bool) {
+	for entry := range a.room.Roster.ListEntries() {
+		if !entry.IsWithheld() && a.room.Control.GetExclusion(entry.UserID, entry.ID) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !yield(entry.UserID) {
+			return
+		}
+	}
+	for _, recent := range slices.Backward(a.listDepartures()) {
+		if !yield(recent.userID) {
+			return
+		}
+	}
+}
+
+// IsKnown reports whether userID is an admitted attendee who has a live entry, or had one within recentDepartureAge.
+func (a *Attendees) IsKnown(userID string) bool {
+	if !a.IsAdmitted(userID) {
+		return false
+	}
+	origin := a.room.FindOrigin(event.GetServerName(userID))
+	return origin != nil && hasUser(origin.Entries, userID) || slices.ContainsFunc(a.listDepartures(), func(recent departure) bool { return recent.userID == userID })
+}
+
+// IsInCall reports whether the local user userID has a live entry.
+func (a *Attendees) IsInCall(userID string) bool { return hasUser(a.room.Own.Entries, userID) }
+
+func hasUser(origin *roster.Origin, userID string) bool {
+	for entry := range origin.ListEntries() {
+		if entry.UserID == userID {
+			return true
+		}
+	}
+	return false
+}
+
+// BuildLock returns the join rules that lock the room. They keep the attendees who are present, or in a locked room those whom
+// its lock keeps.
+func (a *Attendees) BuildLock() (*pb.JoinRules, error) {
+	r := a.room
+	if r.GetState().GetVersion() < event.RoomVersion4 {
+		return &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}, nil
+	}
+	if lockID := r.GetState().GetJoinRulesEventID(); r.GetState().GetJoinRule() == pb.JoinRule_JOIN_RULE_INVITE && lockID != (event.ID{}) {
+		lock, err := r.table.GetStore().FindControlEvent(r.Hash, lockID)
+		if r.table.CheckStore(err); lock != nil {
+			return lock.Body.GetJoinRules(), nil
+		}
+	}
+	// After a load or a bootstrap the other servers' entries may be missing, and the lock would drop all of them.
+	if err := r.CheckRequest(roomsync.ReadEvents); err != nil {
+		return nil, err
+	}
+	var salt [8]byte
+	rand.Read(salt[:])
+	return roomgraph.BuildLock(binary.BigEndian.Uint64(salt[:]), func(yield func(string) bool) {
+		a.listPresent(func(userID string) bool { return !a.IsAdmitted(userID) || yield(userID) })
+	}), nil
+}
+
+// callGraph implements call.Graph. An exit of its server user is an exit of an attendee, and so ends its automatic rejoins.
+type callGraph struct {
+	*roomgraph.Graph
+	attendees *Attendees
+}
+
+func (g callGraph) HasRoomExitAfter(userID string, parentIDs [][]byte) bool {
+	return g.Graph.HasRoomExitAfter(g.attendees.getRepresentative(userID), parentIDs)
+}
+
+func (g callGraph) HasReplacedExitAfter(userID string, parentIDs [][]byte) bool {
+	representative := g.attendees.getRepresentative(userID)
+	return g.Graph.HasReplacedExitAfter(userID, parentIDs) || representative != userID && g.Graph.HasReplacedExitAfter(representative, parentIDs)
+}
+
+func (g callGraph) FindLastJoin(userID string) event.ID {
+	return g.Graph.FindLastJoin(g.attendees.getRepresentative(userID))
+}
