@@ -221,7 +221,7 @@ func (c *directoryShowCommand) Run(console *Console) error {
 	table := terminal.NewTable(console.Stdout)
 	table.AddRow("version", shown.GetVersion())
 	table.AddRow("authority", directory.FormatPublicKey(shown.GetAuthority()))
-	table.AddRow("minimum room version", shown.GetMinimumRoomVersion())
+	table.AddRow("rooms", fmt.Sprintf("minimum version %d", shown.GetMinimumRoomVersion()))
 	if count := shown.CountArchivedKeys(); count > 0 {
 		table.AddRow("archived keys", count)
 	}
