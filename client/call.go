@@ -48,6 +48,11 @@ type Call struct {
 	writeEpoch *pb.WriteEpoch
 	// rejoinContext is the last one that the server has sent, or nil.
 	rejoinContext []byte
+	// lobby is set from Client.OpenLobby to the first snapshot.
+	lobby *lobbyRoom
+	// welcomed is the connection of the last Welcome, which had hasLobbies.
+	welcomed   *connection
+	hasLobbies bool
 	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it last refused one since
 	// it last accepted one, or zero, and tokenRefusalDuration how long it has been refusing them.
 	wasWelcomed          bool
@@ -134,10 +139,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	now := call.clock.Now()
 	call.roomID, call.entry, call.startedAt, call.decidedAtUs = roomID, entry, now, call.clock.WallTime().UnixMicro()
 	call.writeEpoch = writeepoch.ProcessCounter.GetJoinEpoch(c.options.ServerURL)
-	if options.Observer != nil {
-		call.observer = *options.Observer
-		call.connector.observer.Store(&call.observer)
-	}
+	call.setObserver(options.Observer)
 	c.mutex.Lock()
 	c.calls = append(c.calls, call)
 	c.mutex.Unlock()
@@ -153,6 +155,14 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 		call.connector.runChecks()
 	}
 	return call, nil
+}
+
+// setObserver ignores nil. The connector gets a copy of its own, because it reads that without c.mutex.
+func (c *Call) setObserver(observer *Observer) {
+	if observer != nil {
+		c.observer = *observer
+		c.connector.observer.Store(new(*observer))
+	}
 }
 
 func (c *Client) newCall() *Call {
@@ -254,6 +264,7 @@ func (c *Call) Close() {
 	c.mutex.Lock()
 	c.endCall(ErrClosed)
 	c.membership, c.membershipStorage = nil, membership{}
+	c.lobby = nil
 	c.mutex.Unlock()
 	c.connector.goroutines.Wait()
 }

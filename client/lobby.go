@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+
+	"github.com/rollcall/rollcall/internal/event"
 )
 
 // Lobby is an authenticated connection that has no call yet. It is safe for concurrent use.
@@ -14,12 +17,85 @@ type Lobby struct{ call *Call }
 func (c *Client) Connect() *Lobby {
 	c.lobbyMutex.Lock()
 	defer c.lobbyMutex.Unlock()
+	c.ensureLobby().call.connector.runChecks()
+	return c.lobby
+}
+
+// LobbyOptions configure Client.OpenLobby.
+type LobbyOptions struct {
+	// IsSender is the expected JoinOptions.IsSender. A listener's lobby reads only the senders. A wrong value only costs time.
+	IsSender bool
+	// Observer applies until JoinOptions has one.
+	Observer *Observer
+}
+
+// Preview is what a Lobby may see of its room's call. It is up to 2 s old while Err is nil.
+type Preview struct {
+	// IsKnown is false while the home server has no roster, because it cannot enter the room without its user.
+	IsKnown     bool
+	MemberCount int
+	// HasNames is set if the user may read the roster. Members is empty otherwise, and for a listener has only the senders.
+	HasNames bool
+	Members  []Member
+	// Err is the last refusal, as a *ServerError. The lobby asks again if that is retryable. Join works in either case, and is decided by itself.
+	Err error
+}
+
+// OpenLobby is Connect for a device that is about to join roomID. Meanwhile the server loads or enters the room, and the device
+// agrees keys with the members. They see nothing of it, and it gets no media key. It replaces the room of an earlier call.
+func (c *Client) OpenLobby(roomID string, options LobbyOptions) (*Lobby, error) {
+	if err := event.ValidateRoomID(roomID); err != nil {
+		return nil, err
+	}
+	c.lobbyMutex.Lock()
+	defer c.lobbyMutex.Unlock()
+	call := c.ensureLobby().call
+	call.mutex.Lock()
+	defer call.mutex.Unlock()
+	call.setObserver(options.Observer)
+	call.lobby = newLobbyRoom(call, roomID, options)
+	call.advance(call.clock.Now())
+	call.connector.runChecks()
+	return c.lobby, nil
+}
+
+// ensureLobby needs c.lobbyMutex.
+func (c *Client) ensureLobby() *Lobby {
 	if c.lobby == nil || c.lobby.call.connector.ctx.Err() != nil {
 		c.lobby = &Lobby{c.newCall()}
-		c.lobby.call.connector.runChecks()
 	}
 	return c.lobby
 }
+
+// GetPreview returns a zero Preview before the first answer, without OpenLobby, and after the join.
+func (l *Lobby) GetPreview() Preview {
+	l.call.mutex.Lock()
+	defer l.call.mutex.Unlock()
+	if !l.call.lobby.isOpen() {
+		return Preview{}
+	}
+	return l.call.lobby.getPreview()
+}
+
+// WaitPrepared returns once the server has answered, and the device has agreed keys with the members in that answer. Its error is
+// the server's refusal unless that is retryable, or that of ctx or of the connection.
+func (l *Lobby) WaitPrepared(ctx context.Context) (Preview, error) {
+	l.call.mutex.Lock()
+	defer l.call.mutex.Unlock()
+	room := l.call.lobby
+	if err := l.call.waitUntil(ctx, func() bool { return !room.isOpen() || room.hasEnded() || room.roster != nil && !room.isAgreeing }); err != nil {
+		return Preview{}, fmt.Errorf("lobby: %w", err)
+	}
+	if !room.isOpen() {
+		return Preview{}, errNoLobbyRoom
+	}
+	if room.hasEnded() {
+		return room.getPreview(), fmt.Errorf("lobby of %s: %w", room.roomID, room.err)
+	}
+	return room.getPreview(), nil
+}
+
+var errNoLobbyRoom = errors.New("the lobby has no room: call OpenLobby, and wait before the join")
 
 // takeCall returns the call of the lobby, or a new one. The caller must unlock its mutex.
 func (c *Client) takeCall() *Call {

@@ -10,11 +10,14 @@ import pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 type Observer struct {
 	// KeepAliveSent runs just before a keep-alive is written to a connection. A Join counts as one.
 	KeepAliveSent func()
-	// ConnectionUp runs when a connection has completed its WebSocket handshake, unless a Lobby opened it.
+	// ConnectionUp runs when a connection has completed its WebSocket handshake. For a Lobby's connection that needs
+	// LobbyOptions.Observer.
 	ConnectionUp func()
 	// ConnectionDown runs when that connection is lost, or replaced after it went silent.
 	ConnectionDown func(cause error)
 
+	// LobbyFrameReceived runs for each frame before the join, with its number of key records. The SDK drops those.
+	LobbyFrameReceived func(keyCount int)
 	// JoinSent runs before each Join request: the first, a retry, a resume, or a rejoin with a new id.
 	JoinSent func(id MembershipID, isResume bool)
 	// SnapshotApplied runs after the RosterChanged calls of each snapshot, and of each delta that answers

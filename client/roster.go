@@ -172,6 +172,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 		c.publishEntry(entry, snapshot.Members[index])
 	}
 	own.ring.ApplySnapshot(now, update)
+	c.lobby.finish(now, snapshot.Version.GetReplicaId())
 	own.recordConfirmations(update, dating.ConvertTime(clock.Time(snapshot.KeepAliveAtUs)))
 	own.profiles, own.hasSnapshot = profiles, true
 	own.replicaID, own.rosterCounter = snapshot.Version.GetReplicaId(), snapshot.Version.GetCounter()

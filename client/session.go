@@ -96,6 +96,7 @@ func (c *Call) startMembership(userID string) {
 	fillRandom := func(secret []byte) { _, _ = rand.Read(secret) } // rand.Read never fails.
 	options := keyring.Options{RoomID: c.roomID, FillRandom: fillRandom, RunBatch: runBatch}
 	fillRandom(options.PrivateKey[:])
+	c.lobby.takePrivateKey(&options.PrivateKey)
 	publicKey := keyring.ComputePublicKey(options.PrivateKey)
 	options.ID = event.ComputeMembershipID(c.roomID, userID, c.client.options.DeviceID, publicKey[:])
 	signature := ed25519.Sign(c.client.options.IdentityKey, event.EncodeIdentityStatement(options.ID))
@@ -189,6 +190,9 @@ func (c *Call) applyFrame(frame *pb.ServerFrame, now clock.Time, dating clock.Da
 		return err
 	}
 	c.keyCount += uint64(recordCount)
+	if c.roomID == "" && c.observer.LobbyFrameReceived != nil {
+		c.observer.LobbyFrameReceived(recordCount)
+	}
 	if c.isSynchronized {
 		c.membership.ring.SetPace(decodePace(frame))
 	}
@@ -217,7 +221,10 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_Error:
 		return c.applyError(decodeError(body.Error), now)
 	case *pb.ServerMessage_Reply:
+		c.lobby.applyReply(body.Reply, now)
 		c.applyReply(body.Reply, now)
+	case *pb.ServerMessage_LobbyRoster:
+		return c.lobby.applyRoster(body.LobbyRoster, now, dating)
 	case *pb.ServerMessage_MembershipEnded:
 		c.applyMembershipEnded(body.MembershipEnded)
 	case *pb.ServerMessage_Snapshot:
@@ -263,6 +270,7 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	c.client.addresses.SetNodeURLs(welcome.NodeUrls)
 	c.client.addresses.SetAnsweringNode(c.connection.serverURL, welcome.OwnNodeUrl)
 	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
+	c.welcomed, c.hasLobbies = c.connection, welcome.HasLobbies
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {
 		c.startMembership(welcome.UserId)
@@ -383,7 +391,7 @@ func (c *Call) advance(now clock.Time) {
 	if c.endErr != nil {
 		return
 	}
-	wakeAt := never
+	wakeAt := c.lobby.sendRequest(now)
 	if c.membership != nil {
 		if c.leave == nil {
 			c.restoreEntry()
@@ -452,6 +460,9 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 	c.request.id++
 	message.RequestId = c.request.id
 	c.connection.enqueue(message)
+	if c.request.kind == requestJoin {
+		c.lobby.sendFirstKey(now)
+	}
 	return never
 }
 

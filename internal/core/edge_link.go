@@ -57,7 +57,7 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 			runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: needsCommit}, len(chunk)+1-start, func(index int) error {
 				e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
 				if index += start; index < len(chunk) {
-					e.calls.HandleInput(l.edge, chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)))
+					l.handleInput(chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)))
 					return nil
 				}
 				if l.joins.retainUndecided(l.edge, part.pins); part.isLast {
@@ -72,6 +72,14 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 		}
 	}
 	return nil
+}
+
+func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time) {
+	if request := input.GetRequest(); request.GetLobbyRequest() != nil {
+		l.handleLobbyRequest(input.Session, request)
+	} else {
+		l.engine.calls.HandleInput(l.edge, input, writtenAt)
+	}
 }
 
 // sendEdgeBatches sends once the open batch is durable. Complete batches go in parallel, since each takes up to 0.3 s to encode or apply.

@@ -50,8 +50,10 @@ type room struct {
 	// outboxesByPrefix names recipients as other servers do.
 	outboxesByPrefix map[uint64]*outbox
 	schedule
-	reports reportQueue
-	held    heldSet
+	// lobbyRetainedUntil keeps changes for lobbies while there is no outbox.
+	lobbyRetainedUntil clock.Time
+	reports            reportQueue
+	held               heldSet
 }
 
 // origin is one server's part in a room.
@@ -268,7 +270,7 @@ func (r *room) recordChange(changed *member, now clock.Time, summary *changeSumm
 
 // trimChanges drops the changes that no device can ask for.
 func (r *room) trimChanges(now clock.Time) {
-	for len(r.changes) > 0 && (len(r.outboxes) == 0 || len(r.changes) > maxChangeCount || now.Sub(r.changes[0].changedAt) > changeRetention) {
+	for len(r.changes) > 0 && (len(r.outboxes) == 0 && now >= r.lobbyRetainedUntil || len(r.changes) > maxChangeCount || now.Sub(r.changes[0].changedAt) > changeRetention) {
 		r.oldestVersion = max(r.oldestVersion, r.changes[0].version)
 		r.changes[0].member, r.changes = nil, r.changes[1:]
 	}

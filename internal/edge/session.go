@@ -65,6 +65,7 @@ type session struct {
 	joinArrivedAt clock.Time
 	// hasAttached is set by the first Attachment. isReattaching is set while a new core resumes the membership.
 	hasAttached, isReattaching, isClosed bool
+	lobby                                lobbyState
 	sessionOutput
 }
 
@@ -151,6 +152,12 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	case *pb.ClientMessage_IdentityRequest:
 		counters.requests.Inc()
 		return s.handleIdentityRequest(body.IdentityRequest)
+	case *pb.ClientMessage_LobbyRequest:
+		counters.requests.Inc()
+		return s.forwardLobbyRequest(message, writtenAt)
+	case *pb.ClientMessage_LobbyBundle:
+		counters.bundles.Inc()
+		return s.handleLobbyBundle(body.LobbyBundle)
 	default:
 		counters.requests.Inc()
 		return s.forwardRequest(message, writtenAt)
@@ -283,6 +290,8 @@ func (s *session) applyOutput(output *pb.SessionOutput) {
 	switch body := output.Body.(type) {
 	case *pb.SessionOutput_Attachment:
 		s.attachOutbox(body.Attachment)
+	case *pb.SessionOutput_LobbyGrant:
+		s.applyLobbyGrant(body.LobbyGrant)
 	case *pb.SessionOutput_Close:
 		s.closeConnection(apierror.Decode(body.Close))
 	case *pb.SessionOutput_Message:
@@ -301,6 +310,9 @@ func (s *session) applyReply(reply *pb.Reply) {
 	s.mutex.Lock()
 	s.pendingRequestIDs = slices.DeleteFunc(s.pendingRequestIDs, func(id uint32) bool { return id == reply.RequestId })
 	s.setJoining(s.isJoining && reply.RequestId != s.join.RequestId)
+	if !s.isJoining {
+		s.lobby.bundle = nil
+	}
 	isOwnRequest := s.isReattaching && reply.RequestId == 0
 	s.isReattaching = s.isReattaching && !isOwnRequest
 	s.mutex.Unlock()
@@ -351,6 +363,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 	s.attachedJoin, s.hasAttached, s.leadingSize = join, true, len(s.messages)
 	s.rejoinDeadline = math.MaxInt64
 	s.setJoining(false)
+	_ = s.releaseLobbyBundle() // The recipients of a refused bundle ask for the key.
 	s.mutex.Unlock()
 	if join.IsResume {
 		// The Reply follows within microseconds if the join is mirrored already, and can share the write.

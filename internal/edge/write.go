@@ -161,6 +161,7 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 	if s.isBlocked {
 		return 0
 	}
+	s.appendLobbyRoster(frame, now)
 	if s.needsConfirmations {
 		s.confirmedAt, frame.kind = now, writeKeepAlive
 	}

@@ -259,7 +259,7 @@ func (r *reader) sendChangedNodeURLs() {
 }
 
 func isRequest(message *pb.ClientMessage) bool {
-	return message.GetJoin() != nil || message.GetUpdate() != nil || message.GetLeave() != nil
+	return message.GetJoin() != nil || message.GetUpdate() != nil || message.GetLeave() != nil || message.GetLobbyRequest() != nil
 }
 
 // openSession takes the messages that follow hello in its frame as pipelined.
@@ -290,7 +290,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	r.handleWritable = session.HandleWritable
 	r.outputMutex.Unlock()
 
-	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true}
+	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true, HasLobbies: true}
 	hasHeartbeats := hello.GetAcceptsHeartbeats() && r.enableHeartbeats()
 	welcome.SendsFragments = (hello.GetAcceptsFragments() || hasHeartbeats && hello.GetAcceptsFragmentsWithHeartbeats()) && r.enableFragments()
 	if options.Nodes != nil {
@@ -335,6 +335,11 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 		}
 		isRateLimited = !body.Join.GetIsResume() || r.hasResumed
 		r.hasResumed = r.hasResumed || body.Join.GetIsResume()
+	case *pb.ClientMessage_LobbyRequest:
+		if !r.gateway.options.Authenticator.HasKey(r.identity) || r.isTokenExpired() {
+			return r.closeForToken()
+		}
+		isRateLimited = true
 	case *pb.ClientMessage_Leave:
 		isRateLimited, r.hasLeft = r.hasLeft, true
 	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
@@ -366,15 +371,23 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 // a mere expiry rejoin it. The refusal is retryable, so that the SDKs dial again with a new token.
 func (r *reader) checkToken(join *pb.Join) error {
 	options, roomID := &r.gateway.options, join.GetRoomId()
-	isResume, isExpired := roomID == r.joinedRoomID && join.GetIsResume(), options.Clock.WallTime().After(r.identity.ValidUntil)
+	isResume, isExpired := roomID == r.joinedRoomID && join.GetIsResume(), r.isTokenExpired()
 	if !isResume && (!options.Authenticator.HasKey(r.identity) || isExpired && !r.session.ContinuesMembership(join)) {
-		err := apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the token of this connection has expired, or its key was replaced: connect again with a new one")
-		r.session.Close()
-		r.beginClose(reasonRefused, err)
-		return err
+		return r.closeForToken()
 	}
 	r.joinedRoomID = roomID
 	return nil
+}
+
+func (r *reader) isTokenExpired() bool {
+	return r.gateway.options.Clock.WallTime().After(r.identity.ValidUntil)
+}
+
+func (r *reader) closeForToken() error {
+	err := apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "the token of this connection has expired, or its key was replaced: connect again with a new one")
+	r.session.Close()
+	r.beginClose(reasonRefused, err)
+	return err
 }
 
 // closeIfCPUExhausted sends a shed joiner back to the listener's queue. Its keep-alives and retries would cost half as

@@ -102,17 +102,19 @@ func (r *Ring) runAgreements(queue []*member) {
 	}
 	r.options.RunBatch(len(queue), func(index int) {
 		peer := queue[index]
-		var shared x25519.Key
-		isValid := x25519.Shared(&shared, (*x25519.Key)(&r.options.PrivateKey), (*x25519.Key)(&peer.PublicKey))
+		secret, isValid := ComputeSharedSecret(&r.options.PrivateKey, &peer.PublicKey)
 		if !isValid {
 			peer.agreement = agreementFailed
 			return
 		}
-		secret := kdf.Extract(shared[:])
-		peer.sendKey = derivePairwiseKey(&secret, r.options.RoomID, &r.options.ID, &peer.ID)
-		peer.receiveKey = derivePairwiseKey(&secret, r.options.RoomID, &peer.ID, &r.options.ID)
-		peer.agreement = agreementComplete
+		peer.deriveKeys(&r.options, &secret)
 	})
+}
+
+func (m *member) deriveKeys(own *Options, secret *kdf.Key) {
+	m.sendKey = derivePairwiseKey(secret, own.RoomID, &own.ID, &m.ID)
+	m.receiveKey = derivePairwiseKey(secret, own.RoomID, &m.ID, &own.ID)
+	m.agreement = agreementComplete
 }
 
 func derivePairwiseKey(secret *kdf.Key, roomID string, senderID, recipientID *event.MembershipID) aesKey {

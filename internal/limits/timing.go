@@ -9,6 +9,10 @@ const (
 	// KeepAliveInterval is how often a device restarts its lease.
 	KeepAliveInterval = 4 * time.Second
 
+	// LobbyInterval is the time from the answer to a lobby's request to its next one. With RenewalInterval it stays below
+	// KeyFreshness, so that a first key can be drawn from the last answer.
+	LobbyInterval = 2 * time.Second
+
 	// LeaseDelay is how long after its last keep-alive a device's leave is committed.
 	// P2: 20 s + 5 s for replication < 30 s. P6: 20 s > a keep-alive gap of 15 s.
 	LeaseDelay = 20 * time.Second

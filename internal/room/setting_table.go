@@ -16,9 +16,12 @@ import (
 var (
 	// InviteLevel is the power level that an invite needs.
 	InviteLevel = &Setting{Name: "invite_level", Kind: SettingLevel, Default: defaultModeratorLevel}
+	// LobbyNames lets everyone who may join see the members' names from a lobby.
+	LobbyNames = &Setting{Name: "lobby_shows_names", Kind: SettingChoice, Choices: []string{"true", "false"}, Default: 1}
 
 	settingTable = []*Setting{
 		InviteLevel,
+		LobbyNames,
 	}
 )
 

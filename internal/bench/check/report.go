@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Promise is "P1" to "P8".
+// Promise is "P1" to "P9".
 type Promise string
 
 // The promises.
@@ -19,10 +19,11 @@ const (
 	P6 Promise = "P6"
 	P7 Promise = "P7"
 	P8 Promise = "P8"
+	P9 Promise = "P9"
 )
 
 // Promises lists the promises in order.
-var Promises = []Promise{P1, P2, P3, P4, P5, P6, P7, P8}
+var Promises = []Promise{P1, P2, P3, P4, P5, P6, P7, P8, P9}
 
 // maxExamplesPerRule bounds the examples of a call and of a merged report.
 const maxExamplesPerRule = 3

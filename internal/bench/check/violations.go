@@ -51,6 +51,7 @@ const (
 	// During the loss of a node, the rules of P5 and P6 count under P8 instead, with their own names.
 	RuleJoinLate             Rule = "P8.join_late"
 	RuleBlockedDeviceRemoved Rule = "P8.blocked_device_removed"
+	RuleKeyInLobby           Rule = "P9.key_in_lobby"
 )
 
 func (r Rule) getPromise() Promise {

@@ -35,6 +35,7 @@ type call struct {
 	// devices holds the latest running instance of each of script.Devices. Only the script's
 	// goroutine uses it.
 	devices map[int]*device
+	lobbies lobbyTable
 	// occupants holds, for each slot, the device that has a roster and has not departed.
 	occupants []atomic.Pointer[device]
 	byteCount atomic.Int64
@@ -129,6 +130,9 @@ func isRetryable(err error) bool {
 func (c *call) start() {
 	c.driver.scripts.Add(1)
 	c.driver.goroutines.Go(c.playScript)
+	if c.Group.Lobby > 0 {
+		c.driver.goroutines.Go(c.playLobbies)
+	}
 }
 
 func (c *call) playScript() {

@@ -35,6 +35,8 @@ type device struct {
 	scheduledAt time.Duration
 	hasKeyLog   bool
 	link        *accessLink
+	// lobby is nil unless the device has had one.
+	lobby *deviceLobby
 	// sdk is valid once hasSDK is set.
 	sdk    SDKCall
 	hasSDK atomic.Bool
@@ -62,25 +64,34 @@ type device struct {
 	recentFrames    [recentFrameCount]sentFrame
 }
 
-func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
-	environment, step := c.driver.Environment, c.script.Steps[stepIndex]
-	d := &device{Device: c.getDevice(stepIndex), call: c, server: c.getSlot(stepIndex).Server, stepIndex: stepIndex, scheduledAt: step.At, hasKeyLog: hasKeyLog}
-	if c.driver.Split == nil {
-		d.checked = c.checker.devices[stepIndex]
-	}
+func newDevice(c *call, stepIndex int) *device {
+	d := &device{Device: c.getDevice(stepIndex), call: c, server: c.getSlot(stepIndex).Server, stepIndex: stepIndex, scheduledAt: c.script.Steps[stepIndex].At}
 	d.link = newAccessLink(c, d.server)
-	d.earlierFrames = c.selectEarlierFrames(step)
+	return d
+}
 
-	d.recordNow(record{kind: recordStart})
+func (d *device) newClientOptions() client.Options {
+	c, environment := d.call, d.call.driver.Environment
 	endpoint := environment.GetEndpoint(d.server)
 	// Devices take turns at the nodes, as round-robin DNS would make them, and know the other nodes' addresses.
 	urls := endpoint.listNodeURLs()
-	first := (c.Index + stepIndex) % len(urls)
-	sdk, err := c.selectSDK(d.Slot)(client.Options{
+	first := (c.Index + d.stepIndex) % len(urls)
+	return client.Options{
 		ServerURL: urls[first], FallbackURLs: slices.Concat(urls[:first], urls[first+1:]),
 		TLSConfig: endpoint.TLSConfig, Dial: d.link.dial, Clock: environment.GetDeviceClock(),
-		Token: client.NewStaticToken(c.tokens[d.User]), UserID: c.formatUserID(stepIndex), DeviceID: c.formatDeviceID(stepIndex),
-	}, c.roomID, client.JoinOptions{IsSender: c.Slots[d.Slot].IsSender, Observer: d.newObserver()})
+		Token: client.NewStaticToken(c.tokens[d.User]), UserID: c.formatUserID(d.stepIndex), DeviceID: c.formatDeviceID(d.stepIndex),
+	}
+}
+
+func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
+	d := c.lobbies.takeDevice(c, stepIndex)
+	if c.driver.Split == nil {
+		d.checked = c.checker.devices[stepIndex]
+	}
+	d.hasKeyLog, d.earlierFrames = hasKeyLog, c.selectEarlierFrames(c.script.Steps[stepIndex])
+
+	d.recordNow(record{kind: recordStart})
+	sdk, err := d.startSDK(client.JoinOptions{IsSender: c.Slots[d.Slot].IsSender, Observer: d.newObserver()})
 	if err != nil {
 		return nil, err
 	}
@@ -163,6 +174,12 @@ func (d *device) newObserver() *client.Observer {
 }
 
 func (d *device) observeConnection() {
+	if !d.lobby.deferConnection(true) {
+		d.recordConnection()
+	}
+}
+
+func (d *device) recordConnection() {
 	d.recordNow(record{kind: recordConnect})
 	hadConnected := d.hasConnected.Swap(true)
 	if !hadConnected {

@@ -44,6 +44,7 @@ var fieldsByKind = [recordKindCount]fieldSet{
 	recordKeysEncrypted:  fieldMemberships | fieldKeyIndex,
 	recordBucketKey:      fieldMemberships | fieldKeyIndex | fieldFingerprint,
 	recordKeyReceived:    fieldMembership | fieldKeyIndex,
+	recordLobby:          fieldKeyIndex,
 	recordKeySwitch:      fieldKeyIndex,
 	recordFrameSent:      fieldFrame,
 	recordDecryption:     fieldFrame,

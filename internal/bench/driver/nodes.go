@@ -61,6 +61,9 @@ func (d *device) recordNodeLoss(f *fault.NodeFault) {
 
 // observeDisconnection can precede followNodeLoss, since a killed node closes its connections at once.
 func (d *device) observeDisconnection(error) {
+	if d.lobby.deferConnection(false) {
+		return
+	}
 	driver := d.call.driver
 	lost := driver.findNodeLoss(d.link.getNode(), driver.Clock.GetElapsed())
 	if lost != nil && d.link.getNodeSince() <= lost.Start {

@@ -36,6 +36,8 @@ const (
 	// The subject of the rest is the join step that started the device.
 	recordJoinScheduled
 	recordStart
+	// recordLobby has a number of key records as its keyIndex.
+	recordLobby
 	recordConnect
 	recordDisconnect
 	recordNodeLoss
@@ -159,6 +161,8 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 	switch r.kind {
 	case recordStart:
 		device.RecordStart(r.at)
+	case recordLobby:
+		device.RecordLobby(r.at, r.keyIndex)
 	case recordConnect:
 		device.RecordConnect(r.at)
 	case recordDisconnect:

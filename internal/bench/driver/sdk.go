@@ -28,13 +28,22 @@ func startCurrentSDK(options client.Options, roomID string, joinOptions client.J
 	return sdkClient.StartJoin(roomID, joinOptions)
 }
 
-// selectSDK spreads Options.PreviousFraction evenly over a call's slots, and so over its servers and senders.
-func (c *call) selectSDK(slot int) SDK {
+// usesPreviousSDK spreads Options.PreviousFraction evenly over a call's slots, and so over its servers and senders.
+func (c *call) usesPreviousSDK(slot int) bool {
 	fraction, position := c.driver.PreviousFraction, float64(c.Index+slot)
-	if int((position+1)*fraction) > int(position*fraction) {
-		return c.driver.PreviousSDK
+	return int((position+1)*fraction) > int(position*fraction)
+}
+
+func (d *device) startSDK(options client.JoinOptions) (SDKCall, error) {
+	switch c := d.call; {
+	case d.lobby != nil:
+		d.recordLobby()
+		return d.lobby.client.StartJoin(c.roomID, options)
+	case c.usesPreviousSDK(d.Slot):
+		return c.driver.PreviousSDK(d.newClientOptions(), c.roomID, options)
+	default:
+		return startCurrentSDK(d.newClientOptions(), c.roomID, options)
 	}
-	return startCurrentSDK
 }
 
 // getSDK returns nil until the SDK has started the join, which may be after the first hooks.

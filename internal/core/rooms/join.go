@@ -24,7 +24,7 @@ func (r *Room) Join(userID string, request roomsync.Request) (*event.Event, erro
 
 func (r *Room) checkWaitingExclusion(userID string) error {
 	if r.Control.HasWaitingExclusion(userID) {
-		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, r.ID)
+		return newExclusionError(userID, r.ID)
 	}
 	return nil
 }
@@ -44,6 +44,10 @@ func (r *Room) commitJoin(userID string) (*event.Event, error) {
 	r.table.Calls.EndExcludedMembershipsOf(userID)
 	committed, err := r.CommitEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 	return committed, r.explainRefusedJoin(userID, err)
+}
+
+func newExclusionError(userID, roomID string) error {
+	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s was banned or kicked from room %s", userID, roomID)
 }
 
 // checkJoin fails, with a *BusyError or a retryable error, unless the room is complete enough to admit or refuse userID.

@@ -36,7 +36,9 @@ type Room struct {
 	IsPublished bool
 	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
 	hasFailedMigration bool
-	usedAt             clock.Time
+	// nextPrefetchAt is when a lobby may bootstrap the room again.
+	nextPrefetchAt clock.Time
+	usedAt         clock.Time
 }
 
 // EnsureOrigin adds the origin if the room lacks it.

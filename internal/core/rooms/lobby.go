@@ -1,0 +1,68 @@
+package rooms
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/event"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// prefetchInterval is the least time between two bootstraps for lobbies that leave the server outside the room.
+const prefetchInterval = 20 * time.Second
+
+// LobbyAccess is what a lobby may see of a room.
+type LobbyAccess struct {
+	// IsKnown is set if the server has the room's roster, and HasNames if the user may also see who is in it.
+	IsKnown, HasNames bool
+}
+
+// PrepareLobby does the part of a device's join that does not name its user in an event: it loads, fetches or enters the room. It calls
+// finish in this iteration or a later one, with an error if the device could not join now.
+func (t *Table) PrepareLobby(roomID, userID, deviceID string, finish func(LobbyAccess, error)) {
+	t.attemptLobby(roomID, userID, deviceID, roomsync.Request{ArrivedAt: t.Now}, finish)
+}
+
+func (t *Table) attemptLobby(roomID, userID, deviceID string, request roomsync.Request, finish func(LobbyAccess, error)) {
+	checkDevice := func() error { return cmp.Or(t.CheckReady(), t.Accounts.CheckAccess(userID, deviceID)) }
+	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), checkDevice(), t.CheckLoad()); err != nil {
+		finish(LobbyAccess{}, err)
+		return
+	}
+	if r := t.Loaded[roomID]; r != nil && !r.HasCurrentGraph() && t.Now < r.nextPrefetchAt {
+		r.usedAt = t.Now
+		finish(LobbyAccess{}, nil)
+		return
+	}
+	t.WithCurrentRoom(roomID, userID, func(r *Room, err error) {
+		var access LobbyAccess
+		if err = cmp.Or(err, checkDevice()); err == nil {
+			access, err = r.admitLobby(userID, request)
+		}
+		isEnqueued := t.EnqueueIfBusy(err, func() { t.attemptLobby(roomID, userID, deviceID, request, finish) })
+		if !isEnqueued {
+			finish(access, err)
+		}
+	})
+}
+
+func (r *Room) admitLobby(userID string, request roomsync.Request) (LobbyAccess, error) {
+	if err := cmp.Or(r.RequireOperation(roomsync.UseState, request), r.checkJoin(userID, request), r.checkWaitingExclusion(userID), r.GetSettings().CheckSupport()); err != nil {
+		return LobbyAccess{}, err
+	}
+	isMember := r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	if err := r.AuthorizeJoin(userID); err != nil && !isMember {
+		return LobbyAccess{}, err
+	}
+	if err := r.EnterAsServer(); err != nil {
+		return LobbyAccess{}, err
+	}
+	if !r.HasCurrentGraph() {
+		r.nextPrefetchAt = r.table.Now.Add(prefetchInterval)
+		return LobbyAccess{}, nil
+	}
+	return LobbyAccess{IsKnown: true, HasNames: isMember || r.GetSettings().GetValue(roomgraph.LobbyNames) == "true"}, nil
+}
