@@ -42,7 +42,7 @@ func TestMergeAddsTheHostsShares(t *testing.T) {
 	}
 	report := merged.BuildReport()
 	group := report.Groups[groupName]
-	if report.CountViolations() != 3 || len(report.Violations) != 8 || group.JoinToDecrypt.Count != 2 || group.JoinToDecrypt.Max != 1000 ||
+	if report.CountViolations() != 3 || len(report.Violations) != 9 || group.JoinToDecrypt.Count != 2 || group.JoinToDecrypt.Max != 1000 ||
 		group.DeviceBytesPerS != 500 || report.Generator.CPUS != 4 || report.Servers[1].FederationBytesSent != 14 {
 		t.Errorf("unexpected report %+v", report)
 	}
