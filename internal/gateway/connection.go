@@ -114,7 +114,7 @@ func selectSubprotocol(request *http.Request) string {
 
 // run starts the reader.
 func (c *connection) run(ctx context.Context) {
-	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(c.socket, readBufferSize)}}
+	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(c.socket, readBufferSize), tls: newTLSInput(c.socket)}}
 	r.registration = c.gateway.poller.Register(c.raw, func() { r.serve(ctx) })
 	_ = c.socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails on a closed socket, as the next read does.
 	r.serve(ctx)
