@@ -2,14 +2,13 @@ package tcp
 
 import (
 	"errors"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// Poller reads idle connections on a few long-lived goroutines, called workers. A goroutine for each connection would
+// Poller reads idle connections on one goroutine, called a worker, and on more under a backlog. One for each connection would
 // cost a stack, and 0.5 ms in each garbage collection as soon as it allocates; see journal/idle-connections.md.
 //
 // A connection's reader is ordinary blocking code. It returns when Registration.Park succeeds, and a worker calls
@@ -17,14 +16,10 @@ import (
 //
 // The zero Poller is ready, and has no goroutine or descriptor until it has a connection.
 type Poller struct {
-	mutex   sync.Mutex // guards the fields below
-	workers []*worker
-	// addedCount spreads the connections over the workers.
-	addedCount int
+	mutex sync.Mutex // guards queue
+	// queue is nil until the first connection.
+	queue *eventQueue
 }
-
-// There is a worker for every two threads, since a burst wakes them all. Each has two descriptors.
-const maxWorkerCount = 32
 
 // errNoInput is temporary, so TLS keeps its state.
 const errNoInput = syscall.EAGAIN
@@ -39,7 +34,7 @@ const (
 
 // Registration is a connection of a Poller. Only the reader may call its methods, and they accept a nil receiver.
 type Registration struct {
-	worker     *worker
+	queue      *eventQueue
 	descriptor int
 	read       func()
 	state      atomic.Int32
@@ -48,8 +43,12 @@ type Registration struct {
 	deadlineTimer atomic.Pointer[time.Timer]
 	// isProbing makes a Read that would block fail with errNoInput.
 	isProbing bool
-	// isOnWorker is set while the reader runs on the worker's goroutine, and points to a variable of that goroutine.
-	isOnWorker *bool
+	// isDrained is set if the last read emptied the socket. Until the next event, another would only find nothing.
+	isDrained bool
+	// hasHangUp is set before the event that reports the end of the input, which a read that returns data does not show.
+	hasHangUp atomic.Bool
+	// worker is set while the reader runs on a worker's goroutine, and points to that goroutine's variable.
+	worker **worker
 }
 
 // Register returns nil if c cannot be polled, and then its reader is never parked. The caller is the reader, until it
@@ -60,17 +59,11 @@ func (p *Poller) Register(c *Conn, read func()) *Registration {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.workers) < min((runtime.GOMAXPROCS(0)+1)/2, maxWorkerCount) {
-		if started := startWorker(); started != nil {
-			p.workers = append(p.workers, started)
-		}
+	if p.queue == nil {
+		p.queue = startEventQueue()
 	}
-	if len(p.workers) == 0 {
-		return nil
-	}
-	added := &Registration{worker: p.workers[p.addedCount%len(p.workers)], read: read}
-	p.addedCount++
-	if !added.worker.addConnection(c, added) {
+	added := &Registration{queue: p.queue, read: read}
+	if p.queue == nil || !p.queue.addConnection(c, added) {
 		return nil
 	}
 	c.registration.Store(added)
@@ -80,30 +73,32 @@ func (p *Poller) Register(c *Conn, read func()) *Registration {
 // WaitForBacklog returns when the workers have read the input that preceded the call.
 func (p *Poller) WaitForBacklog() {
 	p.mutex.Lock()
-	workers := p.workers
+	queue := p.queue
 	p.mutex.Unlock()
-	var markers sync.WaitGroup
-	for _, running := range workers {
-		running.addMarker(&markers)
+	if queue != nil {
+		var marker sync.WaitGroup
+		queue.addMarker(&marker)
+		marker.Wait()
 	}
-	markers.Wait()
 }
 
 // Close ends the workers. Every connection must be closed.
 func (p *Poller) Close() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, running := range p.workers {
-		running.close()
+	if p.queue != nil {
+		p.queue.close()
+		p.queue = nil
 	}
-	p.workers = nil
 }
 
 // Park reports whether the connection has no input, and then the reader must return at once. peek must try to read
 // one byte through all buffers without consuming it.
 func (r *Registration) Park(peek func() error) (isParked bool) {
 	for r != nil {
-		r.state.Store(stateReading)
+		if r.state.Swap(stateReading) == stateNotified || r.hasHangUp.Load() {
+			r.isDrained = false
+		}
 		if deadline := r.deadline.Load(); deadline != nil && time.Until(*deadline) <= 0 {
 			break
 		}
@@ -113,25 +108,25 @@ func (r *Registration) Park(peek func() error) (isParked bool) {
 		if !errors.Is(err, errNoInput) {
 			break
 		}
-		isOnWorker := r.isOnWorker
-		r.isOnWorker = nil
+		current := r.worker
+		r.worker = nil
 		if r.state.CompareAndSwap(stateReading, stateParked) {
 			return true
 		}
-		r.isOnWorker = isOnWorker
+		r.worker = current
 	}
 	return false
 }
 
 // IsOnWorker reports whether the reader delays the worker's other connections.
-func (r *Registration) IsOnWorker() bool { return r != nil && r.isOnWorker != nil }
+func (r *Registration) IsOnWorker() bool { return r != nil && r.worker != nil }
 
 // Detach lets the reader block until it parks: if it is on the worker's goroutine, another one replaces that.
 // A Read detaches by itself.
 func (r *Registration) Detach() {
 	if r.IsOnWorker() {
-		*r.isOnWorker, r.isOnWorker = false, nil
-		go r.worker.run()
+		go (*r.worker).run()
+		*r.worker, r.worker = nil, nil
 	}
 }
 
@@ -149,8 +144,13 @@ func (r *Registration) wakeReader() {
 
 // Read implements net.Conn.
 func (c *Conn) Read(buffer []byte) (int, error) {
-	if r := c.registration.Load(); r != nil && (r.isProbing || r.isOnWorker != nil) {
+	r := c.registration.Load()
+	if r != nil && r.isProbing && r.isDrained {
+		return 0, errNoInput
+	}
+	if r != nil && (r.isProbing || r.worker != nil) {
 		size, err := c.tryRead(buffer)
+		r.isDrained = size > 0 && size < len(buffer) && !r.hasHangUp.Load()
 		if r.isProbing || !errors.Is(err, errNoInput) {
 			return size, err
 		}

@@ -13,7 +13,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+// maxWorkerCount is that of a process with 64 threads.
+const maxWorkerCount = 32
 
 // lineEcho is a reader that returns each line to its sender.
 type lineEcho struct {
@@ -122,6 +127,25 @@ func TestParkedReaderSeesTheEndOfItsConnection(t *testing.T) {
 			}
 		case <-time.After(time.Minute):
 			t.Errorf("the reader is still parked, expected %v", expected)
+		}
+	}
+}
+
+// Both arrive before the worker's one event, and the read that returns the line does not show the end.
+func TestReaderSeesAnEndThatArrivesWithItsLastInput(t *testing.T) {
+	_, echoes := startEchoes(t, 4*batchSize)
+	for _, e := range echoes {
+		controlSocket(e.dialled, func(descriptor uintptr) {
+			_, _ = unix.SendmsgN(int(descriptor), []byte("line\n"), nil, nil, unix.MSG_MORE)
+			_ = unix.Shutdown(int(descriptor), unix.SHUT_WR)
+		})
+	}
+	timeout := time.After(10 * time.Second)
+	for index, e := range echoes {
+		select {
+		case <-e.ended:
+		case <-timeout:
+			t.Fatalf("reader %d is still parked", index)
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (c *Conn) Close() error {
 	}
 	err := c.TCPConn.Close()
 	if r := c.registration.Load(); r != nil {
-		r.worker.removeConnection(r)
+		r.queue.removeConnection(r)
 		r.wakeReader()
 	}
 	return err

@@ -4,12 +4,14 @@ package tcp
 
 import "sync"
 
-// worker needs epoll. Elsewhere each connection keeps its goroutine.
+// eventQueue needs epoll. Elsewhere each connection keeps its goroutine.
+type eventQueue struct{}
+
 type worker struct{}
 
-func startWorker() *worker                              { return nil }
-func (*worker) addConnection(*Conn, *Registration) bool { return false }
-func (*worker) removeConnection(*Registration)          {}
-func (*worker) addMarker(*sync.WaitGroup)               {}
-func (*worker) close()                                  {}
-func (*worker) run()                                    {}
+func startEventQueue() *eventQueue                          { return nil }
+func (*eventQueue) addConnection(*Conn, *Registration) bool { return false }
+func (*eventQueue) removeConnection(*Registration)          {}
+func (*eventQueue) addMarker(*sync.WaitGroup)               {}
+func (*eventQueue) close()                                  {}
+func (*worker) run()                                        {}
