@@ -176,7 +176,7 @@ func (r *Ring) enrolMembers(bundle *Bundle, loose []*member) {
 		if home.open == nil || len(bundle.BucketUses[home.useIndex].Enrolled) == home.open.size {
 			bucketCount := (home.remainingCount + table.targetSize - 1) / table.targetSize
 			table.lastNumber++
-			home.open, home.number, home.useIndex = r.drawBucket(home.remainingCount/bucketCount), table.lastNumber, len(bundle.BucketUses)
+			home.open, home.number, home.useIndex = drawBucket(home.remainingCount/bucketCount, r.options.FillRandom), table.lastNumber, len(bundle.BucketUses)
 			home.remainingCount -= home.open.size
 			table.byNumber[home.number], bundle.BucketUses = home.open, append(bundle.BucketUses, BucketUse{Fingerprint: home.open.fingerprint})
 		}
@@ -190,9 +190,9 @@ func (r *Ring) enrolMembers(bundle *Bundle, loose []*member) {
 	clear(plaintext)
 }
 
-func (r *Ring) drawBucket(size int) *bucket {
+func drawBucket(size int, fillRandom func([]byte)) *bucket {
 	drawn := &bucket{size: size}
-	r.options.FillRandom(drawn.key[:])
+	fillRandom(drawn.key[:])
 	digest := sha256.Sum256(drawn.key[:])
 	drawn.fingerprint = binary.BigEndian.Uint64(digest[:])
 	return drawn
@@ -213,7 +213,7 @@ type recordOpener struct {
 }
 
 // openRecord returns the media key in a record of source, and keeps the bucket key of an enrolment if it is the newest.
-func (r *Ring) openRecord(opener *recordOpener, source *member, record keyrecord.Record) (secret [32]byte, isAuthentic bool) {
+func (r *roster) openRecord(opener *recordOpener, source *member, record keyrecord.Record) (secret [32]byte, isAuthentic bool) {
 	index := Index(record.Index)
 	var keyCipher cipher.AEAD
 	switch {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
@@ -41,6 +42,10 @@ type federation struct {
 
 	extraKeepAliveCount        int
 	arePassiveMembersListeners bool
+	// acceptsBuckets is that of later joiners, and turns on auditBundle.
+	acceptsBuckets, areReportsLost bool
+	// unopenedCount counts bucket records. keySize has the bytes of all bundles and short records.
+	unopenedCount, keySize int
 	// keyDelay is the time that keys spend in queues.
 	keyDelay time.Duration
 	// isKeyLost drops a key between two devices.
@@ -53,9 +58,9 @@ type scheduledEvent struct {
 }
 
 type server struct {
-	index  int
-	isDown bool
-	roster []*device
+	index                  int
+	isDown, refusesBuckets bool
+	roster                 []*device
 	// The remaining fields are indexed by peer. backlogs hold roster changes while a link is cut.
 	confirmedAt []clock.Time
 	linkEpochs  []uint32
@@ -77,6 +82,9 @@ type device struct {
 	heldGenerations map[*device]uint64
 	// lockedOutAt has, by sender, when the departed device's last generation stopped being current.
 	lockedOutAt map[*device]clock.Time
+	// lastKinds has, by sender, the kind of the last record for the device.
+	lastKinds map[*device]keyrecord.Kind
+	audit     bucketAudit
 }
 
 type sentFrame struct {
@@ -168,7 +176,7 @@ func (f *federation) renewOrigin(origin *server) {
 
 func (f *federation) listConfirmations(home *server) (confirmations []Confirmation) {
 	for index := range f.servers {
-		confirmations = append(confirmations, Confirmation{Origin: uint32(index + 1), ConfirmedAt: home.confirmedAt[index], LinkEpoch: home.linkEpochs[index]})
+		confirmations = append(confirmations, Confirmation{Origin: uint32(index + 1), ConfirmedAt: home.confirmedAt[index], LinkEpoch: home.linkEpochs[index], RefusesBuckets: f.servers[index].refusesBuckets})
 	}
 	return confirmations
 }
@@ -222,7 +230,8 @@ func (f *federation) publishChange(origin *server, apply func(peer *server)) {
 func (f *federation) joinPassive(serverIndex int) *device {
 	handle := uint32(len(f.devices) + 1)
 	joiner := &device{home: f.servers[serverIndex], joinedAt: f.now, heldGenerations: map[*device]uint64{}, lockedOutAt: map[*device]clock.Time{}}
-	joiner.Member = Member{Handle: handle, Origin: uint32(serverIndex + 1), IsSender: !f.arePassiveMembersListeners}
+	joiner.Member = Member{Handle: handle, Origin: uint32(serverIndex + 1), IsSender: !f.arePassiveMembersListeners, AcceptsBuckets: f.acceptsBuckets}
+	joiner.lastKinds = map[*device]keyrecord.Kind{}
 	_, _ = f.random.Read(joiner.PublicKey[:])
 	_, _ = f.random.Read(joiner.ID[:])
 	f.devices = append(f.devices, joiner)
@@ -332,17 +341,31 @@ func (f *federation) routeRequest(source *device, request Request) {
 func (f *federation) routeBundle(source *device, bundle Bundle) {
 	f.deliveryCount += len(bundle.Recipients)
 	isAddressed, unconfirmedHandles := make([]bool, len(f.servers)), make([][]uint32, len(f.servers))
-	for index, handle := range bundle.Recipients {
+	if source.AcceptsBuckets {
+		f.auditBundle(source, bundle)
+	}
+	f.keySize += len(bundle.Ciphertexts) + 2*len(bundle.Recipients)
+	cursor := bundle.NewCursor(bundle.Ciphertexts)
+	for _, handle := range bundle.Recipients {
 		target := f.devices[handle-1]
+		kind, ciphertext := cursor.ReadNext()
+		record := keyrecord.Record{Handle: source.Handle, Kind: kind, Index: uint64(bundle.Index), Ciphertext: ciphertext}.AppendTo(nil)
+		target.lastKinds[source], f.keySize = kind, f.keySize+len(record)
 		target.heldGenerations[source] = max(target.heldGenerations[source], bundle.Index.GetGeneration())
 		isAddressed[target.home.index] = true
 		if target.ring == nil || !source.isAttached() || (f.isKeyLost != nil && f.isKeyLost(source, target)) {
 			continue
 		}
-		record := encodeRecord(source.Handle, bundle, index)
+		receiveKeys := target.ring.receiveRecords
+		if !target.AcceptsBuckets {
+			receiveKeys, record = target.ring.receiveKeys, keyrecord.AppendLongRecords(nil, record)
+		}
 		f.sendKeys(source.home, target.home, func() {
 			if target.isAttached() && target.ring.hasSnapshot {
-				keys := target.ring.receiveKeys(f.now, record)
+				keys := receiveKeys(f.now, record)
+				if kind == keyrecord.Bucket && len(keys) == 0 {
+					f.unopenedCount++
+				}
 				f.checkEarlierFrames(target, keys)
 				target.keys = append(target.keys, keys...)
 				f.pollDevice(target)
@@ -352,7 +375,7 @@ func (f *federation) routeBundle(source *device, bundle Bundle) {
 		})
 	}
 	for _, peer := range f.servers {
-		if bundle.ReportID == 0 || !isAddressed[peer.index] || !source.isAttached() {
+		if bundle.ReportID == 0 || f.areReportsLost || !isAddressed[peer.index] || !source.isAttached() {
 			continue
 		}
 		f.sendKeys(source.home, peer, func() {

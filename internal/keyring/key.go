@@ -141,7 +141,7 @@ const (
 
 // getKeyCipher returns the cipher for keys to or from peer. It is cached only in a large call, which rotates
 // every few seconds, because AES key expansion costs more than one encryption; see journal/sdk-memory.md.
-func (r *Ring) getKeyCipher(peer *member, use keyUse) cipher.AEAD {
+func (r *roster) getKeyCipher(peer *member, use keyUse) cipher.AEAD {
 	key := [keyUseCount]*aesKey{&peer.sendKey, &peer.receiveKey, &peer.bucketKey}[use]
 	if r.GetMemberCount() <= maxSmallCallSize {
 		r.keyCiphers = nil

@@ -111,25 +111,29 @@ func (r *Ring) getSuccessorTime() clock.Time {
 	if newest.frozenUntil != Never && r.GetMemberCount() <= maxSmallCallSize {
 		at = min(at, newest.createdAt.Add(max(r.countPairs(minLeaveSenderCount)*leaveCost, minRotationSpacing)))
 	}
-	return at
+	return min(at, r.getEarlyRotationTime())
 }
 
 // countPairs returns members × senders, the number of key deliveries if every sender rotates once. It counts at
 // least leastSenderCount senders, and returns a Duration so that callers can multiply it by one.
-func (r *Ring) countPairs(leastSenderCount int) time.Duration {
+func (r *roster) countPairs(leastSenderCount int) time.Duration {
 	return time.Duration(r.GetMemberCount() * max(r.senderCount, leastSenderCount))
 }
 
 // getBatchEndTime returns when a frozen generation is replaced. Until then, further leaves share that one
 // rotation.
-func (r *Ring) getBatchEndTime(frozen *generation) clock.Time {
+func (r *roster) getBatchEndTime(frozen *generation) clock.Time {
 	earliest := frozen.frozenUntil.Add(-rotationLead - frozen.scaleJitter(wideJitter))
 	at := min(max(earliest, frozen.createdAt.Add(rotationPeriod)), frozen.frozenUntil.Add(-rotationLead-frozen.scaleJitter(narrowJitter)))
-	if r.senderCount > maxSmallCallSize && frozen.departedCount >= max(drainCount, r.GetMemberCount()/10) {
+	if r.isDraining(frozen) {
 		jitter := frozen.scaleJitter(drainJitter)
 		at = min(max(at, frozen.lastDepartureAt.Add(limits.DrainQuietTime+jitter)), frozen.frozenUntil.Add(-drainLead-jitter))
 	}
 	return at
+}
+
+func (r *roster) isDraining(frozen *generation) bool {
+	return r.senderCount > maxSmallCallSize && frozen.departedCount >= max(drainCount, r.GetMemberCount()/10)
 }
 
 // canReplacePending reports whether the current generation lasts until a replacement for the pending
@@ -153,8 +157,12 @@ func (r *Ring) getSwitchTime(now clock.Time) clock.Time {
 		return Never
 	}
 	at := r.getDeadlineSwitchTime()
-	if now >= at || (r.isPendingDelivered() && r.pending.getValidUntil() >= min(r.current.getValidUntil(), now.Add(rotationLead))) {
+	isLasting := r.pending.getValidUntil() >= min(r.current.getValidUntil(), now.Add(rotationLead))
+	if now >= at || (isLasting && r.isPendingDelivered()) {
 		return now
+	}
+	if isLasting {
+		at = min(at, r.getEarlySwitchTime(now))
 	}
 	if r.getOwnOrigin().isFresh(now) && !r.canReplacePending(now) {
 		// The pending generation needs a successor, but the current one would expire before a replacement arrived.

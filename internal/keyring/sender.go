@@ -40,7 +40,9 @@ type generation struct {
 	frozenUntil clock.Time
 
 	// The remaining fields are inputs of the rotation policy only.
-	createdAt, lastDepartureAt clock.Time
+	createdAt, firstDepartureAt, lastDepartureAt clock.Time
+	// awaitedSince is the last bundle whose reports the switch to this generation waits for.
+	awaitedSince clock.Time
 	// moderatedAt is the first removal of a holder by a moderator, or zero.
 	moderatedAt        clock.Time
 	departedCount      int
@@ -179,7 +181,7 @@ func (r *Ring) freezeHolder(now clock.Time, holder *member, departed departure) 
 			held.moderatedAt = cmp.Or(held.moderatedAt, now)
 		}
 		held.frozenUntil = min(held.frozenUntil, confirmedAt.Add(limits.KeyValidity))
-		held.lastDepartureAt = now
+		held.firstDepartureAt, held.lastDepartureAt = cmp.Or(held.firstDepartureAt, now), now
 		held.departedCount++
 		home.holderCounts[held.generationSlot]--
 	}
@@ -287,8 +289,8 @@ func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
 	if len(pendingRecipients) > 0 {
 		bundle := r.sealBundle(r.pending, pendingRecipients, needsReports)
 		isAwaited := r.awaitReports(pendingRecipients, bundle.ReportID)
-		if isAwaited && r.pending.needsUrgentReports {
-			bundle.CanDeferReport = false
+		if isAwaited {
+			r.pending.awaitedSince, bundle.CanDeferReport = now, !r.pending.needsUrgentReports
 		}
 		bundles, pendingReportID = append(bundles, bundle), bundle.ReportID
 	}

@@ -26,7 +26,9 @@ type object = map[string]any
 type recordedRing struct {
 	*Ring
 	isRecording bool
-	steps       []object
+	// isFrameOmitted keeps decryptions out of the transcript.
+	isFrameOmitted bool
+	steps          []object
 	// random is what the ring has drawn during the present step.
 	random []byte
 }
@@ -51,20 +53,34 @@ func (r *recordedRing) applyUpdate(now clock.Time, update Update, isSnapshot boo
 	for _, entry := range update.Members {
 		members = append(members, object{"handle": entry.Handle, "origin": entry.Origin, "id": entry.ID.String(),
 			"public_key": hex.EncodeToString(entry.PublicKey[:]), "is_sender": entry.IsSender, "is_blocked": entry.IsBlocked})
+		if entry.AcceptsBuckets {
+			members[len(members)-1]["accepts_buckets"] = true
+		}
 	}
 	for _, confirmation := range update.Confirmations {
 		confirmations = append(confirmations, object{"origin": confirmation.Origin, "confirmed_at": confirmation.ConfirmedAt, "link_epoch": confirmation.LinkEpoch})
+		if confirmation.RefusesBuckets {
+			confirmations[len(confirmations)-1]["refuses_buckets"] = true
+		}
 	}
 	r.recordStep(operation, now, object{"written_at": update.WrittenAt, "removals": removals, "members": members, "confirmations": confirmations})
 }
 
-func (r *recordedRing) receiveKeys(now clock.Time, records []byte) (keys []Key) {
-	if r.ReceiveKeys(now, records, func(key Key) { keys = append(keys, key) }); r.isRecording {
+func (r *recordedRing) receiveKeys(now clock.Time, records []byte) []Key {
+	return r.recordKeys("keys", r.ReceiveKeys, now, records)
+}
+
+func (r *recordedRing) receiveRecords(now clock.Time, records []byte) []Key {
+	return r.recordKeys("short_keys", r.ReceiveRecords, now, records)
+}
+
+func (r *recordedRing) recordKeys(operation string, receive func(clock.Time, []byte, func(Key)), now clock.Time, records []byte) (keys []Key) {
+	if receive(now, records, func(key Key) { keys = append(keys, key) }); r.isRecording {
 		expected := []object{}
 		for _, key := range keys {
 			expected = append(expected, object{"sender": key.Sender.String(), "index": key.Index, "secret": hex.EncodeToString(key.Secret[:])})
 		}
-		r.recordStep("keys", now, object{"records": hex.EncodeToString(records), "expected": expected})
+		r.recordStep(operation, now, object{"records": hex.EncodeToString(records), "expected": expected})
 	}
 	return keys
 }
@@ -110,6 +126,10 @@ func (r *recordedRing) pollRing(now clock.Time) Effects {
 		digest := sha256.Sum256(bundle.Ciphertexts)
 		bundles = append(bundles, object{"index": bundle.Index, "recipients": bundle.Recipients, "report_id": bundle.ReportID,
 			"can_defer_report": bundle.CanDeferReport, "ciphertexts_sha256": hex.EncodeToString(digest[:])})
+		if described := bundles[len(bundles)-1]; !bundle.IsPlain() {
+			described["recipients"], described["enrolment_count"] = bundle.EncodeGaps(bundle.Recipients), bundle.EnrolmentCount
+			described["bucket_sizes"] = append([]uint32{}, bundle.BucketSizes...)
+		}
 	}
 	requests := []object{}
 	for _, request := range effects.Requests {
@@ -135,7 +155,7 @@ func (r *recordedRing) encryptFrame(now clock.Time, plaintext []byte) ([]byte, e
 
 func (r *recordedRing) decryptFrame(now clock.Time, senderID event.MembershipID, frame []byte) ([]byte, error) {
 	plaintext, err := r.Decrypt(now, senderID, frame)
-	if r.isRecording {
+	if r.isRecording && !r.isFrameOmitted {
 		r.recordStep("decrypt", now, object{"sender": senderID.String(), "frame": hex.EncodeToString(frame), "expected": describeResult("plaintext", plaintext, err)})
 	}
 	return plaintext, err

@@ -1,10 +1,9 @@
 // Keeps a delayed frame from adding a member that has left since. See "Dating" in docs/protocol.md.
 
-import type { Bytes } from "./bytes.js";
 import { second } from "./clock.js";
 import type { FrameDates } from "./dating.js";
 import type { Confirmation, Member } from "./generated/rollcall/v1/device_pb.js";
-import { keyRecordSize } from "./keyring/receiver.js";
+import type { KeyRecord } from "./keyring/key-records.js";
 
 /** P3: no member is added later than this after its leave. */
 const rosterFreshness = 5 * second;
@@ -16,7 +15,7 @@ const maxHeldKeyCount = 4;
 /** The members that the server has added, and that may have left over `rosterFreshness` ago, by handle. */
 export class HeldMembers<Held extends Pick<Member, "handle" | "origin">> extends Map<
   number,
-  { readonly member: Held; readonly keys: Bytes[] }
+  { readonly member: Held; readonly keys: KeyRecord[] }
 > {
   /**
    * Returns the members to apply now, and the key records of those that were held. It holds the others of `listed`.
@@ -28,7 +27,7 @@ export class HeldMembers<Held extends Pick<Member, "handle" | "origin">> extends
     isInRoster: (member: Held) => boolean,
     { writtenAt, convertTime }: FrameDates,
     now: number,
-  ): { members: Held[]; keys: Bytes[] } {
+  ): { members: Held[]; keys: KeyRecord[] } {
     const isRecent = now - writtenAt <= maxFrameAge;
     if (isRecent && this.size === 0) return { members: listed, keys: [] };
     const ages = new Map(confirmations.map(({ origin, confirmedAtUs }) => [origin, now - convertTime(confirmedAtUs)]));
@@ -44,12 +43,11 @@ export class HeldMembers<Held extends Pick<Member, "handle" | "origin">> extends
     return { members: selected.map(({ member }) => member), keys: selected.flatMap(({ keys }) => keys) };
   }
 
-  /** Copies the records of held members. The server does not repeat them, since the device acknowledges every record. */
-  holdKeys(records: Uint8Array): void {
-    const view = new DataView(records.buffer, records.byteOffset, records.length);
-    for (let offset = 0; this.size > 0 && offset + keyRecordSize <= records.length; offset += keyRecordSize) {
-      const keys = this.get(view.getUint32(offset))?.keys;
-      if (keys && keys.push(records.slice(offset, offset + keyRecordSize)) > maxHeldKeyCount) keys.shift();
+  /** Keeps the records of held members. The server does not repeat them, since the device acknowledges every record. */
+  holdKeys(records: readonly KeyRecord[]): void {
+    for (const record of this.size > 0 ? records : []) {
+      const keys = this.get(record.handle)?.keys;
+      if (keys && keys.push(record) > maxHeldKeyCount) keys.shift();
     }
   }
 }

@@ -7,7 +7,9 @@ import type { IdentityList, Member, RosterDelta, RosterSnapshot } from "./genera
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import { computeMembershipId, exportPublicKey, type MembershipId, signMembership } from "./identity.js";
 import { startKeyWorkers } from "./key-workers.js";
-import { encryptBundle, KeyRing, type RosterUpdate } from "./keyring/key-ring.js";
+import { encryptBundle } from "./keyring/bundle.js";
+import type { KeyRecord } from "./keyring/key-records.js";
+import { KeyRing, type RosterUpdate } from "./keyring/key-ring.js";
 import { smallCallSize } from "./keyring/policy.js";
 import { firstKeyTimeout } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
@@ -189,15 +191,16 @@ export class Membership {
     for (const { handle } of delta.removals) this.#held.delete(handle);
     const selected = this.#selectMembers(members, delta, dates);
     this.ring.applyDelta(this.#applyToRoster(delta, selected.members, dates));
-    for (const record of selected.keys) void this.receiveKeys(record);
+    if (selected.keys.length > 0) void this.receiveKeys(selected.keys);
     this.rosterVersion.counter = delta.counter || this.rosterVersion.counter;
     this.requestIdentities();
   }
 
   /** Resolves once `records` are installed, or held with their senders. */
-  receiveKeys(records: Uint8Array): Promise<void> {
+  async receiveKeys(records: readonly KeyRecord[]): Promise<void> {
     this.#held.holdKeys(records);
-    return this.ring.receiver.receiveKeys(records, ({ sender }) => this.options.onKeyChange(sender));
+    await this.ring.receiver.receiveKeys(records, ({ sender }) => this.options.onKeyChange(sender));
+    if (this.ring.requester.hasRequests) this.poll();
   }
 
   async applyIdentities({ identities }: IdentityList): Promise<void> {
@@ -357,9 +360,10 @@ export class Membership {
       members: members
         .filter(({ id }) => !this.roster.hasLeft(id))
         .map((member) => Object.assign(member, { isBlocked: this.roster.setMember(member.id, member) })),
-      confirmations: confirmations.map(({ origin, confirmedAtUs, linkEpoch }) => ({
+      confirmations: confirmations.map(({ origin, confirmedAtUs, linkEpoch, refusesBuckets }) => ({
         origin,
         linkEpoch,
+        refusesBuckets,
         confirmedAt: convertTime(confirmedAtUs),
       })),
     };

@@ -10,7 +10,7 @@ import { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
 import type { MembershipEnded, ServerFrame, ServerMessage, Welcome } from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import type { MembershipId } from "./identity.js";
-import { keyRecordSize } from "./keyring/receiver.js";
+import { decodeKeyRecords } from "./keyring/key-records.js";
 import { encodeAge, Membership } from "./membership.js";
 import type { AbandonedWrite } from "./pending-writes.js";
 import type { FindPin, Member } from "./roster.js";
@@ -320,8 +320,10 @@ export class Session implements TransportListener {
   }
 
   /** Starts to install the frame's keys. If the frame asks for an acknowledgement, it resolves once that is queued. */
-  #handleKeys(connection: Connection, { keys, acknowledgeKeys }: ServerFrame): Promise<void> | undefined {
-    const recordCount = Math.floor(keys.length / keyRecordSize);
+  #handleKeys(connection: Connection, frame: ServerFrame): Promise<void> | undefined {
+    const { acknowledgeKeys } = frame;
+    const records = decodeKeyRecords(frame);
+    const recordCount = records.length;
     if (recordCount === 0 && !acknowledgeKeys) return undefined;
     const keyCount = (connection.keyRecordCount += recordCount);
     const attached = this.membership?.isAttached(connection) ? this.membership : undefined;
@@ -329,7 +331,7 @@ export class Session implements TransportListener {
     // ring request them.
     if (!attached && recordCount > 0) this.membership?.forgetVersion();
     this.#queuedKeyCount += recordCount;
-    const installation = attached?.receiveKeys(keys);
+    const installation = attached?.receiveKeys(records);
     const acknowledgement = Promise.all([this.#keysInstalled, installation]).then(() => {
       this.#queuedKeyCount -= recordCount;
       connection.acknowledgeKeys(keyCount, acknowledgeKeys);
@@ -391,6 +393,7 @@ export class Session implements TransportListener {
       this.#isRequested = true;
       const { departedPrefixes, departureProofs } = membership.roster;
       const history = {
+        acceptsBuckets: true,
         isResume: membership.hasHadSnapshot,
         isRejoin: this.#previousPublicKey !== undefined,
         previousPublicKey: this.#previousPublicKey ?? new Uint8Array(),

@@ -4,17 +4,14 @@
 // carries a decision out is asynchronous, so the order in which WebCrypto finishes cannot affect which
 // key is valid or who holds it.
 
-import { yieldToEventLoop } from "../batches.js";
 import { type Bytes, decodeHex } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import type { MembershipId } from "../identity.js";
-import type { KeyIndex } from "./media-key.js";
-import { ciphertextSize, PairwiseChannel, PairwiseQueue } from "./pairwise.js";
-import { smallCallSize } from "./policy.js";
+import { PairwiseChannel, PairwiseQueue } from "./pairwise.js";
 import { Receiver } from "./receiver.js";
 import { type KeyRequest, Requester } from "./requester.js";
-import { type BundlePlan, type Departure, Sender, type SenderEffects } from "./sender.js";
+import { type Departure, Sender, type SenderEffects } from "./sender.js";
 import { Peer, PeerTable, silentOriginAge } from "./state.js";
 
 /** A moderator's removal may have taken this long to arrive. */
@@ -42,6 +39,7 @@ export interface MemberEntry {
   readonly publicKey: Uint8Array;
   readonly isSender: boolean;
   readonly isBlocked: boolean;
+  readonly acceptsBuckets?: boolean;
 }
 
 /** A snapshot or a delta, with its times on the ring's clock. */
@@ -49,7 +47,12 @@ export interface RosterUpdate {
   readonly writtenAt: number;
   readonly removals: readonly { handle: number; isModerated: boolean; confirmedAt: number; arrivedAt?: number }[];
   readonly members: readonly MemberEntry[];
-  readonly confirmations: readonly { origin: number; confirmedAt: number; linkEpoch: number }[];
+  readonly confirmations: readonly {
+    origin: number;
+    confirmedAt: number;
+    linkEpoch: number;
+    refusesBuckets?: boolean;
+  }[];
 }
 
 export interface Effects extends SenderEffects {
@@ -222,6 +225,8 @@ export class KeyRing {
       generation.applyReport(reportId, this.#table.findPeers(unconfirmedHandles), false);
       for (const origin of origins) generation.applyReport(reportId, origin.peers, true);
     }
+    this.sender.buckets.applyReport(reportId, this.#table.findPeers(unconfirmedHandles), false);
+    for (const origin of origins) this.sender.buckets.applyReport(reportId, origin.peers, true);
     for (const origin of origins)
       if (reportId !== 0 && origin.awaitedReportId === reportId) origin.isReportAwaited = false;
   }
@@ -258,12 +263,13 @@ export class KeyRing {
   #applyEntries(now: number, { writtenAt, members, confirmations }: RosterUpdate): void {
     for (const entry of members) this.#applyMember(now, entry);
     this.#preparedChannels.clear();
-    for (const { origin: number, confirmedAt, linkEpoch } of confirmations) {
+    for (const { origin: number, confirmedAt, linkEpoch, refusesBuckets = false } of confirmations) {
       const origin = this.#table.getOrigin(number);
       origin.confirmedAt = Math.max(origin.confirmedAt, confirmedAt);
       origin.isSilent = writtenAt > origin.confirmedAt + silentOriginAge;
       if ((origin.linkEpoch ?? linkEpoch) !== linkEpoch) origin.owed = "both";
       origin.linkEpoch = linkEpoch;
+      origin.refusesBuckets = refusesBuckets;
     }
     this.sender.extendValidity();
   }
@@ -273,11 +279,13 @@ export class KeyRing {
     const peer = table.peersById.get(entry.id) ?? this.#addPeer(now, entry);
     table.senderCount += Number(entry.isSender) - Number(peer.isSender);
     peer.isSender = entry.isSender;
+    peer.acceptsBuckets = entry.acceptsBuckets ?? false;
     if (peer !== table.self) {
       this.setBlocked(peer.handle, entry.isBlocked);
       this.requester.awaitFirstKey(now, peer);
     } else if (!peer.isSender) {
       this.sender.current = this.sender.pending = undefined;
+      this.sender.buckets.dissolveAll();
     }
   }
 
@@ -301,6 +309,7 @@ export class KeyRing {
   }
 
   #indexPeer(peer: Peer, entry: MemberEntry): void {
+    this.sender.buckets.forgetReport(peer);
     peer.handle = entry.handle;
     peer.origin = this.#table.getOrigin(entry.origin);
     peer.origin.peers.add(peer);
@@ -321,25 +330,4 @@ export class KeyRing {
   #markOwed(peer: Peer): void {
     if (this.sender.current) peer.origin.owedPeers.add(peer);
   }
-}
-
-export interface Bundle {
-  readonly keyIndex: KeyIndex;
-  readonly recipients: number[];
-  readonly ciphertexts: Bytes;
-  readonly reportId: number;
-  readonly canDeferReport: boolean;
-}
-
-/** Encrypts a planned bundle. It leaves out recipients whose public keys are unusable. */
-export async function encryptBundle({ key, recipients, reportId, canDeferReport }: BundlePlan): Promise<Bundle> {
-  if (recipients.length > smallCallSize) await yieldToEventLoop();
-  const operation = { method: "encrypt", index: key.index, input: await key.secret } as const;
-  const results = await Promise.all(recipients.map(({ peer }) => peer.channel.runOperation(operation)));
-  const handles = recipients.filter((_, index) => results[index]).map(({ handle }) => handle);
-  const ciphertexts = new Uint8Array(handles.length * ciphertextSize);
-  results
-    .filter((result) => result !== undefined)
-    .forEach((result, index) => ciphertexts.set(result, index * ciphertextSize));
-  return { keyIndex: key.index, recipients: handles, ciphertexts, reportId, canDeferReport };
 }

@@ -2,8 +2,12 @@
 
 import { type Bytes, concatBytes, decodeHex, encodeText, ScratchBuffer } from "../bytes.js";
 import { createHkdfParameters } from "../sframe.js";
+import { seedSize } from "./buckets.js";
+import type { RecordKind } from "./key-records.js";
+import { getGeneration, secretSize } from "./media-key.js";
 
 const label = encodeText("rollcall.v1 pairwise key");
+const seedLabel = encodeText("rollcall.v1 seed");
 const keySize = 16;
 const scratch = new ScratchBuffer();
 
@@ -17,8 +21,16 @@ export interface LocalKey {
 /** The encryption of an own media key, or the decryption of one of the peer's. */
 export interface KeyOperation {
   readonly method: "encrypt" | "decrypt";
+  /** The default is "plain". The decryption of each kind gives a media key. */
+  readonly kind?: RecordKind;
   readonly index: bigint;
   readonly input: Bytes;
+}
+
+/** The bucket key that the peer has given this device, and the index of the record that set or erased it. */
+export interface ReceivedBucket {
+  readonly key: Bytes | undefined;
+  readonly index: bigint;
 }
 
 /** The work for one peer. */
@@ -27,12 +39,14 @@ export interface PairwiseJob {
   readonly publicKey: Bytes;
   /** The pairwise keys from an earlier result, if any. They save the key agreement. */
   readonly keys: Bytes | undefined;
+  readonly bucket: ReceivedBucket | undefined;
   readonly operations: readonly KeyOperation[];
 }
 
 export interface PairwiseResult {
   /** The key for sending and then the one for receiving. Empty if the peer's public key is unusable. */
   readonly keys: Bytes;
+  readonly bucket: ReceivedBucket | undefined;
   /** One for each operation. Undefined without keys, or if a ciphertext does not authenticate. */
   readonly outputs: readonly (Bytes | undefined)[];
 }
@@ -62,18 +76,58 @@ export function runPairwiseBatch({ local, jobs }: PairwiseBatch): Promise<Pairwi
   return Promise.all(
     jobs.map(async (job) => {
       const keys = job.keys ?? (await deriveKeys(job).catch(() => new Uint8Array()));
-      return { keys, outputs: await Promise.all(job.operations.map((operation) => runOperation(keys, operation))) };
+      return runOperations(keys, job);
     }),
   );
 }
 
-async function runOperation(keys: Bytes, { method, index, input }: KeyOperation): Promise<Bytes | undefined> {
+/** Runs the operations in their order, since an enrolment has the key of the bucket records that follow it. */
+async function runOperations(keys: Bytes, { peerId, bucket, operations }: PairwiseJob): Promise<PairwiseResult> {
+  const outputs: (Bytes | undefined)[] = [];
+  for (const operation of operations) {
+    const { method, kind = "plain", index } = operation;
+    const pairwiseKey = method === "encrypt" ? keys.subarray(0, keySize) : keys.subarray(keySize);
+    const key = kind === "bucket" ? bucket?.key : pairwiseKey;
+    const output = key && (await runCipher(key, operation));
+    const isOpened = output !== undefined && method === "decrypt";
+    if (isOpened && kind === "enrolment" && index > (bucket?.index ?? 0n))
+      bucket = { key: output.slice(seedSize), index };
+    // After a plain record, the sender has dissolved the bucket, whose other holders may leave.
+    if (isOpened && kind === "plain" && bucket?.key && index >= bucket.index) bucket = { key: undefined, index };
+    const hasSeed = isOpened && kind !== "plain";
+    outputs.push(hasSeed ? await deriveSeededSecret(output.slice(0, seedSize), decodeHex(peerId), index) : output);
+  }
+  return { keys, bucket, outputs };
+}
+
+/** Resolves to undefined if `keyBytes` is empty, or a ciphertext does not authenticate. */
+export async function runCipher(
+  keyBytes: Bytes,
+  { method, kind, index, input }: KeyOperation,
+): Promise<Bytes | undefined> {
   try {
-    const keyBytes = method === "encrypt" ? keys.subarray(0, keySize) : keys.subarray(keySize);
     const key = await crypto.subtle.importKey("raw", keyBytes, "AES-GCM", false, [method]);
-    const iv = scratch.appendUint16(0).appendUint16(0).appendUint64(index).takeBytes().slice();
+    const iv = scratch
+      .appendUint16(0)
+      .appendUint16(Number(kind === "enrolment"))
+      .appendUint64(index)
+      .takeBytes()
+      .slice();
     return new Uint8Array(await crypto.subtle[method]({ name: "AES-GCM", iv }, key, input));
   } catch {
     return undefined;
   }
+}
+
+/** Returns step 0 of the generation of `index`. */
+export async function deriveSeededSecret(seed: Bytes, senderId: Bytes, index: bigint): Promise<Bytes> {
+  const material = await crypto.subtle.importKey("raw", seed, "HKDF", false, ["deriveBits"]);
+  const info = scratch
+    .appendBytes(seedLabel)
+    .appendBytes(senderId)
+    .appendUint64(BigInt(getGeneration(index)))
+    .takeBytes();
+  return new Uint8Array(
+    await crypto.subtle.deriveBits(createHkdfParameters("SHA-256", info), material, 8 * secretSize),
+  );
 }

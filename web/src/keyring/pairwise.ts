@@ -3,9 +3,8 @@
 import type { Bytes } from "../bytes.js";
 import type { MembershipId } from "../identity.js";
 import { getBatchConcurrency, runBatch } from "../key-workers.js";
-import type { KeyOperation, LocalKey, PairwiseJob, PairwiseResult } from "./pairwise-cipher.js";
+import type { KeyOperation, LocalKey, PairwiseJob, PairwiseResult, ReceivedBucket } from "./pairwise-cipher.js";
 
-export const ciphertextSize = 48;
 /** A batch takes about 5 ms if each channel needs a key agreement. */
 const channelsPerBatch = 24;
 
@@ -15,6 +14,7 @@ export class PairwiseChannel {
   isUrgent = false;
   /** Whether a job is in flight. One at a time keeps the order, and the key agreement runs once. */
   isRunning = false;
+  bucket: ReceivedBucket | undefined;
   readonly #publicKey: Bytes;
   #keys: Bytes | undefined;
   readonly #operations: KeyOperation[] = [];
@@ -51,11 +51,12 @@ export class PairwiseChannel {
     const operations = this.#operations.splice(0);
     this.isRunning = true;
     this.isUrgent &&= !operations.some(({ method }) => method === "decrypt");
-    return { peerId: this.peerId, publicKey: this.#publicKey, keys: this.#keys, operations };
+    return { peerId: this.peerId, publicKey: this.#publicKey, keys: this.#keys, bucket: this.bucket, operations };
   }
 
-  finishJob({ keys, outputs }: PairwiseResult): void {
+  finishJob({ keys, bucket, outputs }: PairwiseResult): void {
     this.#keys = keys;
+    this.bucket = bucket;
     this.isRunning = false;
     for (const output of outputs) this.#resolvers.shift()?.(output);
     if (this.#operations.length > 0) this.queue.addChannel(this);

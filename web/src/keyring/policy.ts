@@ -13,6 +13,10 @@ export const firstKeyTimeout = deliveryAllowance - switchMargin;
 const minRotationSpacing = 250 * millisecond;
 /** A call up to this size rotates after a leave as soon as its cost allows, instead of near the deadline. */
 export const smallCallSize = 128;
+/** The age of a confirmation that a healthy path never reaches. */
+export const keepAliveAge = 5.5 * second;
+/** The time that a pending key gets to reach all members. */
+const deliveryTimeout = deliveryAllowance - switchMargin;
 
 export interface SenderState {
   readonly table: PeerTable;
@@ -43,11 +47,32 @@ export function getSwitchTime(state: SenderState, now: number): number {
   const isDelivered = ![...(current?.holdersByOrigin.keys() ?? [])].some((origin) => origin.isReportAwaited);
   const isUsable = pending.validUntil >= Math.min(getValidUntil(current), now + deliveryAllowance);
   if (now >= deadline || (isDelivered && isUsable)) return now;
-  if (!table.self?.origin.isFresh(now) || canReplacePending(state, pending, now)) return deadline;
-  return Math.min(
-    deadline,
-    Math.max(getSuccessorTime(state, pending), pending.createdAt + deliveryAllowance - switchMargin),
+  const time = isUsable && current ? Math.min(deadline, getEarlySwitchTime(table, current, pending, now)) : deadline;
+  if (!table.self?.origin.isFresh(now) || canReplacePending(state, pending, now)) return time;
+  return Math.min(time, Math.max(getSuccessorTime(state, pending), pending.createdAt + deliveryTimeout));
+}
+
+/** Returns whether a large call can afford to rotate at the first leave. */
+function isRotationCheap({ peersById, senderCount }: PeerTable): boolean {
+  return peersById.size > smallCallSize && peersById.size * Math.max(senderCount, 32) <= 200_000;
+}
+
+function hasFewSenders(table: PeerTable): boolean {
+  return isRotationCheap(table) && table.senderCount <= smallCallSize;
+}
+
+/**
+ * Returns when a call of few senders switches without reports, which nearly always wait for a vanished device. While an
+ * origin's confirmation is overdue, only the deadline applies (P5).
+ */
+function getEarlySwitchTime(table: PeerTable, current: Generation, pending: Generation, now: number): number {
+  if (!hasFewSenders(table) || now >= Math.min(current.confirmedAt, pending.confirmedAt) + keepAliveAge)
+    return Infinity;
+  const lockoutTime = Math.min(
+    current.firstDepartureAt + 2 * deliveryTimeout,
+    pending.firstDepartureAt + deliveryTimeout,
   );
+  return Math.max(lockoutTime, Math.max(pending.createdAt, pending.awaitedSince) + deliveryTimeout);
 }
 
 /** Returns whether the current generation lasts until a replacement for `pending` could be delivered. */
@@ -68,21 +93,27 @@ function getSuccessorTime({ table, pending }: SenderState, newest: Generation): 
     time = Math.min(time, Math.max(moderationTime, newest.createdAt + Math.max(spacing, minRotationSpacing)));
   }
   if (newest === pending) return Math.max(time, newest.createdAt + 2 * second);
+  if (newest.departedCount > 0 && isRotationCheap(table) && !isDraining(newest, table)) {
+    return Math.min(time, newest.createdAt + (hasFewSenders(table) ? deliveryTimeout : 9 * second));
+  }
   if (!isFrozen || memberCount > smallCallSize) return time;
   const leaveSpacing = memberCount * Math.max(table.senderCount, 20) * 500;
   return Math.min(time, newest.createdAt + Math.max(leaveSpacing, minRotationSpacing));
 }
 
+function isDraining({ departedCount }: Generation, { peersById, senderCount }: PeerTable): boolean {
+  return senderCount > smallCallSize && departedCount >= Math.max(100, Math.floor(peersById.size / 10));
+}
+
 /** Returns until when a large call collects leaves for one rotation. */
 function getBatchEnd(generation: Generation, table: PeerTable): number {
-  const { frozenUntil, createdAt, departedCount, lastDepartureAt } = generation;
+  const { frozenUntil, createdAt, lastDepartureAt } = generation;
   const latestSafeTime = frozenUntil - deliveryAllowance;
   const spreadTime = Math.max(latestSafeTime - generation.getJitter(5 * second), createdAt + 9 * second);
   const time = Math.min(spreadTime, latestSafeTime - generation.getJitter(second));
-  const isDraining = departedCount >= Math.max(100, Math.floor(table.peersById.size / 10));
   // While many members leave, waiting for the last of them saves each device one key for each sender, but leaves less
   // time for delivery.
-  if (!isDraining || table.senderCount <= smallCallSize) return time;
+  if (!isDraining(generation, table)) return time;
   const jitter = generation.getJitter(0.5 * second);
   return Math.min(Math.max(time, lastDepartureAt + 0.5 * second + jitter), frozenUntil - 2.75 * second - jitter);
 }

@@ -3,13 +3,12 @@ import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import type { MembershipId } from "../identity.js";
 import { decodeHeader } from "../sframe.js";
+import type { KeyRecord } from "./key-records.js";
 import { getGeneration, type KeyIndex, MediaKey } from "./media-key.js";
-import { ciphertextSize } from "./pairwise.js";
 import type { ReplayState } from "./received-keys.js";
 import type { Requester } from "./requester.js";
 import type { Peer, PeerTable } from "./state.js";
 
-export const keyRecordSize = 4 + 8 + ciphertextSize;
 /** How long the frames of a member that left still decrypt, since they may be in flight. */
 const departedRetention = 10 * second;
 /** Bounds the memory for departed members. It is the size of the largest call. */
@@ -87,15 +86,16 @@ export class Receiver {
    * Installs key records, and passes each that authenticates to `onKey`. The promise resolves after those of earlier
    * calls. Handles are looked up synchronously, so later roster changes need not wait for the cryptography.
    */
-  receiveKeys(records: Uint8Array, onKey: (key: ReceivedKey) => void): Promise<void> {
-    const view = new DataView(records.buffer, records.byteOffset, records.length);
+  receiveKeys(records: readonly KeyRecord[], onKey: (key: ReceivedKey) => void): Promise<void> {
     const installations = [this.#keysProcessed];
-    for (let offset = 0; offset + keyRecordSize <= records.length; offset += keyRecordSize) {
-      const peer = this.table.peersByHandle.get(view.getUint32(offset));
+    for (const { handle, kind, index, ciphertext: input } of records) {
+      const peer = this.table.peersByHandle.get(handle);
       if (!peer || peer === this.table.self) continue;
-      const index = view.getBigUint64(offset + 4);
-      const input = new Uint8Array(records.subarray(offset + 12, offset + keyRecordSize));
-      peer.keysProcessed = peer.channel.runOperation({ method: "decrypt", index, input }).then((secret) => {
+      peer.keysProcessed = peer.channel.runOperation({ method: "decrypt", kind, index, input }).then((secret) => {
+        const isBucketKeyMissing =
+          !secret && kind === "bucket" && getGeneration(index) > getGeneration(peer.channel.bucket?.index ?? 0n);
+        if (isBucketKeyMissing && peer.keptUntil === Infinity)
+          this.requester.handleUnopenedRecord(this.getTime(), peer);
         if (!secret) return;
         this.#installKey(peer, new MediaKey(index, Promise.resolve(secret)));
         onKey({ sender: peer.id, index, secret });

@@ -52,6 +52,12 @@ export class Requester {
     if (!needsFirstKey(peer)) this.#requestKeys(now, peer);
   }
 
+  /** Requests a key at once. The device acknowledges its bucket record anyway, so `peer` will soon switch to it. */
+  handleUnopenedRecord(now: number, peer: Peer): void {
+    peer.requestableAt = 0;
+    this.#requestKeys(now, peer);
+  }
+
   /** Asks `peer` for the keys that it may have sent during an interruption. */
   requestUnconfirmedKeys(now: number, peer: Peer): void {
     if (!this.#isOtherSender(peer)) return;

@@ -1,12 +1,15 @@
 import { type Bytes, decodeInteger } from "../bytes.js";
 import { second } from "../clock.js";
 import { FrameError } from "../errors.js";
+import { acceptsBuckets, type BucketPlan, BucketTable, chooseBucketSize, seedSize } from "./buckets.js";
 import { createKeyIndex, getStep, MediaKey, secretSize, sequenceLimit, trackCount } from "./media-key.js";
+import { deriveSeededSecret } from "./pairwise-cipher.js";
 import {
   getRotationTime,
   getSwitchDeadline,
   getSwitchTime,
   getValidUntil,
+  keepAliveAge,
   type SenderState,
   smallCallSize,
 } from "./policy.js";
@@ -18,11 +21,13 @@ const ratchetInterval = second;
 const lastUnfrozenStep = 127;
 /** A larger call asks for urgent delivery reports only after a moderator's removal. */
 const maxReportingCallSize = 1_024;
-const keepAliveAge = 5.5 * second;
 
 /** A decision to send a key. Its recipients already count as holders. */
 export interface BundlePlan {
   readonly key: MediaKey;
+  /** Set if the generation was just drawn in a large call. */
+  readonly bucketPlan?: BucketPlan | undefined;
+  /** The recipients of plain records. */
   readonly recipients: readonly { readonly handle: number; readonly peer: Peer }[];
   readonly reportId: number;
   readonly canDeferReport: boolean;
@@ -47,6 +52,12 @@ export class Sender implements SenderState {
   current: Generation | undefined;
   pending: Generation | undefined;
   hasStaleJoiner = false;
+  readonly buckets: BucketTable;
+  /**
+   * The generation that the present poll has drawn from `seed`. No later bundle uses the seed, so no key and nonce
+   * encrypt two plaintexts, and no joiner gets step 0.
+   */
+  #drawn: { readonly generation: Generation; readonly seed: Bytes; readonly bucketSize: number } | undefined;
   #lastGenerationNumber = 0;
   #lastReportId = 0;
   #keepAliveAskedAt = 0;
@@ -54,7 +65,9 @@ export class Sender implements SenderState {
   constructor(
     readonly table: PeerTable,
     private readonly drawRandomBytes: (size: number) => Bytes,
-  ) {}
+  ) {
+    this.buckets = new BucketTable(drawRandomBytes);
+  }
 
   listGenerations(): Generation[] {
     return [this.current, this.pending].filter((generation) => generation !== undefined);
@@ -91,6 +104,7 @@ export class Sender implements SenderState {
       const confirmedAt = Math.max(generation.confirmedAt, peer.origin.confirmedAt, departure.confirmedAt);
       generation.freeze(Math.min(confirmedAt, departure.limit));
       if (departure.isModerated) generation.moderatedAt ??= now;
+      generation.firstDepartureAt = Math.min(generation.firstDepartureAt, now);
       generation.lastDepartureAt = now;
       generation.departedCount++;
     }
@@ -135,10 +149,11 @@ export class Sender implements SenderState {
 
   #rotateGeneration(now: number): void {
     const random = this.drawRandomBytes(secretSize + 2);
-    const key = new MediaKey(
-      createKeyIndex(++this.#lastGenerationNumber),
-      Promise.resolve(random.slice(0, secretSize)),
-    );
+    const { self, peersById } = this.table;
+    const index = createKeyIndex(++this.#lastGenerationNumber);
+    const seed = self && acceptsBuckets(self) && peersById.size > smallCallSize && random.slice(0, seedSize);
+    const secret = seed ? deriveSeededSecret(seed, self.idBytes, index) : Promise.resolve(random.slice(0, secretSize));
+    const key = new MediaKey(index, secret);
     const jitter = Number(decodeInteger(random.subarray(secretSize)));
     const generation = new Generation(key, now, this.table.self?.origin.confirmedAt ?? 0, jitter);
     if (this.current) {
@@ -146,6 +161,9 @@ export class Sender implements SenderState {
       const isModerated = (this.pending ?? this.current).moderatedAt !== undefined;
       generation.needsUrgentReports = this.table.peersById.size <= maxReportingCallSize || isModerated;
     }
+    const bucketSize = chooseBucketSize(peersById.size, (this.pending ?? this.current)?.departedCount ?? 0);
+    if (seed) this.#drawn = { generation, seed, bucketSize };
+    else this.buckets.dissolveAll();
     this.pending = generation;
     for (const origin of this.table.origins.values()) {
       if (origin.owed === "none") origin.owed = "pending";
@@ -176,7 +194,7 @@ export class Sender implements SenderState {
     );
     if (current && currentRecipients.length > 0) {
       ratchetForJoiners(current, currentRecipients, now);
-      bundles.push(planBundle(current, currentRecipients, drawReportId(), true));
+      bundles.push(this.#planBundle(current, currentRecipients, drawReportId(), true));
     }
     const pendingRecipients = recipients.filter((peer) => pending && !pending.confirmedHolders.has(peer));
     const awaitedOrigins = new Set(
@@ -186,9 +204,15 @@ export class Sender implements SenderState {
     );
     if (pending && pendingRecipients.length > 0) {
       const reportId = drawReportId();
+      if (awaitedOrigins.size > 0) pending.awaitedSince = now;
       for (const origin of awaitedOrigins) origin.awaitedReportId = reportId;
       bundles.push(
-        planBundle(pending, pendingRecipients, reportId, awaitedOrigins.size === 0 || !pending.needsUrgentReports),
+        this.#planBundle(
+          pending,
+          pendingRecipients,
+          reportId,
+          awaitedOrigins.size === 0 || !pending.needsUrgentReports,
+        ),
       );
     }
     for (const origin of origins) {
@@ -196,7 +220,30 @@ export class Sender implements SenderState {
       origin.owed = "none";
       origin.owedPeers.clear();
     }
+    this.#drawn = undefined;
     return bundles;
+  }
+
+  #planBundle(generation: Generation, recipients: Peer[], reportId: number, canDeferReport: boolean): BundlePlan {
+    for (const peer of recipients) {
+      if (reportId !== 0) generation.reportIds.set(peer, reportId);
+      if (generation.hasHolder(peer)) continue;
+      generation.addHolder(peer);
+      generation.confirmedAt = Math.min(generation.confirmedAt, peer.origin.confirmedAt);
+    }
+    const drawn = this.#drawn?.generation === generation ? this.#drawn : undefined;
+    const bucketPlan =
+      drawn && this.buckets.planRotation(drawn.seed, recipients.filter(acceptsBuckets), drawn.bucketSize, reportId);
+    const plainRecipients = recipients.filter((peer) => !drawn || !acceptsBuckets(peer));
+    // Whatever made a plain record necessary may have cost its recipient the bucket key too (P5).
+    for (const peer of plainRecipients) this.buckets.endEnrolment(peer);
+    return {
+      key: generation.key,
+      bucketPlan,
+      recipients: plainRecipients.map((peer) => ({ handle: peer.handle, peer })),
+      reportId,
+      canDeferReport,
+    };
   }
 
   #listRecipients(origins: Origin[]): Peer[] {
@@ -222,19 +269,4 @@ function ratchetForJoiners(generation: Generation, recipients: Peer[], now: numb
   generation.key = generation.key.getNext();
   generation.stepUsedAt = undefined;
   if (getStep(generation.key.index) > lastUnfrozenStep) generation.freeze(now);
-}
-
-function planBundle(generation: Generation, recipients: Peer[], reportId: number, canDeferReport: boolean): BundlePlan {
-  for (const peer of recipients) {
-    if (reportId !== 0) generation.reportIds.set(peer, reportId);
-    if (generation.hasHolder(peer)) continue;
-    generation.addHolder(peer);
-    generation.confirmedAt = Math.min(generation.confirmedAt, peer.origin.confirmedAt);
-  }
-  return {
-    key: generation.key,
-    recipients: recipients.map((peer) => ({ handle: peer.handle, peer })),
-    reportId,
-    canDeferReport,
-  };
 }

@@ -20,6 +20,8 @@ export class Origin {
    */
   isSilent = false;
   linkEpoch: number | undefined;
+  /** Whether the path to it carries only plain records. */
+  refusesBuckets = false;
   /** Which keys all of its members still need. */
   owed: "none" | "pending" | "both" = "none";
   isReportAwaited = false;
@@ -39,6 +41,7 @@ export class Peer {
   handle = 0;
   isSender = false;
   isBlocked = false;
+  acceptsBuckets = false;
   /** A snapshot has omitted it. It may be banned, so its keys are unused unless it returns. */
   isAbsent = false;
   /** The end of the backoff after the latest of `requestCount` unanswered requests. */
@@ -68,7 +71,10 @@ export class Generation {
   frozenUntil = Infinity;
   stepUsedAt: number | undefined;
   moderatedAt: number | undefined;
+  firstDepartureAt = Infinity;
   lastDepartureAt = 0;
+  /** The last bundle whose reports the switch to this generation waits for. */
+  awaitedSince = 0;
   departedCount = 0;
   needsUrgentReports = false;
   /** The roster members that this generation was encrypted for. No set is empty. */

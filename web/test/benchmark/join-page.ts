@@ -4,6 +4,7 @@ import { fromBinary } from "@bufbuild/protobuf";
 import { Client, type Frame, FrameError } from "@rollcall/client";
 import { decodeHex } from "../../src/bytes.js";
 import { ServerFrameSchema } from "../../src/generated/rollcall/v1/device_pb.js";
+import { decodeKeyRecords } from "../../src/keyring/key-records.js";
 
 export interface JoinInput {
   readonly serverUrl: string;
@@ -22,7 +23,6 @@ export interface JoinResult {
   readonly waitingFrameMs: number;
 }
 
-const keyRecordSize = 60;
 const waitingSenderCount = 5;
 const messages: { arrivedAtMs: number; data: ArrayBuffer }[] = [];
 
@@ -40,13 +40,13 @@ function readKeyArrivals(): Map<string, number> {
   const userIds = new Map<number, string>();
   const arrivals = new Map<string, number>();
   for (const { arrivedAtMs, data } of messages) {
-    const { messages, keys } = fromBinary(ServerFrameSchema, new Uint8Array(data));
-    for (const { body } of messages) {
+    const frame = fromBinary(ServerFrameSchema, new Uint8Array(data));
+    for (const { body } of frame.messages) {
       if (body.case !== "snapshot" && body.case !== "delta") continue;
       for (const { handle, userId } of body.value.members) userIds.set(handle, userId);
     }
-    for (let offset = 0; offset < keys.length; offset += keyRecordSize) {
-      const userId = userIds.get(new DataView(keys.buffer, keys.byteOffset).getUint32(offset)) ?? "";
+    for (const { handle } of decodeKeyRecords(frame)) {
+      const userId = userIds.get(handle) ?? "";
       if (!arrivals.has(userId)) arrivals.set(userId, arrivedAtMs);
     }
   }

@@ -4,7 +4,8 @@ import fc from "fast-check";
 import { second } from "../../src/clock.js";
 import { FrameError } from "../../src/errors.js";
 import { exportPublicKey } from "../../src/identity.js";
-import { encryptBundle, KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
+import { encryptBundle } from "../../src/keyring/bundle.js";
+import { KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
 import { getGeneration } from "../../src/keyring/media-key.js";
 import { decodeHeader } from "../../src/sframe.js";
 

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import fc from "fast-check";
 import { second } from "../../src/clock.js";
-import { keyRecordSize } from "../../src/keyring/receiver.js";
 import { HeldMembers } from "../../src/late-frames.js";
 
 const rosterFreshness = 5 * second;
@@ -44,10 +43,13 @@ test("random delays add no member that has left, and every other one with its ke
         for (const member of members) {
           const delay = now - Math.min(leaveTimes.get(member.handle) ?? 0, writtenAt);
           assert.ok(delay <= rosterFreshness, `member ${member.handle} is added ${delay} µs after its leave or frame`);
-          assert.ok(member.handle === handle || keys.some((record) => record[3] === member.handle), "a key is missing");
+          assert.ok(
+            member.handle === handle || keys.some((record) => record.handle === member.handle),
+            "a key is missing",
+          );
           roster.add(member.handle);
         }
-        held.holdKeys(new Uint8Array(keyRecordSize).fill(handle, 3, 4));
+        held.holdKeys([{ handle, kind: "plain", index: 0n, ciphertext: new Uint8Array() }]);
         if (hasLeader && now - confirmedAt <= rosterFreshness) assert.equal(roster.size, leaveTimes.size);
       }
     },

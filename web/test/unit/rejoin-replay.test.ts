@@ -3,7 +3,8 @@ import { test } from "node:test";
 import { concatBytes } from "../../src/bytes.js";
 import { computeMembershipId, exportPublicKey } from "../../src/identity.js";
 import { LeaveReason } from "../../src/index.js";
-import { encryptBundle, KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
+import { encryptBundle } from "../../src/keyring/bundle.js";
+import { KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
 import { joinCall, options } from "../support/scripted-server.js";
 import { waitUntil } from "../support/wait.js";
 

@@ -6,7 +6,9 @@ import { readdirSync, readFileSync } from "node:fs";
 import { test } from "node:test";
 import { type Bytes, decodeHex, encodeHex } from "../../src/bytes.js";
 import { FrameError } from "../../src/errors.js";
-import { encryptBundle, KeyRing, type RosterUpdate } from "../../src/keyring/key-ring.js";
+import { encryptBundle } from "../../src/keyring/bundle.js";
+import { decodeKeyRecords } from "../../src/keyring/key-records.js";
+import { KeyRing, type RosterUpdate } from "../../src/keyring/key-ring.js";
 import type { ReceivedKey } from "../../src/keyring/receiver.js";
 
 const directory = new URL("../../../internal/keyring/testdata/transcripts/", import.meta.url);
@@ -24,13 +26,14 @@ interface RosterStep {
     public_key: string;
     is_sender: boolean;
     is_blocked: boolean;
+    accepts_buckets?: boolean;
   }[];
-  confirmations: { origin: number; confirmed_at: number; link_epoch: number }[];
+  confirmations: { origin: number; confirmed_at: number; link_epoch: number; refuses_buckets?: boolean }[];
 }
 
 type Step = { now: number; random?: string; expected?: unknown } & (
   | RosterStep
-  | { op: "keys"; records: string }
+  | { op: "keys" | "short_keys"; records: string }
   | { op: "request"; handles: number[]; is_conditional: boolean }
   | { op: "report"; report_id: number; origins: number[]; unconfirmed: number[] }
   | { op: "block"; handle: number; is_blocked: boolean }
@@ -60,11 +63,13 @@ function convertUpdate(step: RosterStep): RosterUpdate {
       publicKey: decodeHex(member.public_key),
       isSender: member.is_sender,
       isBlocked: member.is_blocked,
+      acceptsBuckets: member.accepts_buckets ?? false,
     })),
-    confirmations: step.confirmations.map(({ origin, confirmed_at, link_epoch }) => ({
+    confirmations: step.confirmations.map(({ origin, confirmed_at, link_epoch, refuses_buckets = false }) => ({
       origin,
       confirmedAt: confirmed_at,
       linkEpoch: link_epoch,
+      refusesBuckets: refuses_buckets,
     })),
   };
 }
@@ -82,13 +87,16 @@ async function describePoll(ring: KeyRing): Promise<object> {
   const effects = ring.poll();
   const bundles = await Promise.all(effects.bundles.map(encryptBundle));
   return {
-    bundles: bundles.map(({ keyIndex, recipients, reportId, canDeferReport, ciphertexts }) => ({
-      index: Number(keyIndex),
-      recipients,
-      report_id: reportId,
-      can_defer_report: canDeferReport,
-      ciphertexts_sha256: createHash("sha256").update(ciphertexts).digest("hex"),
-    })),
+    bundles: bundles.map(
+      ({ keyIndex, recipients, reportId, canDeferReport, ciphertexts, bucketSizes, enrolmentCount }) => ({
+        index: Number(keyIndex),
+        recipients,
+        report_id: reportId,
+        can_defer_report: canDeferReport,
+        ciphertexts_sha256: createHash("sha256").update(ciphertexts).digest("hex"),
+        ...(bucketSizes.length + enrolmentCount > 0 && { bucket_sizes: bucketSizes, enrolment_count: enrolmentCount }),
+      }),
+    ),
     requests: effects.requests.map(({ members, isConditional }) => ({
       handles: members,
       is_conditional: isConditional,
@@ -108,9 +116,11 @@ async function runStep(ring: KeyRing, step: Step): Promise<unknown> {
     case "delta":
       ring.applyDelta(convertUpdate(step));
       return;
-    case "keys": {
+    case "keys":
+    case "short_keys": {
+      const records = decodeKeyRecords({ keys: decodeHex(step.records), hasShortRecords: step.op === "short_keys" });
       const keys: ReceivedKey[] = [];
-      await ring.receiver.receiveKeys(decodeHex(step.records), (key) => keys.push(key));
+      await ring.receiver.receiveKeys(records, (key) => keys.push(key));
       return keys.map(({ sender, index, secret }) => ({ sender, index: Number(index), secret: encodeHex(secret) }));
     }
     case "request":
