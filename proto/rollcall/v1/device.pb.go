@@ -864,8 +864,10 @@ type KeyBundle struct {
 	// The number of recipients of each bucket record, at least 1.
 	BucketSizes    []uint32 `protobuf:"varint,6,rep,packed,name=bucket_sizes,json=bucketSizes,proto3" json:"bucket_sizes,omitempty"`
 	EnrolmentCount uint32   `protobuf:"varint,7,opt,name=enrolment_count,json=enrolmentCount,proto3" json:"enrolment_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How much earlier than necessary the sender has drawn the key. The bundle may wait that long for others to the same server.
+	SlackMs       uint32 `protobuf:"varint,8,opt,name=slack_ms,json=slackMs,proto3" json:"slack_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyBundle) Reset() {
@@ -943,6 +945,13 @@ func (x *KeyBundle) GetBucketSizes() []uint32 {
 func (x *KeyBundle) GetEnrolmentCount() uint32 {
 	if x != nil {
 		return x.EnrolmentCount
+	}
+	return 0
+}
+
+func (x *KeyBundle) GetSlackMs() uint32 {
+	if x != nil {
+		return x.SlackMs
 	}
 	return 0
 }
@@ -3002,7 +3011,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"public_key\x18\x02 \x01(\fR\tpublicKey\x12\x1d\n" +
 	"\n" +
 	"may_rejoin\x18\x03 \x01(\bR\tmayRejoin\"\v\n" +
-	"\tKeepAlive\"\xfd\x01\n" +
+	"\tKeepAlive\"\x98\x02\n" +
 	"\tKeyBundle\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\x04R\bkeyIndex\x12\x1e\n" +
 	"\n" +
@@ -3012,7 +3021,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\treport_id\x18\x04 \x01(\rR\breportId\x12(\n" +
 	"\x10can_defer_report\x18\x05 \x01(\bR\x0ecanDeferReport\x12!\n" +
 	"\fbucket_sizes\x18\x06 \x03(\rR\vbucketSizes\x12'\n" +
-	"\x0fenrolment_count\x18\a \x01(\rR\x0eenrolmentCount\"M\n" +
+	"\x0fenrolment_count\x18\a \x01(\rR\x0eenrolmentCount\x12\x19\n" +
+	"\bslack_ms\x18\b \x01(\rR\aslackMs\"M\n" +
 	"\n" +
 	"KeyRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\rR\amembers\x12%\n" +
