@@ -22,6 +22,20 @@ import (
 // takes long nor delays keep-alives.
 const eventChunkSize = 64
 
+// minUnpackingCost is charged for a packed page besides its events, since one without any can take milliseconds to unpack.
+const minUnpackingCost = 256
+
+func (r *receiver) handleHistoryPage(page *pb.EventBatch) (err error) {
+	if len(page.PackedEvents) > 0 {
+		if page.Events, err = event.UnpackEvents(page.PackedEvents); err != nil {
+			return err
+		}
+		r.Quota.ChargeWork(minUnpackingCost)
+		page.PackedEvents = nil
+	}
+	return r.handleEvents(page)
+}
+
 func (r *receiver) handleEvents(batch *pb.EventBatch) error {
 	events, err := r.verifyEvents(batch.Events)
 	if err != nil {

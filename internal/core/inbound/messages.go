@@ -60,7 +60,7 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 	case *pb.ReplicationMessage_Events:
 		return r.handleEvents(body.Events)
 	case *pb.ReplicationMessage_HistoryPage:
-		return r.handleEvents(body.HistoryPage)
+		return r.handleHistoryPage(body.HistoryPage)
 	case *pb.ReplicationMessage_Summary:
 		return r.handleSummary(body.Summary)
 	case *pb.ReplicationMessage_SummaryChanges:

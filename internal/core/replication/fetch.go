@@ -22,6 +22,8 @@ const (
 	refetchTimeout = time.Minute
 	// MaxPageSize bounds a history page, and with it the time of the iteration that serves one.
 	MaxPageSize = 512 << 10
+	// minPackedEventCount is the length from which a page is worth packing.
+	minPackedEventCount = 64
 	// maxOfferCount bounds exchange.offers. The peer's next summary names the streams that did not fit again.
 	maxOfferCount = 256
 )
@@ -284,6 +286,11 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 			page.Events, page.Withheld = m.readFormerEvents(reader, served)
 		}
 		page.Deletions = r.encodeDeletions(cursors)
+		if version := reader.Peer.ProtocolVersion; len(page.Events) >= minPackedEventCount && version != nil && *version > 0 {
+			if page.PackedEvents = event.PackEvents(page.Events); page.PackedEvents != nil {
+				page.Events = nil
+			}
+		}
 	}
 	if reader.Peer.isLinked {
 		message, effects := &pb.ReplicationMessage{RoomId: reader.Room.ID, Body: &pb.ReplicationMessage_HistoryPage{HistoryPage: page}}, m.getEffects()

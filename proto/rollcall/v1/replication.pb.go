@@ -517,7 +517,7 @@ type EventBatch struct {
 	Deletions []*StreamDeletion `protobuf:"bytes,3,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	// In a history page for a former server: the cursors whose next event is beyond its read limit, but may precede its exit.
 	Withheld []*StreamMark `protobuf:"bytes,4,rep,name=withheld,proto3" json:"withheld,omitempty"`
-	// In a history page, if the request accepts it: `events` in the form of package event/pack.
+	// Replaces `events` in a long history page, from protocol version 1 on. internal/event/pack.go has the format.
 	PackedEvents  []byte `protobuf:"bytes,5,opt,name=packed_events,json=packedEvents,proto3" json:"packed_events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1624,10 +1624,9 @@ type HistoryRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cursors []*StreamMark          `protobuf:"bytes,1,rep,name=cursors,proto3" json:"cursors,omitempty"`
 	// Without it, the receiver does not serve a stream that has a deleted event after the cursor.
-	AcceptsDeletions    bool `protobuf:"varint,2,opt,name=accepts_deletions,json=acceptsDeletions,proto3" json:"accepts_deletions,omitempty"`
-	AcceptsPackedEvents bool `protobuf:"varint,3,opt,name=accepts_packed_events,json=acceptsPackedEvents,proto3" json:"accepts_packed_events,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	AcceptsDeletions bool `protobuf:"varint,2,opt,name=accepts_deletions,json=acceptsDeletions,proto3" json:"accepts_deletions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
@@ -1670,13 +1669,6 @@ func (x *HistoryRequest) GetCursors() []*StreamMark {
 func (x *HistoryRequest) GetAcceptsDeletions() bool {
 	if x != nil {
 		return x.AcceptsDeletions
-	}
-	return false
-}
-
-func (x *HistoryRequest) GetAcceptsPackedEvents() bool {
-	if x != nil {
-		return x.AcceptsPackedEvents
 	}
 	return false
 }
@@ -3202,11 +3194,10 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"RoomDigest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xa4\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"p\n" +
 	"\x0eHistoryRequest\x121\n" +
 	"\acursors\x18\x01 \x03(\v2\x17.rollcall.v1.StreamMarkR\acursors\x12+\n" +
-	"\x11accepts_deletions\x18\x02 \x01(\bR\x10acceptsDeletions\x122\n" +
-	"\x15accepts_packed_events\x18\x03 \x01(\bR\x13acceptsPackedEvents\",\n" +
+	"\x11accepts_deletions\x18\x02 \x01(\bR\x10acceptsDeletions\",\n" +
 	"\rParentRequest\x12\x1b\n" +
 	"\tevent_ids\x18\x01 \x03(\fR\beventIds\"\x97\x01\n" +
 	"\fProofRequest\x12\x1b\n" +
