@@ -83,6 +83,14 @@ func (s adminService) ListRoomEvents(ctx context.Context, request *pb.ListEvents
 	return current.engine.ListRoomEvents(ctx, request)
 }
 
+func (s adminService) GetRoomRoster(ctx context.Context, request *pb.GetRosterRequest) (*pb.GetRosterResponse, error) {
+	current, err := s.getRun()
+	if err != nil {
+		return nil, err
+	}
+	return current.engine.GetRoomRoster(ctx, request.RoomId)
+}
+
 func (s adminService) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.SetAccessResponse, error) {
 	current, err := s.getRun()
 	if err != nil {

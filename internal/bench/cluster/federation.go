@@ -142,7 +142,7 @@ func (f *Federation) deriveServers() (err error) {
 		}
 		entries = append(entries, entry)
 	}
-	f.Directory, err = directory.CreateForRoomVersion(f.DirectoryAuthority, cmp.Or(f.options.MinimumRoomVersion, event.RoomVersion3), entries...)
+	f.Directory, err = directory.CreateForRoomVersion(f.DirectoryAuthority, cmp.Or(f.options.MinimumRoomVersion, event.LatestRoomVersion), entries...)
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -98,7 +99,10 @@ func (c *call) prepare(ctx context.Context) (err error) {
 		c.roomID, err = part.joinChecker()
 		return err
 	}
-	return c.createRoom(ctx)
+	if err := c.createRoom(ctx); err != nil {
+		return err
+	}
+	return c.addPastAttendees(ctx)
 }
 
 // createRoom retries while the server is unavailable, because another machine may still be starting it.
@@ -108,7 +112,9 @@ func (c *call) createRoom(ctx context.Context) error {
 		return err
 	}
 	for {
-		response, err := services.Rooms.CreateRoom(ctx, &pb.CreateRoomRequest{Name: fmt.Sprintf("Call %d", c.Index), JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC})
+		response, err := services.Rooms.CreateRoom(ctx, &pb.CreateRoomRequest{
+			Name: fmt.Sprintf("Call %d", c.Index), JoinRule: pb.JoinRule_JOIN_RULE_PUBLIC, RoomVersion: uint32(c.Group.RoomVersion),
+		})
 		if err == nil {
 			c.roomID = response.GetRoomId()
 			c.checker.RecordReceipt(0, c.Servers[0], response.GetReceipt())
@@ -130,6 +136,9 @@ func isRetryable(err error) bool {
 func (c *call) start() {
 	c.driver.scripts.Add(1)
 	c.driver.goroutines.Go(c.playScript)
+	if len(c.Group.RoomChanges) > 0 && c.checker != nil {
+		c.driver.goroutines.Go(c.playRoomChanges)
+	}
 	if c.Group.Lobby > 0 {
 		c.driver.goroutines.Go(c.playLobbies)
 	}
@@ -220,28 +229,39 @@ func (c *call) needsKeyLog(index int) bool {
 	})
 }
 
-// banUser acts as the room's creator, who is cut off with its server's other devices.
 func (c *call) banUser(stepIndex int) {
-	d := c.driver
-	isolations := d.Schedule.ListIsolations(c.Servers[0])
-	for attempt := 0; d.Clock.WaitUntil(d.ctx, skipIntervals(isolations, d.Clock.GetElapsed())) == nil; attempt++ {
-		services, userContext, err := d.authenticateUser(d.ctx, c.Servers[0], c.formatCreatorLocalpart())
-		if err != nil {
-			d.recordError("ban", err)
-			return
-		}
-		if attempt == 0 {
+	d, hasRequested := c.driver, false
+	c.requestAsCreator("ban", func(ctx context.Context, services *client.Services) error {
+		if !hasRequested {
+			hasRequested = true
 			c.recorder.addRecord(record{kind: recordBanRequest, subject: stepIndex, at: d.Clock.GetElapsed()})
 		}
-		ctx, cancel := context.WithTimeout(userContext, apiTimeout)
 		response, err := services.Rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: c.roomID, UserId: c.formatUserID(stepIndex)})
-		cancel()
 		if err == nil {
 			c.recorder.addRecord(record{kind: recordBanReceipt, subject: stepIndex, at: d.Clock.GetElapsed(), receipt: response.GetReceipt()})
+		}
+		return err
+	})
+}
+
+// requestAsCreator repeats request while its error is retryable. The creator is cut off with its server's other devices.
+func (c *call) requestAsCreator(operation string, request func(context.Context, *client.Services) error) {
+	d := c.driver
+	isolations := d.Schedule.ListIsolations(c.Servers[0])
+	for d.Clock.WaitUntil(d.ctx, skipIntervals(isolations, d.Clock.GetElapsed())) == nil {
+		services, userContext, err := d.authenticateUser(d.ctx, c.Servers[0], c.formatCreatorLocalpart())
+		if err != nil {
+			d.recordError(operation, err)
+			return
+		}
+		ctx, cancel := context.WithTimeout(userContext, apiTimeout)
+		err = request(ctx, services)
+		cancel()
+		if err == nil {
 			return
 		}
 		if !isRetryable(err) || runclock.Sleep(d.ctx, retryInterval) != nil {
-			d.recordError("ban", err)
+			d.recordError(operation, err)
 			return
 		}
 	}

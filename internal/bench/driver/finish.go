@@ -144,15 +144,23 @@ func (c *call) readFinalStates(ctx context.Context) (map[int]check.FinalState, e
 }
 
 func (c *call) readFinalState(ctx context.Context, server int) (state check.FinalState, err error) {
-	reader, hasReader := c.checker.findReader(server)
-	if !hasReader {
-		return state, errors.New("no user of the server is known to be in the room")
-	}
-	services, userContext, err := c.driver.authenticateUser(ctx, server, reader)
+	services, err := c.driver.getServices(server)
 	if err != nil {
 		return state, err
 	}
-	roster, err := services.Rooms.GetRoster(userContext, &pb.GetRosterRequest{RoomId: c.roomID})
+	// An attendee reads a room only while it is in the call, so there the operator reads.
+	getRoster, userContext := services.Admin.GetRoomRoster, ctx
+	if !c.mayHaveAttendees() {
+		reader, hasReader := c.checker.findReader(server)
+		if !hasReader {
+			return state, errors.New("no user of the server is known to be in the room")
+		}
+		if _, userContext, err = c.driver.authenticateUser(ctx, server, reader); err != nil {
+			return state, err
+		}
+		getRoster = services.Rooms.GetRoster
+	}
+	roster, err := getRoster(userContext, &pb.GetRosterRequest{RoomId: c.roomID})
 	if err != nil {
 		return state, err
 	}

@@ -120,6 +120,8 @@ type CallGroup struct {
 	Phases          []Phase
 	// RoomVersion is zero for the newest version that all servers of the run have.
 	RoomVersion int `json:",omitempty"`
+	// RoomChanges are in the order of their times. Only the simulation draws them.
+	RoomChanges []RoomChange `json:",omitempty"`
 	// Lobby is how long before each scheduled join its device opens a lobby for the room.
 	Lobby Seconds `json:",omitempty"`
 	// HasSummaryRoster makes the listeners ask for the senders, the moderators and a count.
@@ -132,6 +134,12 @@ type CallGroup struct {
 type Distribution struct {
 	Min, Max int
 	Mean     float64
+}
+
+// RoomChange has the creator of each room upgrade it to the newest version, and then change the setting Name, unless that is empty.
+type RoomChange struct {
+	At          Seconds
+	Name, Value string
 }
 
 // Action is what a phase does to each selected device.

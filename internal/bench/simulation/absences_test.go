@@ -174,7 +174,7 @@ func TestLostHangUpThatNoOtherServerShowsIsNotListedAgain(t *testing.T) {
 // P3: only the mirrors have the leaver's join, and nobody has its leave.
 func TestWipedServerListsNoAbsentMember(t *testing.T) {
 	const nonMirror = 4
-	simulateRoom(t, 5, func(f *fixture) {
+	simulateMemberRoom(t, 5, func(f *fixture) {
 		missing, b := f.join(serverA, "missing"), f.join(nonMirror, "b")
 		f.waitUntil(10*time.Second, f.verifyCall(missing, b))
 		f.cutServer(nonMirror)

@@ -53,6 +53,8 @@ type Options struct {
 	RoundTrip time.Duration
 	// HasLowThresholds makes the small rooms of a scenario take the paths of large ones; see newGraphTuning.
 	HasLowThresholds bool
+	// MinimumRoomVersion is that of the directory, and so the default version of its rooms. Zero means the latest.
+	MinimumRoomVersion uint32
 	// LoadDuration, unless it is zero, makes the load of every room a job that takes this long, as that of a large room does.
 	LoadDuration time.Duration
 }
@@ -98,7 +100,7 @@ func Start(options Options) (*Federation, error) {
 		}
 	}
 	var err error
-	f.cluster, err = cluster.New(cluster.Options{RootDirectory: "/", Secret: fmt.Sprint(options.Seed), UsePlainHTTP: true, Servers: servers})
+	f.cluster, err = cluster.New(cluster.Options{RootDirectory: "/", Secret: fmt.Sprint(options.Seed), UsePlainHTTP: true, Servers: servers, MinimumRoomVersion: options.MinimumRoomVersion})
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -63,6 +64,14 @@ func simulate(t *testing.T, options Options, test func(*fixture)) {
 // simulateRoom runs test with a public room that serverA has created.
 func simulateRoom(t *testing.T, serverCount int, test func(*fixture)) {
 	simulate(t, Options{ServerCount: serverCount, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+		f.createRoom()
+		test(f)
+	})
+}
+
+// simulateMemberRoom is simulateRoom with room version 3, in which a user who has left the call can still read the room.
+func simulateMemberRoom(t *testing.T, serverCount int, test func(*fixture)) {
+	simulate(t, Options{ServerCount: serverCount, RoundTrip: defaultRoundTrip, MinimumRoomVersion: event.RoomVersion3}, func(f *fixture) {
 		f.createRoom()
 		test(f)
 	})

@@ -77,6 +77,7 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	if profile == CoincidentActions {
 		g.addCoincidentPhases()
 	}
+	drawRoomVersions(&g.Scenario)
 	return &g.Scenario
 }
 
@@ -296,7 +297,7 @@ func FormatScenario(s *scenario.Scenario) string {
 		text.WriteByte('\n')
 	}
 	for _, group := range s.CallGroups {
-		fmt.Fprintf(&text, "calls %q:", group.Name)
+		fmt.Fprintf(&text, "calls %q of room version %d, with %d past attendees and the changes %v:", group.Name, group.RoomVersion, group.PastAttendeeCount, group.RoomChanges)
 		for _, phase := range group.Phases {
 			fmt.Fprintf(&text, " %s at %v s;", phase.Action, phase.At)
 		}

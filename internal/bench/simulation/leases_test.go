@@ -43,7 +43,7 @@ func TestQuietCallChangesNothingAndWritesNothing(t *testing.T) {
 }
 
 func TestLeaseFiresOnceWhileItsAccountIsRateLimited(t *testing.T) {
-	simulateRoom(t, 2, func(f *fixture) {
+	simulateMemberRoom(t, 2, func(f *fixture) {
 		a, b := f.join(serverA, "a"), f.join(serverB, "b")
 		rooms := f.newRoomClient(serverA, "a")
 		exhaustQuota := func() {

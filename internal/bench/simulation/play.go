@@ -31,7 +31,11 @@ func (f *Federation) Play(ctx context.Context, s *scenario.Scenario) (*driver.Re
 		return nil, err
 	}
 	defer calls.Close()
-	prepareContext, cancel := context.WithTimeout(ctx, startupTimeout)
+	prepareTimeout := startupTimeout
+	for _, group := range s.CallGroups {
+		prepareTimeout += time.Duration(group.PastAttendeeCount) * time.Second
+	}
+	prepareContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
 	if err := calls.Prepare(prepareContext); err != nil {
 		return nil, err

@@ -9,7 +9,9 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/event"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -17,8 +19,12 @@ import (
 
 // readRoom runs read in an iteration for a member of the room, and returns once what it saw is durable.
 func (s *Service) readRoom(ctx context.Context, roomID, userID string, read func(*Room)) error {
+	return s.readFoundRoom(ctx, func() (*Room, error) { return s.findMemberRoom(roomID, userID) }, read)
+}
+
+func (s *Service) readFoundRoom(ctx context.Context, findRoom func() (*Room, error), read func(*Room)) error {
 	return s.host.Read(ctx, func() error {
-		r, err := s.findMemberRoom(roomID, userID)
+		r, err := findRoom()
 		if err == nil {
 			err = r.CheckRequest(roomsync.ListMembers)
 		}
@@ -74,9 +80,30 @@ func (s *Service) describeRoom(r *Room) *pb.GetRoomResponse {
 
 // GetRoster returns a room's roster and heads.
 func (s *Service) GetRoster(ctx context.Context, roomID, userID string) (*pb.GetRosterResponse, error) {
+	return s.readRoster(ctx, func() (*Room, error) { return s.findMemberRoom(roomID, userID) })
+}
+
+// GetRoomRoster is GetRoster for the operator.
+func (s *Service) GetRoomRoster(ctx context.Context, roomID string) (*pb.GetRosterResponse, error) {
+	return s.readRoster(ctx, func() (*Room, error) {
+		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), s.rooms.CheckReady()); err != nil {
+			return nil, err
+		}
+		r, err := s.findRoom(roomID)
+		if r != nil {
+			err = cmp.Or(r.CheckIdle(), r.CheckRequest(roomsync.ReadEvents))
+		}
+		if err == nil && (r == nil || !r.Own.IsParticipant) {
+			err = apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "server %s is not in room %s", s.rooms.ServerName, roomID)
+		}
+		return r, err
+	})
+}
+
+func (s *Service) readRoster(ctx context.Context, findRoom func() (*Room, error)) (*pb.GetRosterResponse, error) {
 	response := &pb.GetRosterResponse{}
 	var incomplete error
-	err := s.readRoom(ctx, roomID, userID, func(r *Room) {
+	err := s.readFoundRoom(ctx, findRoom, func(r *Room) {
 		incomplete, response.Entries = r.RequireRoster(true), s.listEntries(r, (*roster.Entry).IsListed)
 		for _, writer := range r.Origins {
 			for _, position := range writer.Streams {

@@ -2865,12 +2865,13 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x10QuarantineAction\x12!\n" +
 	"\x1dQUARANTINE_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17QUARANTINE_ACTION_APPLY\x10\x01\x12\x1d\n" +
-	"\x19QUARANTINE_ACTION_DISCARD\x10\x022\xb8\f\n" +
+	"\x19QUARANTINE_ACTION_DISCARD\x10\x022\x88\r\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
 	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12Q\n" +
-	"\x0eListRoomEvents\x12\x1e.rollcall.v1.ListEventsRequest\x1a\x1f.rollcall.v1.ListEventsResponse\x12J\n" +
+	"\x0eListRoomEvents\x12\x1e.rollcall.v1.ListEventsRequest\x1a\x1f.rollcall.v1.ListEventsResponse\x12N\n" +
+	"\rGetRoomRoster\x12\x1d.rollcall.v1.GetRosterRequest\x1a\x1e.rollcall.v1.GetRosterResponse\x12J\n" +
 	"\tSetAccess\x12\x1d.rollcall.v1.SetAccessRequest\x1a\x1e.rollcall.v1.SetAccessResponse\x12P\n" +
 	"\vListDenials\x12\x1f.rollcall.v1.ListDenialsRequest\x1a .rollcall.v1.ListDenialsResponse\x12J\n" +
 	"\tListRooms\x12\x1d.rollcall.v1.ListRoomsRequest\x1a\x1e.rollcall.v1.ListRoomsResponse\x12Y\n" +
@@ -2959,7 +2960,9 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*Receipt)(nil),                   // 50: rollcall.v1.Receipt
 	(*SignedEvent)(nil),               // 51: rollcall.v1.SignedEvent
 	(*ListEventsRequest)(nil),         // 52: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),        // 53: rollcall.v1.ListEventsResponse
+	(*GetRosterRequest)(nil),          // 53: rollcall.v1.GetRosterRequest
+	(*ListEventsResponse)(nil),        // 54: rollcall.v1.ListEventsResponse
+	(*GetRosterResponse)(nil),         // 55: rollcall.v1.GetRosterResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	6,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
@@ -2985,42 +2988,44 @@ var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	8,  // 20: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
 	11, // 21: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
 	52, // 22: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	14, // 23: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	16, // 24: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	19, // 25: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
-	22, // 26: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
-	24, // 27: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
-	26, // 28: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
-	28, // 29: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	30, // 30: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	32, // 31: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	35, // 32: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	37, // 33: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
-	39, // 34: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
-	41, // 35: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
-	44, // 36: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	46, // 37: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	4,  // 38: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	9,  // 39: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	12, // 40: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	53, // 41: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	15, // 42: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	17, // 43: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	20, // 44: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	23, // 45: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	25, // 46: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	27, // 47: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	29, // 48: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	31, // 49: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	33, // 50: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	36, // 51: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	38, // 52: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
-	40, // 53: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
-	42, // 54: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
-	45, // 55: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	47, // 56: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	38, // [38:57] is the sub-list for method output_type
-	19, // [19:38] is the sub-list for method input_type
+	53, // 23: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
+	14, // 24: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	16, // 25: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	19, // 26: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	22, // 27: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	24, // 28: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	26, // 29: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	28, // 30: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	30, // 31: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	32, // 32: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	35, // 33: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	37, // 34: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	39, // 35: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
+	41, // 36: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
+	44, // 37: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	46, // 38: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	4,  // 39: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	9,  // 40: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	12, // 41: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	54, // 42: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	55, // 43: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
+	15, // 44: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	17, // 45: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	20, // 46: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	23, // 47: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	25, // 48: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	27, // 49: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	29, // 50: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	31, // 51: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	33, // 52: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	36, // 53: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	38, // 54: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	40, // 55: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
+	42, // 56: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
+	45, // 57: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	47, // 58: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	39, // [39:59] is the sub-list for method output_type
+	19, // [19:39] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name

@@ -43,6 +43,9 @@ const (
 	// AdminServiceListRoomEventsProcedure is the fully-qualified name of the AdminService's
 	// ListRoomEvents RPC.
 	AdminServiceListRoomEventsProcedure = "/rollcall.v1.AdminService/ListRoomEvents"
+	// AdminServiceGetRoomRosterProcedure is the fully-qualified name of the AdminService's
+	// GetRoomRoster RPC.
+	AdminServiceGetRoomRosterProcedure = "/rollcall.v1.AdminService/GetRoomRoster"
 	// AdminServiceSetAccessProcedure is the fully-qualified name of the AdminService's SetAccess RPC.
 	AdminServiceSetAccessProcedure = "/rollcall.v1.AdminService/SetAccess"
 	// AdminServiceListDenialsProcedure is the fully-qualified name of the AdminService's ListDenials
@@ -93,6 +96,8 @@ type AdminServiceClient interface {
 	WatchRosters(context.Context, *v1.WatchRostersRequest) (*connect.ServerStreamForClient[v1.WatchRostersResponse], error)
 	// ListRoomEvents lists every event that the server has of a room.
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// GetRoomRoster is RoomService.GetRoster for a room that the server is in. Its attendees may all have left the call.
+	GetRoomRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	// ListDenials lists the suspended users and the revoked devices.
@@ -156,6 +161,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceListRoomEventsProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("ListRoomEvents")),
+			connect.WithClientOptions(opts...),
+		),
+		getRoomRoster: connect.NewClient[v1.GetRosterRequest, v1.GetRosterResponse](
+			httpClient,
+			baseURL+AdminServiceGetRoomRosterProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetRoomRoster")),
 			connect.WithClientOptions(opts...),
 		),
 		setAccess: connect.NewClient[v1.SetAccessRequest, v1.SetAccessResponse](
@@ -257,6 +268,7 @@ type adminServiceClient struct {
 	listCalls         *connect.Client[v1.ListCallsRequest, v1.ListCallsResponse]
 	watchRosters      *connect.Client[v1.WatchRostersRequest, v1.WatchRostersResponse]
 	listRoomEvents    *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	getRoomRoster     *connect.Client[v1.GetRosterRequest, v1.GetRosterResponse]
 	setAccess         *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
 	listDenials       *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
 	listRooms         *connect.Client[v1.ListRoomsRequest, v1.ListRoomsResponse]
@@ -300,6 +312,15 @@ func (c *adminServiceClient) WatchRosters(ctx context.Context, req *v1.WatchRost
 // ListRoomEvents calls rollcall.v1.AdminService.ListRoomEvents.
 func (c *adminServiceClient) ListRoomEvents(ctx context.Context, req *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
 	response, err := c.listRoomEvents.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetRoomRoster calls rollcall.v1.AdminService.GetRoomRoster.
+func (c *adminServiceClient) GetRoomRoster(ctx context.Context, req *v1.GetRosterRequest) (*v1.GetRosterResponse, error) {
+	response, err := c.getRoomRoster.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -447,6 +468,8 @@ type AdminServiceHandler interface {
 	WatchRosters(context.Context, *v1.WatchRostersRequest, *connect.ServerStream[v1.WatchRostersResponse]) error
 	// ListRoomEvents lists every event that the server has of a room.
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
+	// GetRoomRoster is RoomService.GetRoster for a room that the server is in. Its attendees may all have left the call.
+	GetRoomRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	// ListDenials lists the suspended users and the revoked devices.
@@ -506,6 +529,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceListRoomEventsProcedure,
 		svc.ListRoomEvents,
 		connect.WithSchema(adminServiceMethods.ByName("ListRoomEvents")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetRoomRosterHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetRoomRosterProcedure,
+		svc.GetRoomRoster,
+		connect.WithSchema(adminServiceMethods.ByName("GetRoomRoster")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceSetAccessHandler := connect.NewUnaryHandlerSimple(
@@ -608,6 +637,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceWatchRostersHandler.ServeHTTP(w, r)
 		case AdminServiceListRoomEventsProcedure:
 			adminServiceListRoomEventsHandler.ServeHTTP(w, r)
+		case AdminServiceGetRoomRosterProcedure:
+			adminServiceGetRoomRosterHandler.ServeHTTP(w, r)
 		case AdminServiceSetAccessProcedure:
 			adminServiceSetAccessHandler.ServeHTTP(w, r)
 		case AdminServiceListDenialsProcedure:
@@ -661,6 +692,10 @@ func (UnimplementedAdminServiceHandler) WatchRosters(context.Context, *v1.WatchR
 
 func (UnimplementedAdminServiceHandler) ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.ListRoomEvents is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetRoomRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.GetRoomRoster is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error) {
