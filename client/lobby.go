@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (l *Lobby) WaitPrepared(ctx context.Context) (Preview, error) {
 		return Preview{}, fmt.Errorf("lobby: %w", err)
 	}
 	if !room.isOpen() {
-		return Preview{}, errNoLobbyRoom
+		return Preview{}, fmt.Errorf("lobby: %w", cmp.Or(l.call.endErr, errNoLobbyRoom))
 	}
 	if room.hasEnded() {
 		return room.getPreview(), fmt.Errorf("lobby of %s: %w", room.roomID, room.err)

@@ -42,12 +42,15 @@ type deviceOptions struct {
 	wrapConnection func(net.Conn) net.Conn
 	// onJoinSent, if set, runs before each Join is written.
 	onJoinSent func()
+	// useLobby, if set, runs between Client.OpenLobby and the join.
+	useLobby func(*client.Lobby)
 }
 
 // device is an SDK instance that a test scripts.
 type device struct {
 	deviceOptions
 	*client.Call
+	client  *client.Client
 	fixture *fixture
 	host    *memnet.Host
 
@@ -62,8 +65,8 @@ type observations struct {
 	endReasons []pb.LeaveReason
 }
 
-// startDevice begins a join of the fixture's room.
-func (f *fixture) startDevice(options deviceOptions) *device {
+// newDevice returns a device without a Call.
+func (f *fixture) newDevice(options deviceOptions) *device {
 	options.user, options.hostName = cmp.Or(options.user, options.id), cmp.Or(options.hostName, options.id)
 	d := &device{deviceOptions: options, fixture: f, host: f.Network.GetHost(options.hostName)}
 	home := f.Servers[d.server].Nodes[d.nodeIndex]
@@ -85,7 +88,21 @@ func (f *fixture) startDevice(options deviceOptions) *device {
 		},
 	})
 	f.requireNoError(err)
-	d.Call, err = sdk.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, Observer: &client.Observer{
+	d.client = sdk
+	return d
+}
+
+// startDevice begins a join of the fixture's room.
+func (f *fixture) startDevice(options deviceOptions) *device {
+	d := f.newDevice(options)
+	if d.useLobby != nil {
+		lobby, err := d.client.OpenLobby(f.roomID, client.LobbyOptions{IsSender: !d.isListener})
+		f.requireNoError(err)
+		f.Cleanup(lobby.Close)
+		d.useLobby(lobby)
+	}
+	var err error
+	d.Call, err = d.client.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, Observer: &client.Observer{
 		KeyReceived:   func(key client.Key) { appendLocked(&d.mutex, &d.observed.keys, key) },
 		RosterChanged: func(change client.RosterChange) { appendLocked(&d.mutex, &d.observed.changes, change) },
 		JoinSent: func(client.MembershipID, bool) {

@@ -48,6 +48,7 @@ func simulateSeeds(t *testing.T, profile Profile, options Options) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			s := GenerateScenario(seed, profile)
+			AddLobbies(s)
 			s.Network.DeviceRoundTrip = max(s.Network.DeviceRoundTrip, scenario.Milliseconds(*deviceRoundTrip))
 			simulateScenarioWith(t, s, options)
 		})
