@@ -13,6 +13,7 @@ func encodeBundle(bundle keyring.Bundle) *pb.ClientMessage {
 	return &pb.ClientMessage{Body: &pb.ClientMessage_KeyBundle{KeyBundle: &pb.KeyBundle{
 		KeyIndex: uint64(bundle.Index), Recipients: bundle.EncodeGaps(bundle.Recipients), Ciphertexts: bundle.Ciphertexts,
 		ReportId: bundle.ReportID, CanDeferReport: bundle.CanDeferReport, BucketSizes: bundle.BucketSizes, EnrolmentCount: bundle.EnrolmentCount,
+		SlackMs: uint32(bundle.Slack.Milliseconds()),
 	}}}
 }
 

@@ -108,7 +108,7 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 			part.Kind = kindBundle
 			o.expectReport(r.origins[index], part)
 		}
-		r.sendToOrigin(r.origins[index], author, part, now)
+		r.sendToOrigin(r.origins[index], author, part, time.Duration(bundle.GetSlackMs())*time.Millisecond, now)
 		part.MembershipId, part.Targets, part.Ciphertexts = nil, part.Targets[:0], part.Ciphertexts[:0]
 		part.BucketSizes, part.EnrolmentCount = part.BucketSizes[:0], 0
 	}
@@ -123,7 +123,8 @@ func (e *Edge) isOnlyEdgeOf(home *server) bool {
 	return home == e.self && !e.options.HasOtherEdges
 }
 
-func (r *room) sendToOrigin(destination *origin, author *member, message *pb.KeyRouteMessage, now clock.Time) {
+// sendToOrigin may delay message by slack, so that it shares a write to the peer with others.
+func (r *room) sendToOrigin(destination *origin, author *member, message *pb.KeyRouteMessage, slack time.Duration, now clock.Time) {
 	switch home := destination.server; {
 	case r.edge.isOnlyEdgeOf(home):
 		r.deliverMessage(author, message, now)
@@ -133,12 +134,20 @@ func (r *room) sendToOrigin(destination *origin, author *member, message *pb.Key
 		if home.hasCompactKeys() {
 			keyroute.AbbreviateReply(message, &r.abbreviatedID)
 		}
-		r.edge.sendToServer(home, message, false)
+		r.edge.sendWithin(home, message, slack)
 	}
 }
 
 func (e *Edge) sendToServer(destination *server, message *pb.KeyRouteMessage, canDefer bool) {
-	isQueued := destination.keys.Send(message, canDefer)
+	var maxDelay time.Duration
+	if canDefer {
+		maxDelay = keyroute.MaxDeferral
+	}
+	e.sendWithin(destination, message, maxDelay)
+}
+
+func (e *Edge) sendWithin(destination *server, message *pb.KeyRouteMessage, maxDelay time.Duration) {
+	isQueued := destination.keys.SendWithin(message, maxDelay)
 	if !isQueued {
 		e.metrics.countDrop(dropOutboxFull)
 	}

@@ -81,6 +81,6 @@ func decodeBundle(fields *wire.Fields, bundle *pb.KeyBundle) (isDecoded bool) {
 	}
 	bundle.Ciphertexts, bundle.ReportId, bundle.CanDeferReport = fields.ReadBytes(3), uint32(fields.ReadVarint(4)), fields.ReadVarint(5) != 0
 	bundle.BucketSizes, isDecoded = fields.ReadPacked(6, bundle.BucketSizes[:0], limits.MaxCallSize)
-	bundle.EnrolmentCount = uint32(fields.ReadVarint(7))
+	bundle.EnrolmentCount, bundle.SlackMs = uint32(fields.ReadVarint(7)), uint32(fields.ReadVarint(8))
 	return isDecoded
 }

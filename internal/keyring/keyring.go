@@ -18,6 +18,7 @@ package keyring
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyrecord"
@@ -81,6 +82,8 @@ type Bundle struct {
 	ReportID uint32
 	// CanDeferReport is true if the reports are not urgent.
 	CanDeferReport bool
+	// Slack is how long the server may delay the bundle, in whole milliseconds.
+	Slack time.Duration
 }
 
 // Request is a KeyRequest.

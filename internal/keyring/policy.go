@@ -18,6 +18,9 @@ const (
 	switchMargin = 250 * time.Millisecond
 	// deliveryTimeout is the time that a pending key gets to reach all members.
 	deliveryTimeout = rotationLead - switchMargin
+	// A rotation that starts earlier than rotationLead lets the server use up to maxSlack of the difference, in which
+	// the bundles of many senders share one write to each peer. See journal/delivery-cost.md.
+	maxSlack = 500 * time.Millisecond
 
 	// staleJitter spreads the rotations that a silent origin forces. They start when its confirmation
 	// is 7 to 9 s old, which is past limits.KeyFreshness, so the new generation excludes it.
@@ -167,7 +170,7 @@ func (r *Ring) getSwitchTime(now clock.Time) clock.Time {
 	if r.getOwnOrigin().isFresh(now) && !r.canReplacePending(now) {
 		// The pending generation needs a successor, but the current one would expire before a replacement arrived.
 		// So the pending one becomes current after deliveryTimeout, which gives its successor as long to arrive.
-		at = min(at, max(r.getSuccessorTime(), r.pending.createdAt.Add(deliveryTimeout)))
+		at = min(at, max(r.getSuccessorTime(), r.pending.createdAt.Add(r.pending.slack+deliveryTimeout)))
 	}
 	return at
 }

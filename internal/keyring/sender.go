@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -41,6 +42,8 @@ type generation struct {
 
 	// The remaining fields are inputs of the rotation policy only.
 	createdAt, firstDepartureAt, lastDepartureAt clock.Time
+	// slack is that of the bundle in which it is drawn.
+	slack time.Duration
 	// awaitedSince is the last bundle whose reports the switch to this generation waits for.
 	awaitedSince clock.Time
 	// moderatedAt is the first removal of a holder by a moderator, or zero.
@@ -216,6 +219,9 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 		created.needsUrgentReports = r.GetMemberCount() <= maxReportedCallSize || cmp.Or(r.pending, r.current).moderatedAt != 0
 		// Receivers drop a generation supersededRetention after they get a later one.
 		r.current.frozenUntil = min(r.current.frozenUntil, now.Add(limits.KeyValidity))
+		if !created.needsUrgentReports && !r.hasFewSenders() {
+			created.slack = min(max(r.current.getValidUntil().Sub(now)-rotationLead, 0), maxSlack).Truncate(time.Millisecond)
+		}
 	}
 	isSeeded := r.seedGeneration(&created, cmp.Or(r.pending, r.current))
 	r.generations[created.generationSlot], r.pending = created, &r.generations[created.generationSlot]
@@ -291,6 +297,9 @@ func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
 		isAwaited := r.awaitReports(pendingRecipients, bundle.ReportID)
 		if isAwaited {
 			r.pending.awaitedSince, bundle.CanDeferReport = now, !r.pending.needsUrgentReports
+		}
+		if r.pending.createdAt == now {
+			bundle.Slack = r.pending.slack
 		}
 		bundles, pendingReportID = append(bundles, bundle), bundle.ReportID
 	}

@@ -126,6 +126,9 @@ func (r *recordedRing) pollRing(now clock.Time) Effects {
 		digest := sha256.Sum256(bundle.Ciphertexts)
 		bundles = append(bundles, object{"index": bundle.Index, "recipients": bundle.Recipients, "report_id": bundle.ReportID,
 			"can_defer_report": bundle.CanDeferReport, "ciphertexts_sha256": hex.EncodeToString(digest[:])})
+		if bundle.Slack != 0 {
+			bundles[len(bundles)-1]["slack_ms"] = bundle.Slack.Milliseconds()
+		}
 		if described := bundles[len(bundles)-1]; !bundle.IsPlain() {
 			described["recipients"], described["enrolment_count"] = bundle.EncodeGaps(bundle.Recipients), bundle.EnrolmentCount
 			described["bucket_sizes"] = append([]uint32{}, bundle.BucketSizes...)

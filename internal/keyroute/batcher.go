@@ -22,10 +22,12 @@ const (
 	flushInterval = 2 * time.Millisecond
 	// A server that is short of packets adds one part in paceDivisor of its pace to that.
 	paceDivisor = 20
-	// maxDeferral is how long a message that nothing waits for may wait for one to the same server.
-	maxDeferral = time.Second
+	// MaxDeferral is how long a message that nothing waits for may wait for one to the same server.
+	MaxDeferral = time.Second
 	// targetPayloadSize is the size at which another payload starts. A link of 64 kbit/s carries one in 3 s.
 	targetPayloadSize = 24 << 10
+	// maxDeferredSize ends a deferral, so that a join's keys find little ahead of them and the link's window has room.
+	maxDeferredSize = 12 << 10
 	// maxQueueSize bounds what waits for one server between two flushes.
 	maxQueueSize = 16 << 20
 )
@@ -45,6 +47,10 @@ type Batcher struct {
 	isFlushing bool
 	flushedAt  clock.Time
 	pace       time.Duration
+	// deferred has the queues with deferredUntil. Unless stopTimer is nil, endDeferrals runs at timerAt.
+	deferred  map[*Queue]struct{}
+	timerAt   clock.Time
+	stopTimer func()
 }
 
 // Queue has the messages for one server.
@@ -53,15 +59,17 @@ type Queue struct {
 	serverName string
 	payloads   [][]byte
 	// openPayload follows payloads, and is nil while empty. size counts both, and replies.
-	replies           replySet
-	openPayload       *[]byte
-	size              int
-	isDue, isDeferred bool
+	replies     replySet
+	openPayload *[]byte
+	size        int
+	isDue       bool
+	// deferredUntil is when the first message that may wait is due, or zero.
+	deferredUntil clock.Time
 }
 
 // NewBatcher returns a Batcher that calls send, which must not block, from one goroutine at a time.
 func NewBatcher(timeSource clock.Clock, send func(serverName string, payload []byte)) *Batcher {
-	return &Batcher{clock: timeSource, send: send}
+	return &Batcher{clock: timeSource, send: send, deferred: map[*Queue]struct{}{}}
 }
 
 // SetPace states how long the server's writes to devices wait.
@@ -78,6 +86,14 @@ func (b *Batcher) NewQueue(serverName string) *Queue {
 
 // Send queues a copy of message, unless the queue is full. With canDefer it may wait up to 1 s for another message.
 func (q *Queue) Send(message *pb.KeyRouteMessage, canDefer bool) (isQueued bool) {
+	if canDefer {
+		return q.SendWithin(message, MaxDeferral)
+	}
+	return q.SendWithin(message, 0)
+}
+
+// SendWithin is Send for a message that may wait up to maxDelay, or MaxDeferral if that is less.
+func (q *Queue) SendWithin(message *pb.KeyRouteMessage, maxDelay time.Duration) (isQueued bool) {
 	isReply, size := IsAbbreviated(message), maxReplySize
 	if !isReply {
 		size = proto.Size(message)
@@ -93,12 +109,10 @@ func (q *Queue) Send(message *pb.KeyRouteMessage, canDefer bool) (isQueued bool)
 		q.appendMessage(message, size)
 	}
 	q.size += size
-	switch {
-	case !canDefer:
+	if maxDelay <= 0 || q.size >= maxDeferredSize {
 		q.markDue()
-	case !q.isDeferred:
-		q.isDeferred = true
-		clock.AfterFunc(q.batcher.clock, maxDeferral, q.endDeferral)
+	} else {
+		q.deferFlush(q.batcher.clock.Now().Add(min(maxDelay, MaxDeferral)))
 	}
 	return true
 }
@@ -115,11 +129,40 @@ func (q *Queue) appendMessage(message *pb.KeyRouteMessage, size int) {
 	*q.openPayload, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(*q.openPayload, uint64(size)), message)
 }
 
-func (q *Queue) endDeferral() {
-	q.batcher.mutex.Lock()
-	defer q.batcher.mutex.Unlock()
-	q.isDeferred = false
-	q.markDue()
+// deferFlush makes q due at dueAt, unless it is flushed before.
+func (q *Queue) deferFlush(dueAt clock.Time) {
+	b := q.batcher
+	if q.deferredUntil == 0 || dueAt < q.deferredUntil {
+		q.deferredUntil, b.deferred[q] = dueAt, struct{}{}
+		b.endDeferralsBy(dueAt)
+	}
+}
+
+func (b *Batcher) endDeferralsBy(at clock.Time) {
+	if b.stopTimer != nil && b.timerAt <= at {
+		return
+	}
+	if b.stopTimer != nil {
+		b.stopTimer()
+	}
+	b.timerAt, b.stopTimer = at, clock.AfterFunc(b.clock, at.Sub(b.clock.Now()), func() { b.endDeferrals(at) })
+}
+
+// endDeferrals runs at timerAt. The parts of one bundle are due within microseconds of each other, and end together.
+func (b *Batcher) endDeferrals(timerAt clock.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.timerAt != timerAt {
+		return
+	}
+	b.stopTimer = nil
+	for queue := range b.deferred {
+		if queue.deferredUntil <= timerAt.Add(flushInterval) {
+			queue.markDue()
+		} else {
+			b.endDeferralsBy(queue.deferredUntil)
+		}
+	}
 }
 
 func (q *Queue) markDue() {
@@ -155,7 +198,8 @@ func (b *Batcher) flushQueues() {
 		}
 		queue.closePayload()
 		payloads := queue.payloads
-		queue.payloads, queue.size, queue.isDue = nil, 0, false
+		queue.payloads, queue.size, queue.isDue, queue.deferredUntil = nil, 0, false, 0
+		delete(b.deferred, queue)
 		b.mutex.Unlock()
 		for _, payload := range payloads {
 			b.send(queue.serverName, payload)

@@ -3,6 +3,7 @@ package keyroute
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,21 +19,28 @@ import (
 // maxPeerMessageSize fits a bundle for every member of the largest call.
 const maxPeerMessageSize = limits.MaxCallSize*(8+limits.KeyCiphertextSize) + 1024
 
+// decodedMessages keeps the storage of targets from one payload to the next.
+var decodedMessages = sync.Pool{New: func() any { return new(pb.KeyRouteMessage) }}
+
 // DecodePayload passes each message of payload to handle, which must not retain it. An error means that the writer
 // broke the protocol; the messages before the bad one have been handled.
 func DecodePayload(payload []byte, handle func(*pb.KeyRouteMessage) error) error {
-	var message pb.KeyRouteMessage
+	message := decodedMessages.Get().(*pb.KeyRouteMessage)
+	defer func() {
+		message.MembershipId, message.Ciphertexts = nil, nil
+		decodedMessages.Put(message)
+	}()
 	for len(payload) > 0 {
 		encoded, size := protowire.ConsumeBytes(payload)
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
 		payload = payload[size:]
-		err := decodePeerMessage(encoded, &message)
+		err := decodePeerMessage(encoded, message)
 		if err == nil && message.Kind == pb.KeyRouteKind_KEY_ROUTE_KIND_REPLIES {
-			err = splitReplies(&message, handle)
+			err = splitReplies(message, handle)
 		} else if err == nil {
-			err = handle(&message)
+			err = handle(message)
 		}
 		if err != nil {
 			return err

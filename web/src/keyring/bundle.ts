@@ -14,6 +14,7 @@ export interface Bundle {
   readonly ciphertexts: Bytes;
   readonly reportId: number;
   readonly canDeferReport: boolean;
+  readonly slackMs: number;
   readonly bucketSizes: number[];
   readonly enrolmentCount: number;
 }

@@ -49,7 +49,10 @@ export function getSwitchTime(state: SenderState, now: number): number {
   if (now >= deadline || (isDelivered && isUsable)) return now;
   const time = isUsable && current ? Math.min(deadline, getEarlySwitchTime(table, current, pending, now)) : deadline;
   if (!table.self?.origin.isFresh(now) || canReplacePending(state, pending, now)) return time;
-  return Math.min(time, Math.max(getSuccessorTime(state, pending), pending.createdAt + deliveryTimeout));
+  return Math.min(
+    time,
+    Math.max(getSuccessorTime(state, pending), pending.createdAt + pending.slack + deliveryTimeout),
+  );
 }
 
 /** Returns whether a large call can afford to rotate at the first leave. */
@@ -99,6 +102,12 @@ function getSuccessorTime({ table, pending }: SenderState, newest: Generation): 
   if (!isFrozen || memberCount > smallCallSize) return time;
   const leaveSpacing = memberCount * Math.max(table.senderCount, 20) * 500;
   return Math.min(time, newest.createdAt + Math.max(leaveSpacing, minRotationSpacing));
+}
+
+/** Returns how much earlier than necessary a rotation starts at `now`. The server uses that time to batch bundles. */
+export function getSlack(table: PeerTable, current: Generation, now: number): number {
+  const slack = Math.min(Math.max(current.validUntil - now - deliveryAllowance, 0), 0.5 * second);
+  return hasFewSenders(table) ? 0 : slack - (slack % millisecond);
 }
 
 function isDraining({ departedCount }: Generation, { peersById, senderCount }: PeerTable): boolean {

@@ -1,11 +1,12 @@
 import { type Bytes, decodeInteger } from "../bytes.js";
-import { second } from "../clock.js";
+import { millisecond, second } from "../clock.js";
 import { FrameError } from "../errors.js";
 import { acceptsBuckets, type BucketPlan, BucketTable, chooseBucketSize, seedSize } from "./buckets.js";
 import { createKeyIndex, getStep, MediaKey, secretSize, sequenceLimit, trackCount } from "./media-key.js";
 import { deriveSeededSecret } from "./pairwise-cipher.js";
 import {
   getRotationTime,
+  getSlack,
   getSwitchDeadline,
   getSwitchTime,
   getValidUntil,
@@ -31,6 +32,7 @@ export interface BundlePlan {
   readonly recipients: readonly { readonly handle: number; readonly peer: Peer }[];
   readonly reportId: number;
   readonly canDeferReport: boolean;
+  readonly slackMs: number;
 }
 
 export interface Departure {
@@ -160,6 +162,7 @@ export class Sender implements SenderState {
       this.current.freeze(now);
       const isModerated = (this.pending ?? this.current).moderatedAt !== undefined;
       generation.needsUrgentReports = this.table.peersById.size <= maxReportingCallSize || isModerated;
+      if (!generation.needsUrgentReports) generation.slack = getSlack(this.table, this.current, now);
     }
     const bucketSize = chooseBucketSize(peersById.size, (this.pending ?? this.current)?.departedCount ?? 0);
     if (seed) this.#drawn = { generation, seed, bucketSize };
@@ -206,14 +209,9 @@ export class Sender implements SenderState {
       const reportId = drawReportId();
       if (awaitedOrigins.size > 0) pending.awaitedSince = now;
       for (const origin of awaitedOrigins) origin.awaitedReportId = reportId;
-      bundles.push(
-        this.#planBundle(
-          pending,
-          pendingRecipients,
-          reportId,
-          awaitedOrigins.size === 0 || !pending.needsUrgentReports,
-        ),
-      );
+      const canDeferReport = awaitedOrigins.size === 0 || !pending.needsUrgentReports;
+      const slackMs = pending.createdAt === now ? pending.slack / millisecond : 0;
+      bundles.push({ ...this.#planBundle(pending, pendingRecipients, reportId, canDeferReport), slackMs });
     }
     for (const origin of origins) {
       if (origin.owed !== "none") origin.isReportAwaited = awaitedOrigins.has(origin);
@@ -243,6 +241,7 @@ export class Sender implements SenderState {
       recipients: plainRecipients.map((peer) => ({ handle: peer.handle, peer })),
       reportId,
       canDeferReport,
+      slackMs: 0,
     };
   }
 

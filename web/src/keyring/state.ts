@@ -75,6 +75,8 @@ export class Generation {
   lastDepartureAt = 0;
   /** The last bundle whose reports the switch to this generation waits for. */
   awaitedSince = 0;
+  /** How long the server may delay the bundle in which it is drawn. */
+  slack = 0;
   departedCount = 0;
   needsUrgentReports = false;
   /** The roster members that this generation was encrypted for. No set is empty. */

@@ -88,12 +88,13 @@ async function describePoll(ring: KeyRing): Promise<object> {
   const bundles = await Promise.all(effects.bundles.map(encryptBundle));
   return {
     bundles: bundles.map(
-      ({ keyIndex, recipients, reportId, canDeferReport, ciphertexts, bucketSizes, enrolmentCount }) => ({
+      ({ keyIndex, recipients, reportId, canDeferReport, ciphertexts, bucketSizes, enrolmentCount, slackMs }) => ({
         index: Number(keyIndex),
         recipients,
         report_id: reportId,
         can_defer_report: canDeferReport,
         ciphertexts_sha256: createHash("sha256").update(ciphertexts).digest("hex"),
+        ...(slackMs > 0 && { slack_ms: slackMs }),
         ...(bucketSizes.length + enrolmentCount > 0 && { bucket_sizes: bucketSizes, enrolment_count: enrolmentCount }),
       }),
     ),
