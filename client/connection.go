@@ -48,8 +48,6 @@ type connection struct {
 	close     context.CancelCauseFunc
 	startedAt clock.Time
 	serverURL string
-	// standbyFor is empty unless the connection began as a standby.
-	standbyFor string
 	// history is the owner's at startedAt.
 	history transport.History
 	// raw and socket are set before the connection becomes the owner's active one.
@@ -112,7 +110,7 @@ func (c *connection) dial() error {
 	if c.detachSocket() {
 		context.AfterFunc(c.ctx, c.closeWebSocket)
 	}
-	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID, StandbyFor: c.standbyFor}}})
+	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true}}})
 	return nil
 }
 
@@ -141,9 +139,7 @@ func (c *connection) dialTCP(_ context.Context, network, address string) (net.Co
 		return nil, result.Err
 	}
 	c.raw = result.Socket
-	if c.standbyFor == "" {
-		c.owner.recordTCPConnection(c, result.Address, result.HasAlternative)
-	}
+	c.owner.recordTCPConnection(c, result.Address, result.HasAlternative)
 	c.detachSocket = context.AfterFunc(c.ctx, func() { _ = c.raw.Close() })
 	return progressConn{c.raw, c}, nil
 }

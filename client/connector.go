@@ -92,7 +92,6 @@ type connector struct {
 	// previous is a silent connection that active replaced. It gets keep-alives until active has
 	// been read from, because a device that only stops reading must keep its lease.
 	previous *connection
-	standby  standbyState
 	// dials are the handshakes in progress, oldest first: at most five, and one for each use of hungDialTimeout.
 	dials []*connection
 	// history has what the call has dialled or lost since a connection last answered.
@@ -143,7 +142,7 @@ func (c *connector) runChecks() {
 	defer c.mutex.Unlock()
 	if c.ctx.Err() == nil {
 		now := c.clock.Now()
-		c.sleepUntil(now, min(c.checkConnection(now), c.checkTimer(now), c.checkStandby(now)))
+		c.sleepUntil(now, min(c.checkConnection(now), c.checkTimer(now)))
 	}
 }
 

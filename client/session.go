@@ -269,7 +269,6 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	}
 	c.client.addresses.SetNodeURLs(welcome.NodeUrls)
 	c.client.addresses.SetAnsweringNode(c.connection.serverURL, welcome.OwnNodeUrl)
-	c.connector.setAnsweringNode(welcome.OwnNodeUrl)
 	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
 	c.welcomed, c.hasLobbies = c.connection, welcome.HasLobbies
 	c.notifyWaiters()

@@ -20,8 +20,6 @@ import (
 type Nodes interface {
 	// ListURLs returns the URLs at which devices reach the nodes.
 	ListURLs() []string
-	// ListLostURLs returns those of the nodes that this one does not hear, while it hears a majority.
-	ListLostURLs() []string
 	// RouteRequest returns the leader that must answer an API request, or nil if this node does. It may wait for an election.
 	RouteRequest(request *http.Request) *Leader
 	// Listen returns the connections on which other nodes forward requests.

@@ -73,7 +73,6 @@ type Gateway struct {
 	memberAddresses memberAddressTable
 	cpu             cpuQueues
 	heartbeats      heartbeatWheel
-	standbys        standbyTable
 	poller          tcp.Poller
 	// nodeTransport is nil for a server of one node.
 	nodeTransport *http.Transport
@@ -137,7 +136,6 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		defer g.nodeTransport.CloseIdleConnections()
 		g.tasks.Go(func() { g.serveForwardedRequests(ctx, server.Handler) })
 		g.tasks.Go(func() { g.runHeartbeats(ctx) })
-		g.tasks.Go(func() { g.runStandbys(ctx) })
 	}
 	if g.options.HasLocalSocket {
 		g.tasks.Go(func() { g.serveLocalCommands(ctx, server.Handler) })

@@ -56,8 +56,6 @@ type reader struct {
 	sourceAddress string
 	// nodeURLs is the last result of Nodes.ListURLs that the device was sent.
 	nodeURLs []string
-	// standbyFor is Hello.standby_for, until the first Join.
-	standbyFor string
 }
 
 // serve processes input until there is none or the connection has closed. It delays the other connections of a
@@ -280,10 +278,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {
 		return err
 	}
-	isStandby := r.gateway.isOtherNodeURL(hello.GetStandbyFor())
-	if !isStandby {
-		tcp.ForbidEviction(unwrapSocket(r.socket))
-	}
+	tcp.ForbidEviction(unwrapSocket(r.socket))
 
 	session, err := options.Backend.OpenSession(identity.UserID, hello.GetDeviceId(), r.connection)
 	if err != nil {
@@ -291,9 +286,6 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 		return err
 	}
 	r.session = session
-	if isStandby {
-		r.addStandby(hello.GetStandbyFor())
-	}
 	r.outputMutex.Lock()
 	r.handleWritable = session.HandleWritable
 	r.outputMutex.Unlock()
@@ -314,7 +306,6 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 }
 
 func (r *reader) closeSession() {
-	r.removeStandby()
 	if r.session != nil {
 		r.session.Close()
 	}
@@ -339,7 +330,6 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 	case *pb.ClientMessage_Hello:
 		return newInvalidError("Hello is allowed only as the first message")
 	case *pb.ClientMessage_Join:
-		r.removeStandby()
 		if err := r.checkToken(body.Join); err != nil {
 			return err
 		}

@@ -86,7 +86,6 @@ func newFakeNodes() *fakeNodes {
 	return &fakeNodes{listener: &pipeListener{accepted: make(chan net.Conn), closed: make(chan struct{})}}
 }
 
-func (n *fakeNodes) ListLostURLs() []string             { return nil }
 func (n *fakeNodes) ListURLs() []string                 { return n.urls }
 func (n *fakeNodes) RouteRequest(*http.Request) *Leader { return n.leader }
 func (n *fakeNodes) Listen() net.Listener               { return n.listener }

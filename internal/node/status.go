@@ -40,8 +40,6 @@ type Status struct {
 	Nodes []*pb.NodeStatus
 	// DeviceURLs are those of the members and of the nodes that are about to join. It is sorted and read-only.
 	DeviceURLs []string
-	// LostDeviceURLs are those of the nodes that are not reachable, unless this one is cut off.
-	LostDeviceURLs []string
 
 	// appliedTerm is the term of the last applied entry.
 	appliedTerm uint64
@@ -126,11 +124,6 @@ func (n *Node) publishStatus() {
 		}
 	}
 	status.DeviceURLs = n.listDeviceURLs()
-	for address, url := range n.collectDeviceURLs() {
-		if p := n.peers[address]; p != nil && !n.isReachable(p) && !status.IsCutOff {
-			status.LostDeviceURLs = append(status.LostDeviceURLs, url)
-		}
-	}
 	for _, p := range n.peers {
 		if p.writer != nil {
 			status.noticeWriters = append(status.noticeWriters, p.writer)

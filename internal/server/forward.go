@@ -80,8 +80,6 @@ func (s gatewayNodes) Listen() net.Listener { return s.nodes.links.Listen(link.P
 
 func (s gatewayNodes) ListURLs() []string { return s.getNodeStatus().DeviceURLs }
 
-func (s gatewayNodes) ListLostURLs() []string { return s.getNodeStatus().LostDeviceURLs }
-
 func (s gatewayNodes) ListOtherAddresses() []string { return s.listOtherNodes() }
 
 func (s gatewayNodes) Dial(ctx context.Context, address string) (net.Conn, error) {

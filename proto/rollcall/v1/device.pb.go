@@ -329,8 +329,6 @@ type Hello struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Token    string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	DeviceId string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
-	// The URL of the node to which the device has its first connection. This one then waits for Move.
-	StandbyFor string `protobuf:"bytes,40,opt,name=standby_for,json=standbyFor,proto3" json:"standby_for,omitempty"`
 	// Asks for large frames as fragments, for a client on a slow link that sees only whole WebSocket messages.
 	AcceptsFragments bool `protobuf:"varint,3,opt,name=accepts_fragments,json=acceptsFragments,proto3" json:"accepts_fragments,omitempty"`
 	// Asks a server of several nodes for `ServerFrame.heartbeat_interval_ms`.
@@ -381,13 +379,6 @@ func (x *Hello) GetToken() string {
 func (x *Hello) GetDeviceId() string {
 	if x != nil {
 		return x.DeviceId
-	}
-	return ""
-}
-
-func (x *Hello) GetStandbyFor() string {
-	if x != nil {
-		return x.StandbyFor
 	}
 	return ""
 }
@@ -1396,7 +1387,6 @@ type ServerMessage struct {
 	//	*ServerMessage_ResumeMark
 	//	*ServerMessage_RejoinContext
 	//	*ServerMessage_NodeList
-	//	*ServerMessage_Move
 	//	*ServerMessage_LobbyRoster
 	//	*ServerMessage_RosterPage
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
@@ -1549,15 +1539,6 @@ func (x *ServerMessage) GetNodeList() *NodeList {
 	return nil
 }
 
-func (x *ServerMessage) GetMove() *Move {
-	if x != nil {
-		if x, ok := x.Body.(*ServerMessage_Move); ok {
-			return x.Move
-		}
-	}
-	return nil
-}
-
 func (x *ServerMessage) GetLobbyRoster() *LobbyRoster {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_LobbyRoster); ok {
@@ -1631,10 +1612,6 @@ type ServerMessage_NodeList struct {
 	NodeList *NodeList `protobuf:"bytes,12,opt,name=node_list,json=nodeList,proto3,oneof"`
 }
 
-type ServerMessage_Move struct {
-	Move *Move `protobuf:"bytes,40,opt,name=move,proto3,oneof"`
-}
-
 type ServerMessage_LobbyRoster struct {
 	LobbyRoster *LobbyRoster `protobuf:"bytes,13,opt,name=lobby_roster,json=lobbyRoster,proto3,oneof"`
 }
@@ -1666,8 +1643,6 @@ func (*ServerMessage_ResumeMark) isServerMessage_Body() {}
 func (*ServerMessage_RejoinContext) isServerMessage_Body() {}
 
 func (*ServerMessage_NodeList) isServerMessage_Body() {}
-
-func (*ServerMessage_Move) isServerMessage_Body() {}
 
 func (*ServerMessage_LobbyRoster) isServerMessage_Body() {}
 
@@ -1772,43 +1747,6 @@ func (x *Welcome) GetHasLobbies() bool {
 	return false
 }
 
-// Move tells a standby connection that the node of `Hello.standby_for` is lost, so the device resumes here.
-type Move struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Move) Reset() {
-	*x = Move{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Move) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Move) ProtoMessage() {}
-
-func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Move.ProtoReflect.Descriptor instead.
-func (*Move) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
-}
-
 // NodeList replaces `Welcome.node_urls`. After a change, it goes with the answer to the device's next keep-alive at the latest.
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1819,7 +1757,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1769,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1782,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeList) GetNodeUrls() []string {
@@ -1868,7 +1806,7 @@ type ResumeMark struct {
 
 func (x *ResumeMark) Reset() {
 	*x = ResumeMark{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1818,7 @@ func (x *ResumeMark) String() string {
 func (*ResumeMark) ProtoMessage() {}
 
 func (x *ResumeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1831,7 @@ func (x *ResumeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
 func (*ResumeMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResumeMark) GetText() string {
@@ -1924,7 +1862,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +1874,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +1887,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -2021,7 +1959,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +1971,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +1984,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -2122,7 +2060,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2072,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2085,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -2190,7 +2128,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2140,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2153,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -2251,7 +2189,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2201,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2214,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -2347,7 +2285,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2297,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2310,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -2454,7 +2392,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2404,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2417,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -2532,7 +2470,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2482,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2495,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -2596,7 +2534,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2546,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2559,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -2654,7 +2592,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2604,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2617,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -2700,7 +2638,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2650,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2663,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -2765,7 +2703,7 @@ type LobbyRequest struct {
 
 func (x *LobbyRequest) Reset() {
 	*x = LobbyRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2715,7 @@ func (x *LobbyRequest) String() string {
 func (*LobbyRequest) ProtoMessage() {}
 
 func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2728,7 @@ func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRequest.ProtoReflect.Descriptor instead.
 func (*LobbyRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LobbyRequest) GetRoomId() string {
@@ -2846,7 +2784,7 @@ type LobbyRoster struct {
 
 func (x *LobbyRoster) Reset() {
 	*x = LobbyRoster{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2796,7 @@ func (x *LobbyRoster) String() string {
 func (*LobbyRoster) ProtoMessage() {}
 
 func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +2809,7 @@ func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRoster.ProtoReflect.Descriptor instead.
 func (*LobbyRoster) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LobbyRoster) GetRequestId() uint32 {
@@ -2957,7 +2895,7 @@ type LobbyBundle struct {
 
 func (x *LobbyBundle) Reset() {
 	*x = LobbyBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +2907,7 @@ func (x *LobbyBundle) String() string {
 func (*LobbyBundle) ProtoMessage() {}
 
 func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +2920,7 @@ func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyBundle.ProtoReflect.Descriptor instead.
 func (*LobbyBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LobbyBundle) GetReplicaId() uint64 {
@@ -3026,12 +2964,10 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\rlobby_request\x18\v \x01(\v2\x19.rollcall.v1.LobbyRequestH\x00R\flobbyRequest\x12=\n" +
 	"\flobby_bundle\x18\f \x01(\v2\x18.rollcall.v1.LobbyBundleH\x00R\vlobbyBundle\x12=\n" +
 	"\froster_query\x18\x1e \x01(\v2\x18.rollcall.v1.RosterQueryH\x00R\vrosterQueryB\x06\n" +
-	"\x04body\"\x82\x02\n" +
+	"\x04body\"\xe1\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12\x1f\n" +
-	"\vstandby_for\x18( \x01(\tR\n" +
-	"standbyFor\x12+\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
 	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
 	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\"\xb2\x06\n" +
@@ -3119,7 +3055,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x122\n" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
-	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xd9\x06\n" +
+	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xb0\x06\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -3137,8 +3073,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	" \x01(\v2\x17.rollcall.v1.ResumeMarkH\x00R\n" +
 	"resumeMark\x12'\n" +
 	"\x0erejoin_context\x18\v \x01(\fH\x00R\rrejoinContext\x124\n" +
-	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12'\n" +
-	"\x04move\x18( \x01(\v2\x11.rollcall.v1.MoveH\x00R\x04move\x12=\n" +
+	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12=\n" +
 	"\flobby_roster\x18\r \x01(\v2\x18.rollcall.v1.LobbyRosterH\x00R\vlobbyRoster\x12:\n" +
 	"\vroster_page\x18\x1e \x01(\v2\x17.rollcall.v1.RosterPageH\x00R\n" +
 	"rosterPageB\x06\n" +
@@ -3153,8 +3088,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\x12'\n" +
 	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\x12\x1f\n" +
 	"\vhas_lobbies\x18\x0f \x01(\bR\n" +
-	"hasLobbies\"\x06\n" +
-	"\x04Move\"'\n" +
+	"hasLobbies\"'\n" +
 	"\bNodeList\x12\x1b\n" +
 	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"C\n" +
 	"\n" +
@@ -3267,7 +3201,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
@@ -3286,31 +3220,30 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ServerFrame)(nil),        // 14: rollcall.v1.ServerFrame
 	(*ServerMessage)(nil),      // 15: rollcall.v1.ServerMessage
 	(*Welcome)(nil),            // 16: rollcall.v1.Welcome
-	(*Move)(nil),               // 17: rollcall.v1.Move
-	(*NodeList)(nil),           // 18: rollcall.v1.NodeList
-	(*ResumeMark)(nil),         // 19: rollcall.v1.ResumeMark
-	(*Reply)(nil),              // 20: rollcall.v1.Reply
-	(*Member)(nil),             // 21: rollcall.v1.Member
-	(*Confirmation)(nil),       // 22: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),      // 23: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),     // 24: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 25: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 26: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 27: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 28: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 29: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 30: rollcall.v1.MemberIdentity
-	(*LobbyRequest)(nil),       // 31: rollcall.v1.LobbyRequest
-	(*LobbyRoster)(nil),        // 32: rollcall.v1.LobbyRoster
-	(*LobbyBundle)(nil),        // 33: rollcall.v1.LobbyBundle
-	(*Stamp)(nil),              // 34: rollcall.v1.Stamp
-	(*Error)(nil),              // 35: rollcall.v1.Error
-	(*Receipt)(nil),            // 36: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 37: rollcall.v1.LeaveReason
-	(*Denial)(nil),             // 38: rollcall.v1.Denial
+	(*NodeList)(nil),           // 17: rollcall.v1.NodeList
+	(*ResumeMark)(nil),         // 18: rollcall.v1.ResumeMark
+	(*Reply)(nil),              // 19: rollcall.v1.Reply
+	(*Member)(nil),             // 20: rollcall.v1.Member
+	(*Confirmation)(nil),       // 21: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),      // 22: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),     // 23: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),        // 24: rollcall.v1.RosterDelta
+	(*Removal)(nil),            // 25: rollcall.v1.Removal
+	(*MembershipEnded)(nil),    // 26: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),     // 27: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),       // 28: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),     // 29: rollcall.v1.MemberIdentity
+	(*LobbyRequest)(nil),       // 30: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),        // 31: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),        // 32: rollcall.v1.LobbyBundle
+	(*Stamp)(nil),              // 33: rollcall.v1.Stamp
+	(*Error)(nil),              // 34: rollcall.v1.Error
+	(*Receipt)(nil),            // 35: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 36: rollcall.v1.LeaveReason
+	(*Denial)(nil),             // 37: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	34, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	33, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -3321,50 +3254,49 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	9,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	10, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	11, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	31, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
-	33, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
+	30, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
+	32, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
 	12, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	23, // 14: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	22, // 14: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
 	4,  // 15: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	21, // 16: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	34, // 17: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	20, // 16: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	33, // 17: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
 	15, // 18: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
 	16, // 19: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	20, // 20: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	24, // 21: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	25, // 22: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	27, // 23: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	28, // 24: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	19, // 20: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	23, // 21: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	24, // 22: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	26, // 23: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	27, // 24: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
 	9,  // 25: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	29, // 26: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	35, // 27: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	19, // 28: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	18, // 29: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	17, // 30: rollcall.v1.ServerMessage.move:type_name -> rollcall.v1.Move
-	32, // 31: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
-	13, // 32: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
-	36, // 33: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	35, // 34: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	21, // 35: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	22, // 36: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	23, // 37: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	26, // 38: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	21, // 39: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	22, // 40: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	37, // 41: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	37, // 42: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	38, // 43: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	30, // 44: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	23, // 45: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
-	21, // 46: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
-	22, // 47: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
-	23, // 48: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
-	8,  // 49: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	28, // 26: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	34, // 27: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	18, // 28: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	17, // 29: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
+	31, // 30: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	13, // 31: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
+	35, // 32: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	34, // 33: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	20, // 34: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	21, // 35: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	22, // 36: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	25, // 37: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	20, // 38: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	21, // 39: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	36, // 40: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	36, // 41: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	37, // 42: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	29, // 43: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	22, // 44: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	20, // 45: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	21, // 46: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	22, // 47: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	8,  // 48: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -3401,11 +3333,10 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_ResumeMark)(nil),
 		(*ServerMessage_RejoinContext)(nil),
 		(*ServerMessage_NodeList)(nil),
-		(*ServerMessage_Move)(nil),
 		(*ServerMessage_LobbyRoster)(nil),
 		(*ServerMessage_RosterPage)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[20].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[19].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -3415,7 +3346,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
