@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -92,6 +93,9 @@ func (a *authorizedClient) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", "Bearer "+token)
 	if !writeepoch.IsWrite(request.URL.Path) || request.Header.Get(writeepoch.QueryHeader) != "" {
 		response, _, err := a.sendToAnyURL(request)
+		if errors.Is(err, errLostNode) && !writeepoch.IsWrite(request.URL.Path) && request.GetBody != nil {
+			response, _, err = a.sendToAnyURL(request)
+		}
 		return response, err
 	}
 	request = request.Clone(request.Context())

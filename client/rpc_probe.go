@@ -5,10 +5,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 const (
@@ -22,15 +25,8 @@ var errSilentNode = errors.New("the server has answered neither the request nor 
 // probeNode runs beside a pending request to serverURL, until ctx ends, and calls handleProgress for each answer to a
 // probe. HTTP/2 pings do not suffice: HTTP/1.1 has none, and a proxy answers them itself.
 func (a *authorizedClient) probeNode(ctx context.Context, handleProgress func(), pool *http.Transport, serverURL string) {
-	probe, err := http.NewRequestWithContext(ctx, http.MethodHead, serverURL+"/healthz", nil)
-	for err == nil {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pingInterval):
-		}
-		if response, err := pool.RoundTrip(probe); err == nil {
-			response.Body.Close()
+	for (clock.System{}).Sleep(ctx, pingInterval) == nil {
+		if _, err := sendProbe(ctx, pool, serverURL); err == nil {
 			handleProgress()
 		}
 	}
@@ -66,7 +62,8 @@ func (a *authorizedClient) startProbes(cancel context.CancelCauseFunc, pool *htt
 }
 
 // sendWithProbes returns the prepared response to request, or errSilentNode. While it waits for over failoverTimeout, later
-// requests go to another URL. It probes only for an upload, or a request without a deadline.
+// requests go to another URL. It times out only for an upload, or a request without a deadline. Any but an upload can also
+// end with errLostNode.
 func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer time.AfterFunc(failoverTimeout, func() { a.addresses.Avoid(serverURL) }).Stop()
@@ -77,7 +74,14 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 		handleProgress, stopProbes = a.startProbes(cancel, pool, serverURL, getUploadDuration(request))
 		defer stopProbes()
 	}
-	response, err := pool.RoundTrip(request.WithContext(ctx))
+	raceContext, endRace := context.WithCancel(context.Background())
+	startRace := sync.OnceFunc(func() {
+		if getUploadDuration(request) == 0 && a.awaitNodeLoss(raceContext, pool, serverURL) {
+			cancel(errLostNode)
+		}
+	})
+	response, err := pool.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { go startRace() }})))
+	endRace()
 	if err == nil {
 		if !isStream(response) {
 			// The answer to a probe can wait behind this body, on the same connection or link.
@@ -90,8 +94,8 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 	}
 	if err != nil {
 		defer cancel(nil)
-		if errors.Is(context.Cause(ctx), errSilentNode) {
-			err = errSilentNode
+		if cause := context.Cause(ctx); errors.Is(cause, errSilentNode) || errors.Is(cause, errLostNode) {
+			err = cause
 		}
 		return nil, err
 	}

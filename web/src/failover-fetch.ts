@@ -2,6 +2,7 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { type Bytes, concatBytes, emptyBytes } from "./bytes.js";
 import { EnvelopeScanner } from "./envelope-scanner.js";
 import { Deferred } from "./events.js";
+import { isLostNodeError, selectPool, watchForNodeLoss } from "./lost-node.js";
 import { type AbandonedWrite, listAbandonedWrites, markPending } from "./pending-writes.js";
 import type { ServerUrls } from "./server-urls.js";
 import { beginWrite, isWrite } from "./write-epoch.js";
@@ -31,13 +32,17 @@ const earlyRefusalStatuses = [401, 408, 429];
 
 /**
  * Returns a `fetch` that sends each request to the first of `urls`, and avoids a URL whose node fails. `fetch` does not
- * say whether a failed request was sent, so only the next one goes to another URL.
+ * say whether a failed request was sent, so only the next one goes to another URL, and a read whose node is lost.
  */
 export function createFailoverFetch(urls: ServerUrls): typeof fetch {
   return (input, init = {}) => {
     const { pathname } = new URL(input instanceof Request ? input.url : input);
     const statesEpoch = new Headers(init.headers).has("Rollcall-Write-Epoch");
-    return statesEpoch || !isWrite(pathname) ? sendRequest(urls, pathname, init) : sendWrite(urls, pathname, init);
+    if (isWrite(pathname)) return (statesEpoch ? sendRequest : sendWrite)(urls, pathname, init);
+    return sendRequest(urls, pathname, init).catch((error: unknown) => {
+      if (isLostNodeError(error)) return sendRequest(urls, pathname, init);
+      throw error;
+    });
   };
 }
 
@@ -102,7 +107,10 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
   }
   const failoverTimer = setTimeout(avoidUrl, failoverTimeoutMs);
   try {
-    const response = await fetchUntilSilent(serverUrl + path, init, avoidUrl, detectSilence);
+    const watchNode: NodeWatch | undefined =
+      getUploadDurationMs(init) === 0 ? (onLoss) => watchForNodeLoss(urls, serverUrl, onLoss) : undefined;
+    const pooledInit = { ...init, credentials: selectPool(serverUrl) };
+    const response = await fetchUntilSilent(serverUrl + path, pooledInit, avoidUrl, detectSilence, watchNode);
     if (unavailableStatuses.includes(response.status) && !response.headers.has(staleHeader)) avoidUrl();
     clearTimeout(failoverTimer);
     // A failure in the body of a unary response counts as one before its headers.
@@ -120,6 +128,9 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
  * undefined during the wait for the headers.
  */
 type SilenceDetector = (onSilence: (message: string) => void, response?: Response) => () => void;
+
+/** Runs during the wait for the headers, until the returned function is called. */
+type NodeWatch = (onLoss: (error: ConnectError) => void) => () => void;
 
 /**
  * Measures `timeoutMs` in two consecutive halves, and returns a function that stops it. A pause of this process consumes
@@ -160,7 +171,13 @@ function createProbingDetector(serverUrl: string, probeTimeoutMs: number): Silen
       if (!signal.aborted) stopTimer = startTimer();
     };
     const probeTimer = setInterval(() => {
-      const probe = fetch(`${serverUrl}/healthz`, { method: "HEAD", mode: "no-cors", cache: "no-store", signal });
+      const probe = fetch(`${serverUrl}/healthz`, {
+        method: "HEAD",
+        mode: "no-cors",
+        credentials: selectPool(serverUrl),
+        cache: "no-store",
+        signal,
+      });
       probe.then(restartTimer, () => undefined);
     }, failoverTimeoutMs);
     return () => {
@@ -180,6 +197,7 @@ async function fetchUntilSilent(
   init: RequestInit,
   avoidUrl: () => void,
   detectSilence?: SilenceDetector,
+  watchNode?: NodeWatch,
 ): Promise<Response> {
   const abortController = new AbortController();
   const { signal } = abortController;
@@ -200,7 +218,8 @@ async function fetchUntilSilent(
     });
     return result.wait(signal).finally(detectSilence?.(handleSilence, response));
   };
-  const response = await awaitServer(fetch(url, { ...init, signal }));
+  const stopWatch = watchNode?.((error) => abortController.abort(error));
+  const response = await awaitServer(fetch(url, { ...init, signal })).finally(stopWatch);
   if (!response.body) return response;
   const reader = response.body.getReader();
   signal.addEventListener("abort", () => void reader.cancel().catch(() => undefined), { once: true });

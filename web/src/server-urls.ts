@@ -26,6 +26,10 @@ export class ServerUrls {
     return [...this.#urls].sort((left, right) => history.indexOf(left) - history.indexOf(right))[0] ?? "";
   }
 
+  listOthers(url: string): string[] {
+    return this.#urls.filter((other) => other !== url);
+  }
+
   recordWelcome(url: string, { ownNodeUrl }: Welcome): void {
     this.#nodeUrls.set(url, normalizeUrl(ownNodeUrl));
   }

@@ -113,8 +113,8 @@ async function verifyLeaderLoss(context: TestContext, signal: "SIGKILL" | "SIGST
   await waitForStatus(carol, "Left", 3_000);
   await findMember(alice, "@carol:").waitFor({ state: "detached" });
 
-  // Requests use the browser's HTTP/2 connection, which only the browser's own ping can end if its node hangs.
-  const timeout = signal === "SIGSTOP" ? 60_000 : 10_000;
+  // Requests leave the browser's HTTP/2 connection to a hung node, which its own ping would end after 20 s.
+  const timeout = 10_000;
   await view.locator("#nodes").getByText("Unreachable").waitFor({ timeout });
   await view.locator("#nodes").getByText("Leader").waitFor();
   await pressButton(alice, "Moderate");

@@ -107,14 +107,15 @@ describe("RPCs", { concurrency: true }, () => {
       test(`${operation} leaves a node with the fault ${fault}`, { timeout }, async (context) => {
         let servedCount = 0;
         const serverUrl = await startNode(context, createFaultyHandler(fault), fault === "refuses");
-        const fallbackUrl = await startNode(context, (_, response) => {
-          servedCount++;
+        const fallbackUrl = await startNode(context, ({ method }, response) => {
+          if (method === "POST") servedCount++;
           response.end();
         });
         const { rooms, admin } = createServices({ serverUrl, fallbackUrls: [fallbackUrl], token: "token" });
         const sendRpc = (): Promise<unknown> =>
           operation === "request" ? rooms.getRoster({}) : admin.watchRosters({})[Symbol.asyncIterator]().next();
-        await assert.rejects(sendRpc(), { code: Code.Unavailable });
+        // A read that a hung node has not answered moves by itself.
+        if (fault !== "hangs") await assert.rejects(sendRpc(), { code: Code.Unavailable });
         await sendRpc().catch(() => undefined);
         assert.equal(servedCount, 1);
       });

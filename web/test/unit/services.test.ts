@@ -26,9 +26,12 @@ async function startNode(context: TestContext, handler: Handler): Promise<string
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+/** Without an answer to its probes, no request moves to the node by itself. */
+const answerWithoutProbes: Handler = (response) => (response.req.method === "HEAD" ? hang : answer)(response);
+
 /** Returns the clients of a server whose first node has `handler`, and whose second answers unary requests. */
-async function startServer(context: TestContext, handler: Handler) {
-  const [serverUrl, fallbackUrl] = [await startNode(context, handler), await startNode(context, answer)];
+async function startServer(context: TestContext, handler: Handler, fallbackHandler = answerWithoutProbes) {
+  const [serverUrl, fallbackUrl] = [await startNode(context, handler), await startNode(context, fallbackHandler)];
   return createServices({ serverUrl, fallbackUrls: [fallbackUrl], token: "token" });
 }
 
@@ -51,6 +54,11 @@ describe("createServices", { concurrency: true }, () => {
     rooms.getRoster({}).catch(() => undefined);
     await sleep(4_000);
     await rooms.getRoster({}, { timeoutMs: 5_000 });
+  });
+
+  test("moves a read away from a hung node", async (context) => {
+    const { rooms } = await startServer(context, hang, answer);
+    await rooms.getRoster({}, { timeoutMs: 7_000 });
   });
 
   const beginAnswer: Handler = (response) =>

@@ -1,0 +1,80 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+const (
+	// raceStep is the wait for a response before a probe of its node, for that before a probe of another, and for that again
+	// once the other has answered.
+	raceStep = 500 * time.Millisecond
+	// maxRivalProbeCount bounds the handshakes that one request adds. A load balancer may select the lost node once.
+	maxRivalProbeCount = 3
+)
+
+var errLostNode = errors.New("the node answers neither the request nor /healthz, whereas another connection answers")
+
+func sendProbe(ctx context.Context, pool *http.Transport, serverURL string) (status int, err error) {
+	probe, err := http.NewRequestWithContext(ctx, http.MethodHead, serverURL+"/healthz", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := pool.RoundTrip(probe)
+	if err != nil {
+		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
+}
+
+// awaitNodeLoss runs beside a request that has a connection of pool and no response. It returns true once a new connection has
+// overtaken a probe of serverURL, which neither a slow link nor a slow request explains, and false when ctx ends. Later
+// requests then use that connection.
+func (a *authorizedClient) awaitNodeLoss(ctx context.Context, pool *http.Transport, serverURL string) bool {
+	for delay := raceStep; (clock.System{}).Sleep(ctx, delay) == nil; delay = 2 * raceStep {
+		unanswered, markAnswered := context.WithCancel(ctx)
+		go func() {
+			defer markAnswered()
+			_, _ = sendProbe(unanswered, pool, serverURL) // If its connection fails, so does the request.
+		}()
+		if a.raceProbe(unanswered, pool, serverURL) {
+			return true
+		}
+	}
+	return false
+}
+
+// raceProbe reports whether another connection has answered well before the end of unanswered.
+func (a *authorizedClient) raceProbe(unanswered context.Context, pool *http.Transport, serverURL string) (isLost bool) {
+	urls := slices.DeleteFunc(a.addresses.ListURLs(), func(url string) bool { return url == serverURL })
+	if len(urls) == 0 {
+		urls = []string{serverURL}
+	}
+	answers := make(chan func(), maxRivalProbeCount)
+	for count := 0; ; count++ {
+		select {
+		case <-unanswered.Done():
+			return false
+		case adoptRival := <-answers:
+			if isLost = (clock.System{}).Sleep(unanswered, raceStep) == nil; isLost {
+				adoptRival()
+			}
+			return isLost
+		case <-time.After(raceStep):
+		}
+		if count < maxRivalProbeCount {
+			rival, rivalURL := a.newPool(), urls[count%len(urls)]
+			defer a.closeIfReplaced(rival)
+			go func() {
+				if status, _ := sendProbe(unanswered, rival, rivalURL); status == http.StatusOK {
+					answers <- func() { a.pool.CompareAndSwap(pool, rival); a.addresses.Prefer(rivalURL) }
+				}
+			}()
+		}
+	}
+}

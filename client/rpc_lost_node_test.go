@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// One URL stands for a load balancer, whose first connection leads to the faulty node.
+func TestRequestLeavesALostNodeAndStaysOnASlowOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		isWrite, isLost          bool
+		expectedCode             connect.Code
+		expectedCount            int32
+		minDuration, maxDuration time.Duration
+	}{
+		"a read moves":       {false, true, 0, 2, 0, 2 * time.Second},
+		"a write fails":      {true, true, connect.CodeUnavailable, 1, 0, 2 * time.Second},
+		"a slow write stays": {true, false, 0, 1, 10 * time.Second, 11 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			network := memnet.New(memnet.Conditions{Latency: 40 * time.Millisecond})
+			host := network.GetHost("example.com")
+			listener, err := host.Listen("tcp", "example.com:443")
+			if err != nil {
+				t.Fatal(err)
+			}
+			var connectionCount, requestCount atomic.Int32
+			server := &httptest.Server{Listener: listener, EnableHTTP2: true, Config: &http.Server{
+				ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
+					return context.WithValue(ctx, remoteAddressKey{}, connectionCount.Add(1))
+				},
+				Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if request.Method == http.MethodPost && requestCount.Add(1) == 1 && !test.isLost {
+						time.Sleep(10 * time.Second)
+					} else if test.isLost && request.Context().Value(remoteAddressKey{}) == int32(1) {
+						<-request.Context().Done()
+					}
+					writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+				}),
+			}}
+			server.StartTLS()
+			defer server.Close()
+			defer host.Crash()
+			defer network.GetHost("device").Crash()
+			services, err := NewServices(Options{
+				ServerURL: "https://example.com", Token: NewStaticToken("token"), Dial: network.GetHost("device").Dial,
+				TLSConfig: &tls.Config{RootCAs: server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			startedAt := time.Now()
+			if test.isWrite {
+				_, err = services.Rooms.SetRoomName(ctx, &pb.SetRoomNameRequest{})
+			} else {
+				_, err = services.Rooms.GetRoster(ctx, &pb.GetRosterRequest{})
+			}
+			duration := time.Since(startedAt)
+			if (err == nil) != (test.expectedCode == 0) || err != nil && connect.CodeOf(err) != test.expectedCode ||
+				requestCount.Load() != test.expectedCount || duration < test.minDuration || duration > test.maxDuration {
+				t.Errorf("%s: %d copies gave the error %v after %v, expected %+v", name, requestCount.Load(), err, duration, test)
+			}
+		})
+	}
+}
