@@ -26,7 +26,10 @@ type JoinOptions struct {
 	IsSender bool
 	// ApplicationData is at most 256 bytes that all members and their servers can read.
 	ApplicationData []byte
-	Observer        *Observer
+	// PrefersSummary limits a listener's roster to the senders, the moderators and itself; see GetRosterSize and QueryRoster.
+	// The roster is whole from the moment the device is a sender, and on a server of release 0.3.
+	PrefersSummary bool
+	Observer       *Observer
 }
 
 // Call is a device's participation in one call, across reconnections and rejoins. It is safe for
@@ -35,6 +38,7 @@ type Call struct {
 	client    *Client
 	clock     clock.Clock
 	connector connector
+	speaker
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
@@ -58,6 +62,9 @@ type Call struct {
 	wasWelcomed          bool
 	tokenRefusedAt       clock.Time
 	tokenRefusalDuration time.Duration
+	prefersSummary       bool
+	heldFrames           heldFrames
+	queries              rosterQueries
 	// entry is what the next Join states: the options, or the last acknowledged Update.
 	entry *pb.Update
 	// membership points to membershipStorage. It is nil until the user ID is known, and after Close.
@@ -138,6 +145,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	defer call.mutex.Unlock()
 	now := call.clock.Now()
 	call.roomID, call.entry, call.startedAt, call.decidedAtUs = roomID, entry, now, call.clock.WallTime().UnixMicro()
+	call.prefersSummary = options.PrefersSummary
 	call.writeEpoch = writeepoch.ProcessCounter.GetJoinEpoch(c.options.ServerURL)
 	call.setObserver(options.Observer)
 	c.mutex.Lock()
@@ -167,6 +175,7 @@ func (c *Call) setObserver(observer *Observer) {
 
 func (c *Client) newCall() *Call {
 	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
+	call.speaker.call = call
 	call.connector.initialize(c, call)
 	return call
 }
@@ -190,7 +199,7 @@ func (c *Call) WaitJoined(ctx context.Context) (Receipt, error) {
 
 // Update makes the device a sender or a listener and replaces its application data. If ctx ends
 // first, the update may still take effect. A listener becomes a sender once the members have its key,
-// or after 5 s.
+// or after 5 s. StartSpeaking does not wait for that.
 func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte) (Receipt, error) {
 	entry, err := newEntry(isSender, applicationData)
 	if err != nil {

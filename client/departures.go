@@ -15,7 +15,7 @@ func (c *Call) recordDeparture(removed Member, reason pb.LeaveReason, proof uint
 	// A resume reports only the members of the home server, since it cannot record the leave of another server's
 	// member.
 	isLocal := event.GetServerName(removed.UserID) == c.membership.serverName
-	if isLocal {
+	if isLocal && reason != pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW {
 		c.membership.departedPrefixes = appendDeparture(c.membership.departedPrefixes, removed.ID.GetPrefix())
 		c.membership.departureProofs = appendDeparture(c.membership.departureProofs, proof)
 	}

@@ -22,6 +22,7 @@ const (
 	// pinTimeout is how long a member that is already in the call has to prove a new pin.
 	pinTimeout      = 2 * time.Second
 	safetyCodeLabel = "rollcall.v1 safety code"
+	senderCodeLabel = "rollcall.v1 sender code"
 )
 
 // ErrInvalidIdentity means that a member's entry is not signed by the identity key that it names.
@@ -234,22 +235,30 @@ func (c *Call) FetchIdentityKey(ctx context.Context, id MembershipID) (ed25519.P
 }
 
 // GetSafetyCode returns 30 digits that are equal on two devices only if their rosters have the same
-// users, devices and public keys. It is empty without a roster.
+// users, devices and public keys. It is empty without a roster, and with a summary.
 func (c *Call) GetSafetyCode() string {
-	var ids []MembershipID
-	for _, member := range c.GetRoster() {
-		ids = append(ids, member.ID)
-	}
-	if len(ids) == 0 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.membership == nil || c.membership.summaryCount != 0 {
 		return ""
 	}
-	return computeSafetyCode(ids)
+	return computeCode(safetyCodeLabel, c.listMembers())
 }
 
-func computeSafetyCode(ids []MembershipID) string {
-	input := []byte(safetyCodeLabel)
-	for _, id := range slices.SortedFunc(slices.Values(ids), MembershipID.Compare) {
-		input = append(input, id[:]...)
+// GetSenderCode is like GetSafetyCode, but covers only the senders, so a summary gives the same code as the whole
+// roster. It shows who can be heard, and not who can listen. It is empty without a sender.
+func (c *Call) GetSenderCode() string {
+	return computeCode(senderCodeLabel, slices.DeleteFunc(c.GetRoster(), func(member Member) bool { return !member.IsSender }))
+}
+
+func computeCode(label string, members []Member) string {
+	if len(members) == 0 {
+		return ""
+	}
+	input := []byte(label)
+	slices.SortFunc(members, func(a, b Member) int { return a.ID.Compare(b.ID) })
+	for _, member := range members {
+		input = append(input, member.ID[:]...)
 	}
 	digest := sha256.Sum256(input)
 	var groups []string

@@ -108,6 +108,8 @@ func (c *Call) checkSender() error {
 		return c.endErr
 	case c.leave != nil:
 		return ErrLeft
+	case c.isPaused && c.entry.IsSender, c.isPaused && c.membership.canSend():
+		return ErrNotSpeaking
 	case c.membership.canSend():
 		return nil
 	case c.membership != nil && c.membership.firstKeyDeadline != 0:
@@ -118,14 +120,17 @@ func (c *Call) checkSender() error {
 	return ErrNotSender
 }
 
-// Decrypt returns the plaintext of another member's frame. It does not wait for a missing key.
+// Decrypt returns the plaintext of another member's frame. It does not wait for a missing key; see DecryptOrHold.
 func (c *Call) Decrypt(frame Frame) ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	return c.decryptFrame(c.clock.Now(), frame)
+}
+
+func (c *Call) decryptFrame(now clock.Time, frame Frame) ([]byte, error) {
 	if c.membership == nil {
 		return nil, ErrUnknownSender
 	}
-	now := c.clock.Now()
 	plaintext, err := c.membership.ring.Decrypt(now, frame.Sender, frame.Data)
 	if errors.Is(err, ErrMissingKey) {
 		c.advance(now)
@@ -162,21 +167,6 @@ func (c *Call) pollKeys(now clock.Time) clock.Time {
 	return min(effects.WakeAt, firstKeyDeadline)
 }
 
-// awaitFirstKey keeps a listener that has become a sender from encrypting until the members have its key (P5). It
-// returns when that wait times out, or never if there is none.
-func (c *Call) awaitFirstKey(now clock.Time) clock.Time {
-	own := c.membership
-	if own.isListener && own.ring.IsSender() {
-		own.firstKeyDeadline = now.Add(keyring.FirstKeyTimeout)
-	}
-	own.isListener = own.hasSnapshot && !own.ring.IsSender()
-	if own.firstKeyDeadline != 0 && (own.isListener || now >= own.firstKeyDeadline || own.ring.IsCurrentKeyReported()) {
-		own.firstKeyDeadline = 0
-		c.notifyWaiters()
-	}
-	return cmp.Or(own.firstKeyDeadline, never)
-}
-
 // sendWithHandles sends a message that names members by their handles. Handles are valid only once the connection
 // has delivered a roster, so before that it drops message. The ring repeats what was dropped when the roster
 // arrives.
@@ -194,7 +184,7 @@ func (c *Call) observeSenderKey() {
 	if isRevoked {
 		own.exportedUntil = 0
 	}
-	if isRevoked || index != 0 && index != own.observedIndex && own.canSend() {
+	if isRevoked || index != 0 && index != own.observedIndex && own.canSend() && !c.isPaused {
 		own.observedIndex = cmp.Or(index, own.observedIndex)
 		if c.observer.SenderKeyChanged != nil {
 			c.observer.SenderKeyChanged(own.observedIndex)
@@ -202,7 +192,7 @@ func (c *Call) observeSenderKey() {
 	}
 }
 
-// revokeExportedKey tells an engine that the membership of its key is ending.
+// revokeExportedKey tells an engine that it must stop, because the membership of its key is ending or the device has stopped speaking.
 func (c *Call) revokeExportedKey() {
 	if own := c.membership; own != nil && own.exportedUntil != 0 {
 		own.exportedUntil = 0

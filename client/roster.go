@@ -20,7 +20,7 @@ import (
 const maxQueuedChangeCount = 4096
 
 // GetRoster returns the members by user ID and device ID, the device's own included. It is empty
-// while the device is Joining and once the call has ended.
+// while the device is Joining and once the call has ended, and may be a summary; see JoinOptions.PrefersSummary.
 func (c *Call) GetRoster() []Member {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -148,7 +148,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 	own.held = nil
 	snapshot.Members, _ = own.held.selectMembers(snapshot.Members, snapshot.Confirmations, c.isInRoster, dating, now)
 	update, err := c.decodeUpdate(snapshot.Members, snapshot.Confirmations, dating)
-	if err != nil {
+	if err = cmp.Or(err, own.checkSummary(snapshot.IsSummary, update.Members)); err != nil {
 		return fmt.Errorf("snapshot: %w", err)
 	}
 	update.Members, snapshot.Members = c.omitLeavers(update.Members, snapshot.Members)
@@ -163,6 +163,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 		return errors.New("snapshot: it lacks the device's own membership")
 	}
 
+	own.applySummarySnapshot(snapshot, &c.observer)
 	for entry := range own.ring.ListMembers() {
 		if _, isListed := listed[entry.ID]; !isListed {
 			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, 0)
@@ -220,7 +221,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	}
 	members, heldKeys := own.held.selectMembers(delta.Members, delta.Confirmations, c.isInRoster, dating, now)
 	update, err := c.decodeUpdate(members, delta.Confirmations, dating)
-	if err != nil {
+	if err = cmp.Or(err, own.checkSummary(own.summaryCount != 0, update.Members)); err != nil {
 		return fmt.Errorf("delta: %w", err)
 	}
 	update.Members, members = c.omitLeavers(update.Members, members)
@@ -248,6 +249,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 	}
 	own.recordConfirmations(update, dating.ConvertTime(clock.Time(delta.KeepAliveAtUs)))
 	own.rosterCounter = cmp.Or(delta.Counter, own.rosterCounter)
+	own.applySummaryDelta(delta, &c.observer)
 	return nil
 }
 

@@ -56,6 +56,8 @@ type membership struct {
 	leaseStartedAt clock.Time
 	// replicaID and rosterCounter are the version of the roster. They are zero if a resume needs a snapshot.
 	replicaID, rosterCounter uint64
+	// summaryCount is the size of the whole roster while the ring has a summary of it, and otherwise zero.
+	summaryCount int
 
 	// isRequested is true once a Join was queued, so the server may know the membership.
 	isRequested, hasSnapshot bool
@@ -165,6 +167,7 @@ func (c *Call) handleFrame(source *connection, frame *pb.ServerFrame, dating clo
 		return
 	}
 	now := c.clock.Now()
+	c.heldFrames.scheduleRetry(c)
 	if err := c.applyFrame(frame, now, dating); err != nil {
 		if _, isRefusal := errors.AsType[*ServerError](err); !isRefusal {
 			c.membership.forgetVersion()
@@ -222,7 +225,10 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 		return c.applyError(decodeError(body.Error), now)
 	case *pb.ServerMessage_Reply:
 		c.lobby.applyReply(body.Reply, now)
+		c.queries.applyReply(c, body.Reply, now)
 		c.applyReply(body.Reply, now)
+	case *pb.ServerMessage_RosterPage:
+		c.queries.applyPage(c, body.RosterPage, now, dating)
 	case *pb.ServerMessage_LobbyRoster:
 		return c.lobby.applyRoster(body.LobbyRoster, now, dating)
 	case *pb.ServerMessage_MembershipEnded:
@@ -395,7 +401,7 @@ func (c *Call) advance(now clock.Time) {
 	if c.membership != nil {
 		if c.leave == nil {
 			c.restoreEntry()
-			wakeAt = min(c.requestIdentities(now), c.pollKeys(now))
+			wakeAt = min(c.expireSender(now), c.requestIdentities(now), c.pollKeys(now), c.queries.advanceQueries(c, now))
 		}
 		if c.connection != nil {
 			wakeAt = min(wakeAt, c.sendRequest(now))
@@ -449,6 +455,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, RejoinContext: c.rejoinContext,
 			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},
+			PrefersSummary:   c.prefersSummary && (!own.hasSnapshot || own.summaryCount != 0),
 			DepartedPrefixes: own.departedPrefixes, DepartureProofs: own.departureProofs,
 			UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),
 		}}

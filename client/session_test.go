@@ -112,7 +112,7 @@ func TestProfilesSurviveCompaction(t *testing.T) {
 }
 
 func TestSafetyCodeMatchesTheProtocolDocument(t *testing.T) {
-	if code, expected := computeSafetyCode([]MembershipID{{2}, {1}}), "45891 07795 17447 61024 65943 44053"; code != expected {
+	if code, expected := computeCode(safetyCodeLabel, []Member{{ID: MembershipID{2}}, {ID: MembershipID{1}}}), "45891 07795 17447 61024 65943 44053"; code != expected {
 		t.Errorf("safety code is %q, expected %q", code, expected)
 	}
 }

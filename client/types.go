@@ -55,7 +55,7 @@ type RosterChange struct {
 	Kind   ChangeKind
 	Member Member
 	// Reason is set for MemberRemoved. It is UNSPECIFIED if the member left while the device was
-	// disconnected.
+	// disconnected, and OUT_OF_VIEW if it has left only a summary.
 	Reason pb.LeaveReason
 }
 
@@ -107,7 +107,7 @@ var (
 	// ErrSignedOut is for a TokenSource that will never have another token. The call that asked for one ends.
 	ErrSignedOut = errors.New("the user is signed out")
 	// ErrNotSender means that a listener tried to encrypt.
-	ErrNotSender = errors.New("the device is a listener: update the call with IsSender")
+	ErrNotSender = errors.New("the device is a listener: call StartSpeaking, or update the call with IsSender")
 )
 
 // RemovedError is the cause of a call that the server ended.

@@ -69,12 +69,13 @@ func (r *Ring) Decrypt(now clock.Time, senderID event.MembershipID, frame []byte
 
 func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, header sframe.Header, frame []byte) (plaintext []byte, err error) {
 	slot := r.findSlotByID(senderID)
-	if slot == noSlot || now >= r.members[slot].expiresAt || r.members[slot].isAbsent {
+	if slot == noSlot {
 		return nil, ErrUnknownSender
 	}
 	source, index := &r.members[slot], Index(header.KeyID)
-	if source.IsBlocked {
-		return nil, ErrBlockedSender
+	decryptableUntil, err := source.checkDecryption(now)
+	if err != nil {
+		return nil, err
 	}
 	r.pruneKeys(now, source)
 	reference := r.findKey(source, index)
@@ -104,7 +105,7 @@ func (r *Ring) decryptWithChecks(now clock.Time, senderID *event.MembershipID, h
 		held.advanceIndex, held.advanceAt = index, now.Add(reorderRetention)
 	}
 	if cached := &r.ciphers[held.cipherSlot]; cached.index == index && held.cipherSlot <= math.MaxUint8 {
-		r.checkedSlots[senderID[0]], cached.checkedUntil = uint8(held.cipherSlot), min(source.expiresAt, source.pruneAt, held.advanceAt)
+		r.checkedSlots[senderID[0]], cached.checkedUntil = uint8(held.cipherSlot), min(decryptableUntil, source.pruneAt, held.advanceAt)
 	}
 	return plaintext, nil
 }

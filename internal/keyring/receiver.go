@@ -170,13 +170,14 @@ func (r *Ring) dropKeys(source *member, link *keyReference) {
 func (r *Ring) ExportReceiverKeys(now clock.Time) (keys []Key) {
 	for slot := range r.members {
 		source := &r.members[slot]
-		if now >= source.expiresAt || source.IsBlocked || source.isAbsent {
+		decryptableUntil, err := source.checkDecryption(now)
+		if err != nil {
 			continue
 		}
 		r.pruneKeys(now, source)
 		for reference := source.newestKey; reference != 0; reference = r.keys[reference].older {
 			held := &r.keys[reference]
-			keys = append(keys, Key{Sender: source.ID, Index: held.index, Secret: held.secret, ValidUntil: min(held.expiresAt, source.expiresAt)})
+			keys = append(keys, Key{Sender: source.ID, Index: held.index, Secret: held.secret, ValidUntil: min(held.expiresAt, decryptableUntil)})
 		}
 	}
 	return keys

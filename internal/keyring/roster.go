@@ -63,6 +63,8 @@ type member struct {
 	// expiresAt is Never while the member is in the roster, the end of its keys' retention after it
 	// has left, and zero in a free slot.
 	expiresAt clock.Time
+	// sendingUntil is Never for a sender, and departedRetention after it has stopped being one.
+	sendingUntil clock.Time
 	// requestableAt is the end of the backoff after the latest of requestCount unanswered requests.
 	requestableAt clock.Time
 	// awaitedAt is when the handle entered requester.awaited, and zero while it is not there.
@@ -381,17 +383,24 @@ func (r *Ring) linkOrigin(linked *member, originHandle uint32) {
 
 func (r *Ring) updateMember(now clock.Time, updated *member, entry Member) {
 	updated.AcceptsBuckets = entry.AcceptsBuckets
-	r.setSender(updated, entry.IsSender)
+	r.setSender(now, updated, entry.IsSender)
 	r.SetBlocked(now, updated.Handle, entry.IsBlocked)
 	r.awaitKey(now, updated)
 }
 
-func (r *Ring) setSender(updated *member, isSender bool) {
+func (r *Ring) setSender(now clock.Time, updated *member, isSender bool) {
 	switch {
 	case isSender && !updated.IsSender:
 		r.senderCount++
+		updated.sendingUntil = Never
+		if updated.newestKey != 0 {
+			// The first frames of a returning speaker can overtake its key. All members would ask for it at once.
+			updated.requestableAt = max(updated.requestableAt, now.Add(r.getKeyArrivalTimeout(now)))
+		}
 	case !isSender && updated.IsSender:
 		r.senderCount--
+		updated.sendingUntil = now.Add(departedRetention)
+		r.forgetChecks(&updated.ID)
 	}
 	updated.IsSender = isSender
 	if updated.ID == r.options.ID {
@@ -421,7 +430,7 @@ func (r *Ring) SetBlocked(now clock.Time, handle uint32, isBlocked bool) {
 func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
 	removed := &r.members[slot]
 	r.freezeHolder(now, removed, departed)
-	r.setSender(removed, false)
+	r.setSender(now, removed, false)
 	r.origins[removed.originIndex].memberCount--
 	r.slotsByHandle.removeSlot(removed.Handle, slot)
 	r.forgetChecks(&removed.ID)

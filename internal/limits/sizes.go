@@ -27,6 +27,8 @@ const (
 const (
 	// MaxCallSize is the protocol's bound on the memberships of one call.
 	MaxCallSize = 20_000
+	// MaxRosterPageSize bounds the members of one RosterPage.
+	MaxRosterPageSize = 500
 	// MaxControlParentCount bounds the control heads that one event names.
 	MaxControlParentCount = 64
 	// MaxPowerLevelCount bounds the users and event types of one power levels event.

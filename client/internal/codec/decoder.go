@@ -88,13 +88,13 @@ func (d *FrameDecoder) decodeRoster(encoded wire.Fields) *pb.ServerMessage {
 			body.Version = new(pb.RosterVersion)
 			isDecoded = isDecoded && proto.Unmarshal(version, body.Version) == nil
 		}
-		body.KeepAliveAtUs = int64(snapshot.ReadVarint(4))
+		body.KeepAliveAtUs, body.IsSummary, body.MemberCount = int64(snapshot.ReadVarint(4)), snapshot.ReadVarint(7) != 0, uint32(snapshot.ReadVarint(8))
 		decoded.message.Body, isDecoded = &pb.ServerMessage_Snapshot{Snapshot: body}, isDecoded && len(snapshot) == 0
 	} else if delta := encoded.ReadBytes(4); delta != nil {
 		isDecoded = d.decodeRemovals(&delta, 1) && d.decodeMembers(&delta, 2) && d.decodeConfirmations(&delta, 3)
 		decoded.delta = pb.RosterDelta{
 			Removals: d.removals[removalStart:], Members: d.members[memberStart:], Confirmations: d.confirmations[confirmationStart:],
-			Counter: delta.ReadVarint(4), IsResume: delta.ReadVarint(5) != 0, KeepAliveAtUs: int64(delta.ReadVarint(6)),
+			Counter: delta.ReadVarint(4), IsResume: delta.ReadVarint(5) != 0, KeepAliveAtUs: int64(delta.ReadVarint(6)), MemberCount: uint32(delta.ReadVarint(8)),
 		}
 		isDecoded = isDecoded && len(delta) == 0
 		decoded.deltaBody.Delta, decoded.message.Body = &decoded.delta, &decoded.deltaBody

@@ -1,0 +1,135 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/keyring"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// senderRetention is how long a device stays a sender after StopSpeaking, since a reply often follows.
+const senderRetention = time.Minute
+
+// ErrNotSpeaking means that Encrypt was called after PrepareToSpeak or StopSpeaking.
+var ErrNotSpeaking = errors.New("the device is not speaking: call StartSpeaking")
+
+// speaker is the part of a Call that turns a listener into a sender and back. call.mutex guards it.
+type speaker struct {
+	call *Call
+	// isPaused makes Encrypt fail with ErrNotSpeaking.
+	isPaused bool
+	// starterCount counts the running calls of StartSpeaking.
+	starterCount int
+	// listenAt is when a paused sender becomes a listener, or zero.
+	listenAt clock.Time
+}
+
+// PrepareToSpeak makes a listener a sender that does not encrypt yet, so that StartSpeaking then needs no wait. It returns
+// once the members have the device's key, or 5 s after its entry has changed. A prepared device costs the call as much
+// as a speaking one, until StopSpeaking. It has no effect on a device that is speaking.
+func (s *speaker) PrepareToSpeak(ctx context.Context) error {
+	c := s.call
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.isPaused, s.listenAt = s.isPaused || !c.entry.IsSender && s.starterCount == 0, 0
+	if err := s.becomeSender(ctx); err != nil {
+		return fmt.Errorf("prepare to speak: %w", err)
+	}
+	return nil
+}
+
+// StartSpeaking returns once the device may encrypt, and waits for no other member. After PrepareToSpeak, or within a minute of
+// StopSpeaking, that is at once. Otherwise it takes one round trip to the home server, and the first frames can overtake their key:
+// a receiver then needs DecryptOrHold. If ctx ends first, the device may still become a sender.
+func (s *speaker) StartSpeaking(ctx context.Context) error {
+	c := s.call
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	s.isPaused, s.listenAt = false, 0
+	s.starterCount++
+	defer func() { s.starterCount-- }()
+	c.advance(c.clock.Now())
+	if err := s.becomeSender(ctx); err != nil {
+		return fmt.Errorf("start speaking: %w", err)
+	}
+	return nil
+}
+
+// StopSpeaking makes Encrypt fail with ErrNotSpeaking until StartSpeaking. The device becomes a listener a minute later.
+func (s *speaker) StopSpeaking() {
+	c := s.call
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.clock.Now()
+	s.isPaused, s.listenAt = true, now.Add(senderRetention)
+	c.revokeExportedKey()
+	if c.membership != nil {
+		c.membership.observedIndex = 0 // StartSpeaking reports the key again.
+	}
+	c.advance(now)
+}
+
+// becomeSender sends an Update unless the device is a sender or is becoming one, and waits for membership.canSend.
+func (s *speaker) becomeSender(ctx context.Context) error {
+	c := s.call
+	// A change to a listener must first reach the own entry, or that entry would pass for the answer.
+	err := c.waitUntil(ctx, func() bool {
+		if c.update != nil {
+			return c.update.entry.IsSender
+		}
+		return c.entry.IsSender || c.membership == nil || !c.membership.ring.IsSender()
+	})
+	if err = cmp.Or(err, c.endErr); err != nil {
+		return err
+	}
+	if c.update == nil && !c.entry.IsSender {
+		c.update = &operation{entry: &pb.Update{IsSender: true, ApplicationData: c.entry.ApplicationData}}
+		c.advance(c.clock.Now())
+		if c.membership != nil {
+			c.membership.ring.AgreeWithMembers() // This overlaps the Update's round trip.
+		}
+	}
+	update := cmp.Or(c.update, &operation{isDone: true})
+	err = c.waitUntil(ctx, func() bool {
+		return c.membership.canSend() || update.isDone && (update.err != nil || !c.entry.IsSender)
+	})
+	if err == nil && !c.membership.canSend() {
+		return cmp.Or(update.err, ErrNotSender)
+	}
+	return err
+}
+
+// awaitFirstKey keeps a listener that has become a sender from encrypting until the members have its key (P5), unless
+// StartSpeaking is running. It returns when that wait times out, or never if there is none.
+func (s *speaker) awaitFirstKey(now clock.Time) clock.Time {
+	own := s.call.membership
+	if own.isListener && own.ring.IsSender() {
+		own.firstKeyDeadline = now.Add(keyring.FirstKeyTimeout)
+	}
+	own.isListener = own.hasSnapshot && !own.ring.IsSender()
+	if own.firstKeyDeadline != 0 && (own.isListener || s.starterCount > 0 || now >= own.firstKeyDeadline || own.ring.IsCurrentKeyReported()) {
+		own.firstKeyDeadline = 0
+		s.call.notifyWaiters()
+	}
+	return cmp.Or(own.firstKeyDeadline, never)
+}
+
+// expireSender starts the Update that ends senderRetention, and returns when to call it again.
+func (s *speaker) expireSender(now clock.Time) clock.Time {
+	c := s.call
+	if s.listenAt > now {
+		return s.listenAt
+	}
+	if s.listenAt != 0 && c.update == nil {
+		s.listenAt = 0
+		if c.entry.IsSender {
+			c.update = &operation{entry: &pb.Update{ApplicationData: c.entry.ApplicationData}}
+		}
+	}
+	return never
+}

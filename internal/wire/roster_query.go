@@ -1,0 +1,28 @@
+package wire
+
+import (
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// ValidateRosterQuery checks the limits that device.proto states.
+func ValidateRosterQuery(query *pb.RosterQuery) error {
+	if query.Limit < 1 || query.Limit > limits.MaxRosterPageSize {
+		return fmt.Errorf("the limit of a roster query is %d, expected 1 to %d", query.Limit, limits.MaxRosterPageSize)
+	}
+	for _, text := range [...]string{query.Search, query.AfterUserId, query.AfterDeviceId} {
+		if len(text) > limits.MaxUserIDSize || !utf8.ValidString(text) {
+			return fmt.Errorf("a roster query has the text %.40q of %d bytes, expected at most %d bytes of UTF-8", text, len(text), limits.MaxUserIDSize)
+		}
+	}
+	return nil
+}
+
+// MatchesSearch reports whether userID matches RosterQuery.search.
+func MatchesSearch(userID, search string) bool {
+	return strings.Contains(strings.ToLower(userID), strings.ToLower(search))
+}
