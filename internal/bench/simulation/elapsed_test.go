@@ -115,9 +115,11 @@ func TestRemovalFromAPeerWithoutAMeasurementAwaitsAnotherPeers(t *testing.T) {
 				f.Network.HealAll()
 				time.Sleep(time.Minute)
 				f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverC].Name, memnet.Conditions{Latency: 150 * time.Millisecond})
-				_, err := f.newRoomClient(serverB, "b").EndCall(f.Context(), &pb.EndCallRequest{RoomId: roomID})
-				return err
+				return nil
 			})
+			time.Sleep(250 * time.Millisecond)
+			_, err := f.newRoomClient(serverB, "b").BanUser(f.Context(), &pb.BanUserRequest{RoomId: roomID, UserId: f.formatUserID(serverC, "c")})
+			f.requireNoError(err)
 			f.requireNoError(f.Servers[serverA].WaitUntilReady(time.Minute))
 		})
 	})
