@@ -42,6 +42,10 @@ const (
 	Snapshots Profile = "snapshots"
 	// CrashLoops is SingleDisk with overlapping crash loops of three servers, during which devices join and leave.
 	CrashLoops Profile = "crash-loops"
+	// ProviderOutage has 15 or 20 servers, and no other fault than a restart of a fifth of them together.
+	ProviderOutage Profile = "provider-outage"
+	// LongOutage has no other fault than an outage of one server for up to 5 minutes.
+	LongOutage Profile = "long-outage"
 )
 
 // GenerateScenario returns the random scenario of seed: a few calls on 3 to 6 servers, in which
@@ -50,6 +54,9 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), profile: profile}
 	g.Name, g.Seed, g.Duration = fmt.Sprintf("seed %d", seed), seed, g.drawSeconds(80, 160)
 	g.Servers = scenario.Servers{Count: 3 + g.IntN(4), ZipfExponent: g.Float64(), MaxDeviceCount: math.MaxInt32}
+	if profile == ProviderOutage {
+		g.Servers.Count = selectOne(g, 15, 20)
+	}
 	g.Network = scenario.Network{RoundTrip: selectOne[scenario.Milliseconds](g, 2, 40, 40, 120, 250), Jitter: 20}
 	g.diskVictim = g.IntN(g.Servers.Count)
 	g.addCallGroup("wide", 1, g.Servers.Count+g.IntN(6), g.Servers.Count)
@@ -57,7 +64,12 @@ func GenerateScenario(seed int64, profile Profile) *scenario.Scenario {
 	if profile == SeveralNodes || profile == OverlappingNodes || profile == CoincidentActions {
 		g.Servers.NodeCounts = selectOne(g, []int{3}, []int{3}, []int{3, 3}, []int{5})
 	}
-	for range 1 + g.IntN(8) {
+	faultCount := 1 + g.IntN(8)
+	if addOutage := map[Profile]func(){ProviderOutage: g.addProviderOutage, LongOutage: g.addLongOutage}[profile]; addOutage != nil {
+		faultCount = 0
+		addOutage()
+	}
+	for range faultCount {
 		earlierCount := len(g.Faults)
 		g.addFault()
 		if (profile == SeveralNodes || profile == CoincidentActions) && mayLoseMajority(g.Faults[:earlierCount], g.Faults[earlierCount:]) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/bench/scenario"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 var (
@@ -38,6 +39,13 @@ func TestShortPauseSchedules(t *testing.T) { simulateSeeds(t, ShortPauses, Optio
 func TestCrashLoopSchedules(t *testing.T) { simulateSeeds(t, CrashLoops, Options{}) }
 
 func TestSnapshotSchedules(t *testing.T) { simulateSeeds(t, Snapshots, Options{}) }
+
+func TestProviderOutageSchedules(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateSeeds(t, ProviderOutage, Options{})
+}
+
+func TestLongOutageSchedules(t *testing.T) { simulateSeeds(t, LongOutage, Options{}) }
 
 func TestLowThresholdSchedules(t *testing.T) {
 	simulateSeeds(t, SingleDisk, Options{HasLowThresholds: true})
