@@ -46,6 +46,7 @@ func (s roomService) JoinRoom(ctx context.Context, request *pb.JoinRoomRequest) 
 func (s roomService) LeaveRoom(ctx context.Context, request *pb.LeaveRoomRequest) (*pb.LeaveRoomResponse, error) {
 	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.LeaveRoomResponse, error) {
 		receipt, err := e.LeaveRoom(ctx, request.RoomId, userID)
+		s.delayRemovalReceipt(ctx, err)
 		return &pb.LeaveRoomResponse{Receipt: receipt}, err
 	})
 }
@@ -74,6 +75,7 @@ func (s roomService) KickUser(ctx context.Context, request *pb.KickUserRequest) 
 		action = requests.ActionWithdrawInvite
 	}
 	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, action, request.Reason)
+	s.delayRemovalReceipt(ctx, err)
 	return &pb.KickUserResponse{Receipt: receipt}, err
 }
 
@@ -84,6 +86,7 @@ func (s roomService) BanUser(ctx context.Context, request *pb.BanUserRequest) (*
 
 func (s roomService) UnbanUser(ctx context.Context, request *pb.UnbanUserRequest) (*pb.UnbanUserResponse, error) {
 	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionUnban, "")
+	s.delayRemovalReceipt(ctx, err)
 	return &pb.UnbanUserResponse{Receipt: receipt}, err
 }
 
@@ -128,6 +131,7 @@ func (s roomService) RemoveFromCall(ctx context.Context, request *pb.RemoveFromC
 	}
 	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.RemoveFromCallResponse, error) {
 		receipt, err := e.RemoveFromCall(ctx, request.RoomId, userID, request.UserId, request.DeviceId)
+		s.delayRemovalReceipt(ctx, err)
 		return &pb.RemoveFromCallResponse{Receipt: receipt}, err
 	})
 }
@@ -135,6 +139,7 @@ func (s roomService) RemoveFromCall(ctx context.Context, request *pb.RemoveFromC
 func (s roomService) EndCall(ctx context.Context, request *pb.EndCallRequest) (*pb.EndCallResponse, error) {
 	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.EndCallResponse, error) {
 		receipt, err := e.RemoveFromCall(ctx, request.RoomId, userID, "", "")
+		s.delayRemovalReceipt(ctx, err)
 		return &pb.EndCallResponse{Receipt: receipt}, err
 	})
 }

@@ -105,8 +105,10 @@ func TestRejoinInFlightUndoesNoLaterDecision(t *testing.T) {
 				a := f.startDevice(deviceOptions{server: serverB, id: "a", filterFrame: func(frame *pb.ServerFrame) bool {
 					for _, message := range frame.Messages {
 						if message.GetMembershipEnded() != nil && !isDecided.Swap(true) {
+							f.Network.GetHost("a").Pause() // Otherwise the device would give the connection up.
 							decision.decide(f)
 							time.Sleep(500 * time.Millisecond)
+							f.Network.GetHost("a").Resume()
 						}
 					}
 					return true

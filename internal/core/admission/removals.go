@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -12,7 +13,8 @@ import (
 
 // A first Join can be delayed by the network, an overload or a restart, and a removal cannot name its membership meanwhile.
 // So each removal has a time. It is an upper bound: whatever a clock fails to count makes it later, which refuses a
-// join that followed the removal, and admits none that preceded it.
+// join that followed the removal, and admits none that preceded it. For the same reason a request counts from a lower bound,
+// which is early by at most limits.MaxDatingError. The removal's receipt waits for that long, so no join that follows it is refused.
 
 // rateErrorDivisor bounds the rate difference of two servers' clocks to one part in this many.
 const rateErrorDivisor = 1000
@@ -70,12 +72,16 @@ type Delay struct {
 	writeEpoch *pb.WriteEpoch
 }
 
+func (t RequestTime) getDelayStart() elapsed.Time {
+	return max(t.Earliest, t.Latest.Add(-limits.MaxDatingError))
+}
+
 // GetDelay returns the delay of r if it is admitted at now. That of a rejoin is empty, since its series decides.
 func (r *Request) GetDelay(now elapsed.Time) Delay {
 	if !r.IsFirstJoin() {
 		return Delay{}
 	}
-	return Delay{r.Time.Latest, now, r.UserID, r.Message.WriteEpoch}
+	return Delay{r.Time.getDelayStart(), now, r.UserID, r.Message.WriteEpoch}
 }
 
 // DecodeDelay returns the delay of the membership of record, which may be nil.
@@ -83,7 +89,7 @@ func DecodeDelay(record *pb.JoinRecord) Delay {
 	if record.GetFirstJoin() == nil {
 		return Delay{}
 	}
-	return Delay{start: elapsed.Time(record.Times.GetLatestRequestElapsedUs()), end: elapsed.Time(record.Times.GetAdmissionElapsedUs())}
+	return Delay{start: DecodeRequestTime(record).getDelayStart(), end: elapsed.Time(record.Times.GetAdmissionElapsedUs())}
 }
 
 // FindRemoval returns the reason of the first of removals that falls into d, or UNSPECIFIED. Each may be nil.

@@ -99,11 +99,6 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, fin
 			if err := r.joinBeforeEvent(body); err != nil {
 				return r.checkRefusal(err)
 			}
-			if committed == nil {
-				if err := r.awaitJoinsInTransit(body); err != nil {
-					return err
-				}
-			}
 			if committed, err = r.CommitRequest(body); apierror.IsFinal(err) {
 				return r.checkRefusal(err)
 			}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/admission"
-	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -24,14 +23,6 @@ func (r *Room) listAffectedServers(body *pb.Event) []string {
 		return []string{event.GetServerName(targetID)}
 	}
 	return r.GetState().ListServers()
-}
-
-// awaitJoinsInTransit returns a busy error while the removal body may not be written yet. A body that will be refused does not wait.
-func (r *Room) awaitJoinsInTransit(body *pb.Event) error {
-	if !admission.IsRemoval(body) || body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_BAN || r.GetState().Authorize(body) != nil {
-		return nil
-	}
-	return r.CheckRequest(roomsync.OvertakeJoins)
 }
 
 // waitForDelivery returns when each of serverNames has a removal that has been pushed. A server dates a removal late
@@ -76,9 +67,6 @@ func (s *Service) hangUpOwnDevice(ctx context.Context, roomID, userID, deviceID 
 			return nil, err
 		}
 		if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateDeviceID(deviceID)), r.CheckIdle(), r.checkRemovalTarget(userID, userID, deviceID)); err != nil {
-			return nil, err
-		}
-		if err := r.CheckRequest(roomsync.OvertakeJoins); err != nil {
 			return nil, err
 		}
 		leave := s.rooms.Calls.HangUpDevice(r.Call, userID, deviceID, writeepoch.GetEpoch(ctx))

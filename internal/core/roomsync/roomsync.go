@@ -102,8 +102,6 @@ func (s *State) CheckOperation(operation Operation, request Request, now clock.T
 	switch {
 	case s.pending&rule.waitsFor != 0 || s.awaitsPeer(rule.waitsFor, request, now):
 		return Wait
-	case rule.waitsFor.Has(JoinsInTransit) && now.Sub(request.ArrivedAt) <= limits.MaxDatingError:
-		return Wait
 	case s.overdue&rule.retriesFor != 0 || rule.retriesFor.Has(UnfinishedBacklog) && s.facts.GetProgress(UnfinishedBacklog) != Complete:
 		return Retry
 	}
@@ -116,7 +114,7 @@ func (s *State) RecordWait(operation Operation, now clock.Time) {
 	if (waitsFor & s.pending &^ s.awaited).Has(Backlog) {
 		s.startedAt[Backlog] = now
 	}
-	s.awaited |= waitsFor & (s.pending | requestReasons)
+	s.awaited |= waitsFor & (s.pending | peerReasons)
 }
 
 // Advance ends the reasons that are complete or past their deadlines, and returns those that were pending. isChanged
@@ -136,8 +134,8 @@ func (s *State) Advance(now clock.Time) (ended Reasons, isChanged bool) {
 			s.overdue |= 1 << reason
 		}
 	}
-	// Each request has its own deadline for requestReasons, so it checks again after each call.
-	isChanged = s.awaited&(ended|requestReasons) != 0
+	// Each request has its own deadline for the peers, so it checks again after each call.
+	isChanged = s.awaited&(ended|peerReasons) != 0
 	s.awaited &= s.pending
 	return ended, isChanged
 }

@@ -27,8 +27,6 @@ const (
 	OutageLeaves
 	// UnfinishedBacklog holds while a peer is known to have further control events. It has no deadline, and outlasts a restart.
 	UnfinishedBacklog
-	// JoinsInTransit holds for limits.MaxDatingError after a request's arrival. A Join from before that request may be dated so late.
-	JoinsInTransit
 )
 
 // Reasons is a set of Reason.
@@ -42,7 +40,6 @@ const (
 	LoadReasons Reasons = 1<<Replay | 1<<Proofs | 1<<PeerEvents | 1<<ControlEvents
 
 	peerReasons          Reasons = 1<<OutagePeers | 1<<OutageLeaves
-	requestReasons       Reasons = peerReasons | 1<<JoinsInTransit
 	outageControlReasons Reasons = 1<<OutagePeers | 1<<OutageControlEvents
 	missingReasons       Reasons = 1<<ControlEvents | 1<<OutageControlEvents
 )
@@ -63,9 +60,6 @@ const (
 	RefuseJoin
 	// RemoveFromCall writes a removal or the end of the call, which names the known memberships.
 	RemoveFromCall
-	// OvertakeJoins writes a removal that a later join may undo, which is any but a ban. Its time then follows the date of
-	// each Join that was requested before it, and no observer can have seen it before a Join that it ends.
-	OvertakeJoins
 	// GrantAccess writes an invite, unban, unlock or level. An unseen restriction would be concurrent with it, and win.
 	GrantAccess
 	// RefuseRequest refuses a moderator's request for good because of the room's state.
@@ -82,7 +76,6 @@ var rules = [operationCount]struct{ waitsFor, retriesFor Reasons }{
 	AdmitJoin:      {waitsFor: 1<<Replay | 1<<ControlEvents | outageControlReasons, retriesFor: missingReasons},
 	RefuseJoin:     {waitsFor: 1 << Backlog, retriesFor: 1 << UnfinishedBacklog},
 	RemoveFromCall: {waitsFor: 1<<Entries | outageControlReasons | 1<<OutageEntries},
-	OvertakeJoins:  {waitsFor: 1 << JoinsInTransit},
 	GrantAccess:    {waitsFor: outageControlReasons},
 	RefuseRequest:  {waitsFor: outageControlReasons, retriesFor: missingReasons | 1<<OutageEntries | 1<<UnfinishedBacklog},
 }

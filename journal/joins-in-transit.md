@@ -1,0 +1,17 @@
+# A removal and a join in transit
+
+**Problem.** A server knows a request's time only between two bounds, which differ by a round trip. It used the upper one, so a removal that followed the request by less than the
+`Join`'s delay spared it. All 16 seeds of `TestRandomRemovalsOfJoinsInTransit` showed that, at one-way delays of 50 to 490 ms.
+
+**Invariant.** A first join ends if it was requested before a removal's commit, and stays if it was requested after that removal's receipt.
+
+Within the bounds a server cannot tell a slow uplink from a slow downlink. So one second must be spent somewhere, and both places were built.
+
+| Option | Result |
+| --- | --- |
+| Hold the removal for 1 s before its commit (the commit "Hold a removal for the dating error of a join in transit") | Right for every observer, but the removed device stays for that second. Each new leader began the hold again, so leaders that lasted under 1 s never ended a call: `TestSeriesOfFailoversWithAnUnreachablePeerStarvesNoCallEnd` failed. |
+| **Date the request by its lower bound, and delay the receipt by 1 s** | The removal takes effect as early as before. A removal's date on another server was an upper bound already, with a wait of the receipt, so this is the same rule. |
+| That delay in the core | Built first. It tied a receipt to the leader's run, and the core's other callers need no receipt. It is now in the API's handlers. |
+
+**Cost.** The receipt of a kick, a removal, an end of the call, an exit from a room and an unban takes 1 s longer, so a program should send many of them concurrently. That of a ban does not.
+A program that sees a removal and joins on a new connection within about two round trips, before the receipt exists, is refused once.
