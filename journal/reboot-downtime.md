@@ -32,7 +32,7 @@ A peer first kept its measurement in memory, and only for the last boot. Snapsho
 | A removal from a peer without a measurement precedes another peer's hello | The whole outage | Under 1.5 s | The removal's date waits for a measurement, until 2 s after the start |
 
 A sample names the peer's own boot, and not a reading of its elapsed clock. A reading would have needed a checkpoint in the same batch to stay valid after a rollback.
-The rate error costs a sample 1 ms a second, so it is replaced every 500 s, and when its link closes. A measurement that arrives after the server has begun to serve stays unused: the readings of that run would age by the jump.
+The rate error costs a sample 1 ms a second, so it is replaced every 500 s, and when its link closes. A measurement that arrives after the recovery from the mirrors stays unused: the readings of that run would age by the jump.
 
 ## Beside release 0.3
 
