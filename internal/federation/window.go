@@ -17,7 +17,11 @@ const (
 	// stays for secondWindowLifetime, since each burst that exceeds the window delays a join by a round trip.
 	secondWindowSize     = 256 << 10
 	secondWindowLifetime = 2 * time.Second
-	minWindowSize        = 8 << 10
+	// The same burst on LaneKeys means that the link carries a large call, whose replies to each joiner are such a burst.
+	// That lane then keeps keyWindowSize, also while the link is quiet, until a probe shows delay. See journal/key-replies.md.
+	keyWindowSize     = 128 << 10
+	keyWindowLifetime = 3 * time.Minute
+	minWindowSize     = 8 << 10
 	// maxWindowGain bounds the growth per round trip, because the burst allowance of a rate limiter
 	// looks like a fast path.
 	maxWindowGain = 4
@@ -63,6 +67,8 @@ type probe struct {
 	sent   laneSizes
 	// ackedTotal is the number of bytes that were acknowledged at sentAt.
 	ackedTotal int64
+	// ackedKeySize is the part of ackedTotal on LaneKeys.
+	ackedKeySize int64
 	// sendDuration is how long it took to send the bytes that were in flight at sentAt.
 	sendDuration time.Duration
 	// isBaseline means that this link had too little in flight to have delayed the probe.
@@ -84,8 +90,10 @@ type sendWindow struct {
 	measuredSize int64
 	// secondWindowUntil is when low demand ends secondWindowSize.
 	secondWindowUntil clock.Time
-	sent, acked       laneSizes
-	unprobedSize      int64
+	// keyWindowUntil is when keyWindowSize ends. It is zero while that does not apply.
+	keyWindowUntil clock.Time
+	sent, acked    laneSizes
+	unprobedSize   int64
 
 	// probes await an acknowledgement. The first has the number ackedProbeCount+1.
 	probes                 []probe
@@ -105,14 +113,18 @@ type sendWindow struct {
 // forgetCapacity returns to the size that is safe on an unknown path.
 func (w *sendWindow) forgetCapacity() {
 	w.size, w.floorSize, w.secondWindowUntil, w.isDraining = initialWindowSize, initialWindowSize, 0, false
-	w.measuredSize = 0
+	w.measuredSize, w.keyWindowUntil = 0, 0
 }
 
 // beginBatch returns how many bytes the next write should carry. A quarter of the window keeps
 // acknowledgements arriving while the rest is in flight.
 func (w *sendWindow) beginBatch(now clock.Time) int64 {
+	keyWindowUntil := w.keyWindowUntil
 	if len(w.probes) == 0 && now.Sub(w.lastAckAt) > w.getTargetDelay() {
 		w.forgetCapacity() // The path may have changed since it was measured.
+	}
+	if w.keyWindowUntil = keyWindowUntil; now >= keyWindowUntil {
+		w.keyWindowUntil = 0
 	}
 	return min(max(w.size/4, laneReserve), maxBatchSize)
 }
@@ -128,6 +140,9 @@ func (w *sendWindow) getAllowance(lane Lane) int64 {
 	size := w.size
 	if lane == LaneMirrorBacklog {
 		size = min(size, w.measuredSize)
+	}
+	if lane == LaneKeys && w.keyWindowUntil != 0 {
+		size = max(size, keyWindowSize)
 	}
 	return max(size-w.getFlightSize(), laneReserve-(w.sent[lane]-w.acked[lane]))
 }
@@ -145,8 +160,8 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 	flightSize := w.getFlightSize()
 	isDrained := w.isDraining && w.getWindowedFlightSize() <= minWindowSize
 	w.probes = append(w.probes, probe{
-		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), isBaseline: flightSize <= laneReserve || isDrained,
-		exceedsInitialWindow: w.size > initialWindowSize && w.getWindowedFlightSize() > initialWindowSize+laneReserve,
+		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), ackedKeySize: w.acked[LaneKeys], isBaseline: flightSize <= laneReserve || isDrained,
+		exceedsInitialWindow: (w.size > initialWindowSize || w.keyWindowUntil != 0) && w.getWindowedFlightSize() > initialWindowSize+laneReserve,
 	})
 	w.probes[len(w.probes)-1].sendDuration = now.Sub(w.probes[0].sentAt)
 	w.unprobedSize, w.lastProbeAt = 0, now
@@ -168,8 +183,13 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 	w.probes, w.ackedProbeCount, w.acked, w.lastAckAt, w.roundTrip = w.probes[index+1:], number, acked.sent, now, roundTrip
 
 	// A queue on the return path releases acknowledgements together, faster than their bytes were sent.
-	deliveredSize := float64(w.acked.computeTotal()-acked.ackedTotal) * float64(roundTrip) / float64(max(roundTrip, acked.sendDuration))
-	w.resize(int64(deliveredSize), min(transit-w.baseTransit, roundTrip), now)
+	share, queueDelay := float64(roundTrip)/float64(max(roundTrip, acked.sendDuration)), min(transit-w.baseTransit, roundTrip)
+	w.resize(int64(share*float64(w.acked.computeTotal()-acked.ackedTotal)), queueDelay, now)
+	if queueDelay >= w.getTargetDelay()/2 {
+		w.keyWindowUntil = 0
+	} else if share*float64(w.acked[LaneKeys]-acked.ackedKeySize) >= initialWindowSize*3/4 && w.measuredSize >= keyWindowSize*3/4 {
+		w.keyWindowUntil = now.Add(keyWindowLifetime)
+	}
 	return nil
 }
 
