@@ -51,6 +51,8 @@ type Options struct {
 	Clock  clock.Clock
 	// ElapsedClock gives each batch of writes and each mirror record its checkpoint.
 	ElapsedClock *elapsed.Clock
+	// RunID is zero on a server of one node. Otherwise each batch of writes begins with its store.BatchPosition.
+	RunID uint64
 	// Finalize returns the result of TakeBatch from an iteration of the core, or the error that has stopped the core.
 	Finalize func() (*Batch, error)
 	// ObserveDuration is given the seconds of each sync.
@@ -72,6 +74,7 @@ type Pipeline struct {
 
 // Batch is one group commit.
 type Batch struct {
+	number uint64
 	// writes and record are not yet applied to the store, and are applied together.
 	writes     *store.Batch
 	record     *pb.LogRecord
@@ -94,15 +97,23 @@ type pendingReceipt struct {
 
 // New returns a Pipeline with an empty batch.
 func New(options Options) *Pipeline {
-	return &Pipeline{options: options, wakeup: make(chan struct{}, 1), open: &Batch{released: make(chan struct{})}}
+	return &Pipeline{options: options, wakeup: make(chan struct{}, 1), open: &Batch{number: 1, released: make(chan struct{})}}
 }
 
 // GetWrites returns the store batch to write to.
 func (p *Pipeline) GetWrites() *store.Batch {
 	if p.open.writes == nil {
 		p.open.writes = p.options.Store.NewBatch()
+		if p.options.RunID != 0 {
+			p.open.writes.PutBatchPosition(p.GetPosition())
+		}
 	}
 	return p.open.writes
+}
+
+// GetPosition returns that of the open batch.
+func (p *Pipeline) GetPosition() store.BatchPosition {
+	return store.BatchPosition{RunID: p.options.RunID, Number: p.open.number}
 }
 
 // GetLogRecord returns the mirror record, to which the caller adds about size bytes.
@@ -176,7 +187,7 @@ func (p *Pipeline) IsBehind(now clock.Time) bool {
 // TakeBatch follows ApplyWrites, and opens the next batch.
 func (p *Pipeline) TakeBatch(now clock.Time, isOverloaded bool) *Batch {
 	finalized := p.open
-	p.open = &Batch{mirrorIndex: finalized.mirrorIndex, released: make(chan struct{})}
+	p.open = &Batch{number: finalized.number + 1, mirrorIndex: finalized.mirrorIndex, released: make(chan struct{})}
 	if isOverloaded {
 		finalized.syncInterval = OverloadSyncInterval
 	}

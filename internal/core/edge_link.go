@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -21,7 +22,7 @@ type EdgeLink struct {
 // AttachEdge starts the streams to an edge. digests may be nil. send must not block or change the batch, and must be safe for concurrent use.
 func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch)) *EdgeLink {
 	link := &EdgeLink{engine: e, send: send, joins: joinPrefetcher{sessions: make(map[uint64]*pb.SessionOpen)}}
-	// It precedes a new leader's first finalisation, which is long, and which then serves every edge. A stopped engine sends nothing.
+	// It precedes the adoption of further rooms, which the edge's first batch would have to list. A stopped engine sends nothing.
 	_ = e.submit(&task{lane: commitLane, needsCommit: true, change: func() error {
 		link.edge = e.calls.AddEdge(digests)
 		e.edges[link.edge] = link
@@ -78,7 +79,16 @@ func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time) {
 	if request := input.GetRequest(); request.GetLobbyRequest() != nil {
 		l.handleLobbyRequest(input.Session, request)
 	} else {
+		l.engine.adoptRequestedRoom(request)
 		l.engine.calls.HandleInput(l.edge, input, writtenAt)
+	}
+}
+
+// adoptRequestedRoom gives package call the memberships that request, which may be nil, can concern.
+func (e *Engine) adoptRequestedRoom(request *pb.ClientMessage) {
+	if roomID := cmp.Or(request.GetJoin().GetRoomId(), request.GetLeave().GetRoomId()); e.rooms.Deferred.Has(roomID) {
+		e.rooms.Deferred.Adopt(roomID)
+		e.executeEffects()
 	}
 }
 

@@ -76,9 +76,11 @@ type Options struct {
 	HasOtherNodes bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil. The store must then have every event of the earlier runs.
 	InheritedLeases *pb.LeaseUpdate
+	// LeaseReplica is nil, or replaces the list in InheritedLeases. The engine then serves before it has adopted its rooms, unless a grace period runs.
+	LeaseReplica call.LeaseReplica
 	// GetPublishedRoom, which needs InheritedLeases, returns what the previous leader showed of other servers in a room, or nil.
 	GetPublishedRoom func(roomID string) *pb.RoomUpdate
-	// Preloaded, unless it is zero, has rooms of Store that need no load.
+	// Preloaded, unless it is zero, has the active rooms of Store.
 	Preloaded preload.Rooms
 	// RequireLink keeps a link to peer up until release is called. It must not block.
 	RequireLink func(peer string) (release func())
@@ -106,6 +108,8 @@ type Engine struct {
 	lanes   [laneCount]chan *task
 	// stopped is closed when the event loop has ended, and loop.Err is then constant.
 	stopped chan struct{}
+	// takeover runs completeTakeover.
+	takeover sync.WaitGroup
 
 	// The fields below, and everything reachable from them, belong to the event loop.
 	loop     *loopstate.State
@@ -153,6 +157,12 @@ func New(options Options) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load pending removals: %w", err)
 	}
+	active := options.Preloaded
+	if e.options.Preloaded.ByID, e.options.Preloaded.JoinRecords = nil, nil; active.ByID == nil {
+		if active, err = preload.ListRooms(options.Store); err != nil {
+			return nil, fmt.Errorf("list the active rooms: %w", err)
+		}
+	}
 	if err := e.loadOutages(); err != nil {
 		return nil, err
 	}
@@ -181,14 +191,18 @@ func New(options Options) (*Engine, error) {
 		Logger: options.Logger, Metrics: rooms.Metrics{StoredEvents: options.Metrics.storedEvents, ShedJoins: options.Metrics.shedJoins, RefusedEvents: options.Metrics.refusedEvents},
 		Graphs: e.graphs, Recovery: e.recovery, Replication: e.replication, Outages: e.outages, Accounts: e.accounts, Erasures: e.erasures,
 	}, call.Options{
-		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases,
+		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases, LeaseReplica: options.LeaseReplica,
 		PendingRemovals: pendingRemovals, IsProbed: e.isProbed,
 	})
 	e.calls = e.rooms.Calls
 	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.Service, e.requestHooks = requests.New(e.rooms, requestHost{e})
+	e.rooms.Deferred.SetRooms(active)
+	isDeferring := options.LeaseReplica != nil && options.GetPublishedRoom != nil && e.loop.Now >= e.recovery.GetGraceEndTime()
 	e.startLoop()
-	if err := e.loadActiveRooms(); err != nil {
+	if isDeferring {
+		e.takeover.Go(e.completeTakeover)
+	} else if err := e.loadActiveRooms(); err != nil {
 		e.Close()
 		return nil, fmt.Errorf("load rooms: %w", err)
 	}
@@ -225,6 +239,7 @@ func (e *Engine) Close() {
 		return nil
 	})
 	<-e.stopped
+	e.takeover.Wait()
 	e.graphs.Close()
 }
 

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"math/rand/v2"
+
 	"github.com/rollcall/rollcall/internal/commit"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/rooms"
@@ -24,7 +26,11 @@ func (e *Engine) finalizeBatch() {
 	e.replication.ResumeExchanges()
 	e.visitDirtyRooms(e.finalizeRoom)
 	e.replication.ClearDirtyRooms()
-	e.sendEdgeBatches(e.calls.TakeBatches(e.replication.ListRenewals, func() *pb.LeaseUpdate { return e.recovery.NewLeaseUpdate(e.loop.Now) }))
+	var position *pb.BatchPosition
+	if open := e.loop.Pipeline.GetPosition(); open.RunID != 0 {
+		position = &pb.BatchPosition{RunId: open.RunID, Number: open.Number}
+	}
+	e.sendEdgeBatches(e.calls.TakeBatches(position, e.replication.ListRenewals, func() *pb.LeaseUpdate { return e.recovery.NewLeaseUpdate(e.loop.Now) }))
 	e.loop.ApplyWrites()
 	if isRenewing {
 		e.replication.SendRenewals(e.getRenewalKind(), e.loop.Pipeline.GetMirrorIndex(), e.calls.IsOverloaded())
@@ -77,13 +83,21 @@ func (e *Engine) finalizeRoom(r *rooms.Room) {
 
 func (e *Engine) newPipeline() *commit.Pipeline {
 	e.options.Store.NewRowCache()
+	var runID uint64
+	if e.options.HasOtherNodes {
+		runID = rand.Uint64() | 1
+	}
 	return commit.New(commit.Options{
+		RunID: runID,
 		Store: e.options.Store, Mirror: e.options.Mirror, Clock: e.options.Clock, ElapsedClock: e.loop.ElapsedClock,
 		ObserveDuration: e.options.Metrics.commitDuration.Observe,
 		Finalize: func() (finalized *commit.Batch, err error) {
 			err = e.submit(&task{lane: commitLane, change: func() error {
 				e.finalizeBatch()
 				finalized = e.loop.Pipeline.TakeBatch(e.loop.Now, e.calls.IsOverloaded())
+				if e.recovery.IsServing() {
+					e.rooms.Deferred.MarkPublished() // The requests that it resumes belong to the next batch.
+				}
 				return e.loop.Err
 			}})
 			return finalized, err

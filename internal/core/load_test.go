@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
@@ -106,6 +107,7 @@ func TestStartStopsWithTheErrorOfAFullPageFile(t *testing.T) {
 		h.appendEvent(newDistinctRemoval(creator, 0), head)
 		h.storeEvents(opened)
 	}
+	loaded.rooms.Deferred.SetRooms(must(preload.ListRooms(opened)))
 	const maxLoadedCount = 75 // The two write queues hold the pages of 70 rooms.
 	if err := loaded.loadActiveRooms(); !errors.Is(err, syscall.ENOSPC) || len(loaded.rooms.Loaded) > maxLoadedCount {
 		t.Errorf("loadActiveRooms = %v after %d rooms, expected ENOSPC after at most %d", err, len(loaded.rooms.Loaded), maxLoadedCount)

@@ -38,7 +38,7 @@ func (e *Engine) loadOutages() (err error) {
 func (e *Engine) advanceSilences() {
 	for p := range e.replication.ListPeers() {
 		// A room that is still loading may have any peer.
-		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.rooms.Loads) == 0 {
+		if isExpected := p.GetSharedRoomCount() > 0; isExpected || len(e.rooms.Loads)+e.rooms.Deferred.Count() == 0 {
 			e.outages.SetExpected(p.Name, isExpected && e.options.Directory.IsActive(p.Name), e.loop.Now)
 		}
 	}

@@ -35,8 +35,7 @@ func (e *Engine) MarkRecovered() {
 		e.rooms.MarkAllDirty()
 		for _, r := range e.rooms.Loaded {
 			r.MarkNeedsPush()
-			e.replication.AskFormerServers(r.Room)
-			r.InheritRoom()
+			r.FinishRecovery()
 		}
 		for _, p := range slices.Collect(e.replication.ListPeers()) {
 			for _, roomID := range p.TakeDeferredRooms() {

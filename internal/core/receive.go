@@ -102,7 +102,7 @@ func (p *peer) handleAnnouncement(hash store.RoomHash) {
 
 // applyOrEnqueue puts the input for a loading room in the room's queue, since waiting would delay the peer's other rooms.
 func (from *sender) applyOrEnqueue(input inbound.Input) {
-	r, err := from.engine.rooms.FindRoom(input.Message.RoomId)
+	r, err := from.engine.findInputRoom(input)
 	if err == nil {
 		from.applyRoomInput(r, input)
 		return
@@ -117,6 +117,15 @@ func (from *sender) applyOrEnqueue(input inbound.Input) {
 		from.addQueuedSize(-size)
 		from.applyRoomInput(from.engine.rooms.Loaded[queued.Message.RoomId], queued)
 	})
+}
+
+// findInputRoom adopts no deferred room for a summary, unless that begins a bootstrap. A new link begins with one for each shared
+// room, and the peer's events and renewals would otherwise wait until all of them have been adopted.
+func (e *Engine) findInputRoom(input inbound.Input) (*rooms.Room, error) {
+	if summary := input.Message.GetSummary(); summary != nil && summary.EnteringUserId == "" && e.rooms.Deferred.Has(input.Message.RoomId) {
+		return nil, rooms.NewBusyError(input.Message.RoomId)
+	}
+	return e.rooms.FindRoom(input.Message.RoomId)
 }
 
 // applyRoomInput is given nil for an unknown room. Events and proofs are signed; all else holds only on the link that carried it.

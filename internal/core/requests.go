@@ -75,9 +75,14 @@ func (e requestHost) Wait(ctx context.Context, signal <-chan struct{}) error {
 func (e requestHost) RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error {
 	var request roomsync.Request
 	for {
-		var changed chan struct{}
+		var changed <-chan struct{}
 		err := e.updateWhenIdle(ctx, controlLane, func() error {
 			request.ArrivedAt = cmp.Or(request.ArrivedAt, e.loop.Now)
+			if hasAdopted, err := e.rooms.Deferred.RequireSelected(isSelected); err != nil || hasAdopted {
+				changed = e.loop.Pipeline.GetReleased() // The next finalisation publishes the rooms.
+				return err
+			}
+			changed = nil
 			isComplete := e.recovery.IsServing()
 			for r := range e.calls.ListAbsentRooms() {
 				isComplete = isComplete && (!isSelected(r.ID) || e.rooms.Loaded[r.ID].RequireRoster(false) == nil)

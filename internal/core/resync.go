@@ -34,7 +34,7 @@ func (e *Engine) advanceResync() {
 	if e.recovery.HasLostEvents() {
 		e.resync.RecordLoss()
 	}
-	if e.recovery.IsServing() {
+	if e.recovery.IsServing() && e.rooms.Deferred.Count() == 0 {
 		e.resync.Tick(e.loop.Now)
 	}
 }

@@ -17,7 +17,7 @@ import (
 func (e *Engine) DeleteRecords(ctx context.Context, batch retention.Batch) (kept []*retention.MembershipRecord, err error) {
 	err = e.await(ctx, func() error {
 		kept = batch.Records
-		if e.rooms.Loads[batch.RoomID] || e.rooms.CheckReady() != nil {
+		if e.rooms.Loads[batch.RoomID] || e.rooms.Deferred.Has(batch.RoomID) || e.rooms.CheckReady() != nil {
 			return e.rooms.CheckReady()
 		}
 		kept = e.rooms.DeleteRecords(batch)

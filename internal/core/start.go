@@ -3,16 +3,15 @@ package core
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/rollcall/rollcall/internal/graph"
-	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/core/preload"
 )
 
 const (
@@ -22,52 +21,93 @@ const (
 	maxLoadGroupSize = 128
 )
 
-// loadActiveRooms reads and resolves the rooms in parallel, since a restart mutes devices if it is slow.
-func (e *Engine) loadActiveRooms() error {
-	roomIDs, err := e.options.Store.ListActiveRooms()
-	if err != nil {
+// adoptRooms returns when no room is deferred, or the engine has stopped. It reads and resolves in parallel the rooms that are
+// not preloaded, since a restart mutes devices if it is slow.
+func (e *Engine) adoptRooms() error {
+	var rooms []preload.Room
+	if err := e.stage(func() error { rooms = e.rooms.Deferred.ListInOrder(); return nil }); err != nil {
 		return err
 	}
-	defer clear(e.options.Preloaded.ByID)
+	var group errgroup.Group
+	var submitting sync.Mutex
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for part := range slices.Chunk(rooms, min(len(rooms)/runtime.GOMAXPROCS(0)+1, maxLoadGroupSize)) {
+		group.Go(func() error { return e.adoptRoomGroup(part, &submitting) })
+	}
+	return group.Wait()
+}
+
+// adoptRoomGroup holds submitting while it waits for the event loop. It then takes turns with the edges, whose resumes follow
+// each adoption, and so cannot queue those ahead of new joins. An error stops the engine.
+func (e *Engine) adoptRoomGroup(rooms []preload.Room, submitting *sync.Mutex) error {
+	errs := make([]error, len(rooms))
+	reader := e.options.Store.NewRoomReader()
+	for index := range rooms {
+		if room := &rooms[index]; room.Graph == nil && !e.hasStopped() {
+			room.Graph, room.Stored, errs[index] = e.graphs.LoadInline(reader, room.ID)
+		} else {
+			room.Graph = nil // Adopt takes the preloaded one.
+		}
+	}
+	reader.Close()
+	submitting.Lock()
+	defer submitting.Unlock()
+	for start := 0; start < len(rooms); {
+		runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: true}, len(rooms)-start, func(index int) error {
+			if room, err := &rooms[start+index], errs[start+index]; room.Graph != nil || err != nil {
+				e.rooms.Deferred.AdoptLoaded(room.ID, room.Graph, room.Stored, err)
+			} else {
+				e.rooms.Deferred.Adopt(room.ID)
+			}
+			rooms[start+index] = preload.Room{}
+			return e.loop.Err
+		})
+		if err != nil {
+			return err
+		}
+		start += runCount
+	}
+	return nil
+}
+
+func (e *Engine) hasStopped() bool {
+	select {
+	case <-e.stopped:
+		return true
+	default:
+		return false
+	}
+}
+
+// loadActiveRooms adopts every room, and waits up to maxStartDelay for those that need a job.
+func (e *Engine) loadActiveRooms() error {
 	ctx, cancel := context.WithTimeout(context.Background(), maxStartDelay)
 	defer cancel()
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for groupIDs := range slices.Chunk(roomIDs, min(len(roomIDs)/runtime.GOMAXPROCS(0)+1, maxLoadGroupSize)) {
-		group.Go(func() error { return e.loadRoomGroup(groupIDs) })
-	}
-	if err := cmp.Or(group.Wait(), e.awaitLoads(ctx)); err != nil {
+	if err := cmp.Or(e.adoptRooms(), e.awaitLoads(ctx)); err != nil {
 		// Unlike e.loop.Err, the store's error wraps its cause, by which the caller recognises a full disk.
 		return cmp.Or(e.options.Store.GetError(), err)
 	}
 	return nil
 }
 
-// loadRoomGroup resolves the small rooms outside any iteration. An error stops the engine.
-func (e *Engine) loadRoomGroup(roomIDs []string) error {
-	controls, rooms, errs := make([]*graph.Graph, len(roomIDs)), make([]store.Room, len(roomIDs)), make([]error, len(roomIDs))
-	reader := e.options.Store.NewRoomReader()
-	defer reader.Close()
-	for index, roomID := range roomIDs {
-		preloaded := e.options.Preloaded.ByID[roomID]
-		controls[index], rooms[index] = preloaded.Graph, preloaded.Stored
-		if preloaded.Graph == nil {
-			controls[index], rooms[index], errs[index] = e.graphs.LoadInline(reader, roomID)
+// completeTakeover adopts the deferred rooms once the edges have their first batches. It returns when the engine stops, at the latest.
+// Meanwhile it keeps a link to every server, since any may share a room.
+func (e *Engine) completeTakeover() {
+	for _, name := range e.options.Directory.ListActive() {
+		defer e.options.RequireLink(name)()
+	}
+	for isServing := false; !isServing; {
+		var changed <-chan struct{}
+		if e.stage(func() error { isServing, changed = e.recovery.IsServing(), e.rooms.ReadinessChanged; return nil }) != nil {
+			return
+		}
+		if !isServing {
+			_ = e.waitForSignal(context.Background(), changed) // The next stage reports a stop.
 		}
 	}
-	return e.stage(func() error {
-		for index, roomID := range roomIDs {
-			switch {
-			case controls[index] != nil:
-				e.rooms.AddRoom(roomID, rooms[index], controls[index]).MarkNeedsPush()
-			case errors.Is(errs[index], graph.ErrNeedsJob):
-				e.rooms.StartLoad(roomID, true)
-			default:
-				e.loop.CheckStore(errs[index])
-			}
-		}
-		return e.loop.Err
-	})
+	if e.adoptRooms() == nil {
+		e.options.Logger.Info("all rooms have been adopted", "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond))
+	}
 }
 
 // awaitLoads waits for the present loads until ctx ends. It fails only if the engine has stopped.

@@ -1,14 +1,7 @@
 package edge
 
 import (
-	"crypto/rand"
-	"encoding/binary"
-	"maps"
-	"slices"
-
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
-	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -49,9 +42,7 @@ func (o *origin) getExpiryDates() expiryDates {
 func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 	r := e.findRoom(roomID)
 	if r == nil {
-		e.mutex.RLock()
-		defer e.mutex.RUnlock()
-		return e.omittedRooms[roomID]
+		return nil
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -71,40 +62,20 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 	return described
 }
 
-// recordOmittedRooms keeps the descriptions of rooms until a core publishes them again, or all their members have expired.
-func (e *Edge) recordOmittedRooms(rooms map[string]*room) {
-	descriptions := make(map[string]*pb.RoomUpdate, len(rooms))
-	for roomID := range rooms {
-		descriptions[roomID] = e.DescribeRoom(roomID)
-	}
-	oldestUnexpiredAt := int64(e.options.Clock.Now().Add(-limits.EntryTTL))
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	maps.Copy(e.omittedRooms, descriptions)
-	maps.DeleteFunc(e.omittedRooms, func(_ string, described *pb.RoomUpdate) bool {
-		return !slices.ContainsFunc(described.GetOrigins(), func(o *pb.RoomOrigin) bool {
-			return max(o.ConfirmedAtUs, o.CoveredAtUs, o.RenewedAtUs) > oldestUnexpiredAt
-		})
-	})
-}
-
 // DigestRosters returns a digest of each room's roster, so that the next core can omit the rosters that the edge
-// already has. The previous link must be closed, so that they do not change until that core's complete batch.
+// already has. The previous link must be closed, so that they do not change until that core's updates.
 func (e *Edge) DigestRosters() *pb.RosterDigests {
-	e.mutex.RLock()
-	rooms := maps.Clone(e.rooms)
-	e.mutex.RUnlock()
-	var salt [8]byte
-	rand.Read(salt[:])
-	digests := &pb.RosterDigests{Salt: binary.BigEndian.Uint64(salt[:]), Sums: make(map[string]uint64, len(rooms))}
-	for roomID, r := range rooms {
-		var sum uint64
+	rooms := e.listRooms()
+	digests := &pb.RosterDigests{Salt: e.options.DigestSalt, Sums: make(map[string]uint64, len(rooms)), Position: e.position.Load()}
+	for _, r := range rooms {
 		r.mutex.Lock()
-		for id, listed := range r.byID {
-			sum += wire.HashRosterEntry(digests.Salt, id[:], listed.content, listed.isUnconfirmed)
-		}
+		digests.Sums[r.id] = r.digestSum
 		r.mutex.Unlock()
-		digests.Sums[roomID] = sum
 	}
 	return digests
+}
+
+// setMemberHash replaces the part of listed in the room's digest. A removed member has the hash zero.
+func (r *room) setMemberHash(listed *member, hash uint64) {
+	r.digestSum, listed.hash = r.digestSum-listed.hash+hash, hash
 }

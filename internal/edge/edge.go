@@ -38,10 +38,12 @@ type Options struct {
 	// HasOtherEdges is set if the server has several nodes. Keys for the server's own members then go through the
 	// core too, since their devices may be on another edge.
 	HasOtherEdges bool
-	Budget        *budget.Budget
-	Clock         clock.Clock
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// DigestSalt is RosterDigests.salt. It should be equal on the nodes of a server.
+	DigestSalt uint64
+	Budget     *budget.Budget
+	Clock      clock.Clock
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Edge lives as long as its process. It implements gateway.Backend, and is safe for concurrent use.
@@ -57,6 +59,10 @@ type Edge struct {
 	leases         leaseReplica
 	// rostersSealedAt is the clock.Time of the last seal whose changes all rooms have.
 	rostersSealedAt atomic.Int64
+	// position is the CoreBatch.position of that seal.
+	position atomic.Pointer[pb.BatchPosition]
+	// gapStartedAt is the clock.Time of the previous core's last confirmation, until the gap has been logged.
+	gapStartedAt atomic.Int64
 	// promptReportAt is the clock.Time up to which the rate limit on prompt reports is used; see
 	// promptReportSpacing.
 	promptReportAt atomic.Int64
@@ -66,8 +72,6 @@ type Edge struct {
 	sessions     map[uint64]*session
 	sessionCount uint64
 	rooms        map[string]*room
-	// omittedRooms has the result of DescribeRoom for each room that a new core omitted, which it may still be loading.
-	omittedRooms map[string]*pb.RoomUpdate
 	servers      map[string]*server
 }
 
@@ -95,7 +99,7 @@ type server struct {
 
 // New returns an Edge without a core.
 func New(options Options) *Edge {
-	e := &Edge{options: options, sessions: map[uint64]*session{}, rooms: map[string]*room{}, omittedRooms: map[string]*pb.RoomUpdate{}, servers: map[string]*server{}}
+	e := &Edge{options: options, sessions: map[uint64]*session{}, rooms: map[string]*room{}, servers: map[string]*server{}}
 	e.metrics = newMetrics(options.Registerer, e)
 	e.keys = keyroute.NewBatcher(options.Clock, e.sendKeys)
 	e.self = e.ensureServer(options.ServerName)
@@ -166,7 +170,6 @@ func (e *Edge) ensureRoom(roomID string) *room {
 	defer e.mutex.Unlock()
 	if e.rooms[roomID] == nil {
 		e.rooms[roomID] = newRoom(e, roomID)
-		delete(e.omittedRooms, roomID)
 	}
 	return e.rooms[roomID]
 }

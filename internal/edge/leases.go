@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,13 +26,15 @@ const (
 
 // leaseReplica has the leases of all the server's memberships, on the edge's clock. It is safe for concurrent use.
 type leaseReplica struct {
-	// sealedAt is the clock.Time at which the core made the last update.
+	// sealedAt is the clock.Time of the last update by a core that had every lease.
 	sealedAt atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	byID  map[event.MembershipID]*replicatedLease
 	// timeline is the last LeaseUpdate without its leases, or nil.
 	timeline *pb.LeaseUpdate
+	// linkCount counts the links to a core.
+	linkCount uint32
 }
 
 // replicatedLease is shared by the replica and an outbox, so that neither takes the other's lock for a keep-alive.
@@ -42,6 +45,8 @@ type replicatedLease struct {
 	receivedKeepAliveAt atomic.Int64
 	// outbox is nil unless the membership has one on this edge.
 	outbox atomic.Pointer[outbox]
+	// linkCount is that of the replica at the lease's last update. The replica's mutex guards it.
+	linkCount uint32
 }
 
 func (l *replicatedLease) isLagging() bool {
@@ -94,13 +99,12 @@ func (r *leaseReplica) findLease(id event.MembershipID) *replicatedLease {
 }
 
 // applyUpdate applies the core's lease changes, and returns the outboxes whose devices now lag by more than
-// maxLeaseLag. With isComplete, update lists every lease.
-func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) (lagging []*outbox) {
+// maxLeaseLag. Unless isCurrent, the core lacks some leases and their keep-alives, so the replica keeps its age.
+func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isCurrent bool, convertTime func(clock.Time) clock.Time) (lagging []*outbox) {
 	convert := func(coreTimeUs int64) int64 { return int64(convertTime(clock.Time(coreTimeUs))) }
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	previous := r.byID
-	if isComplete || previous == nil {
+	if r.byID == nil {
 		r.byID = make(map[event.MembershipID]*replicatedLease, len(update.Leases))
 	}
 	for _, stated := range update.Leases {
@@ -109,31 +113,75 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isComplete bool, conv
 			delete(r.byID, id)
 			continue
 		}
-		changed := previous[id]
+		changed := r.byID[id]
 		if changed == nil {
 			changed = &replicatedLease{}
+			r.byID[id] = changed
 		}
-		r.byID[id] = changed
+		changed.linkCount = r.linkCount
 		changed.keepAliveAt.Store(convert(stated.KeepAliveAtUs))
 		if own := changed.outbox.Load(); own != nil && changed.isLagging() {
 			lagging = append(lagging, own)
 		}
 	}
+	if isCurrent {
+		r.sealedAt.Store(convert(update.AsOfUs))
+	}
 	r.timeline = &pb.LeaseUpdate{
-		AsOfUs: convert(update.AsOfUs), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
+		AsOfUs: r.sealedAt.Load(), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
 		GraceStartedAtUs: convert(update.GraceStartedAtUs), GraceDurationUs: update.GraceDurationUs, IsGraceAfterFailovers: update.IsGraceAfterFailovers,
 	}
-	r.sealedAt.Store(r.timeline.AsOfUs)
 	return lagging
 }
 
+// beginListing precedes a new link, whose core lists every lease once.
+func (r *leaseReplica) beginListing() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.linkCount++
+}
+
+// deleteUnlisted deletes the leases whose end the edge has missed.
+func (r *leaseReplica) deleteUnlisted() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.byID, func(_ event.MembershipID, listed *replicatedLease) bool { return listed.linkCount != r.linkCount })
+}
+
+// LeaseReader gives a new leader on this node single leases of the replica. It is safe for concurrent use.
+type LeaseReader struct{ replica *leaseReplica }
+
+// ReadLeases returns the replica's times without its leases, and a reader of those. The times are nil before the first update.
+func (e *Edge) ReadLeases() (*pb.LeaseUpdate, LeaseReader) {
+	e.leases.mutex.Lock()
+	defer e.leases.mutex.Unlock()
+	return proto.CloneOf(e.leases.timeline), LeaseReader{&e.leases}
+}
+
+// FindKeepAlive returns the Lease.keep_alive_at_us of a membership.
+func (r LeaseReader) FindKeepAlive(id event.MembershipID) (keepAliveAt clock.Time, isKnown bool) {
+	r.replica.mutex.Lock()
+	defer r.replica.mutex.Unlock()
+	if found := r.replica.byID[id]; found != nil {
+		return clock.Time(found.keepAliveAt.Load()), true
+	}
+	return 0, false
+}
+
+// CountLeases returns the size of the replica.
+func (r LeaseReader) CountLeases() int {
+	r.replica.mutex.Lock()
+	defer r.replica.mutex.Unlock()
+	return len(r.replica.byID)
+}
+
 // applyLeases applies the LeaseUpdate of a batch, which may be nil, and schedules writes to the devices that lag.
-func (e *Edge) applyLeases(update *pb.LeaseUpdate, isComplete bool, convertTime func(clock.Time) clock.Time) {
+func (e *Edge) applyLeases(update *pb.LeaseUpdate, isCurrent bool, convertTime func(clock.Time) clock.Time) {
 	if update == nil {
 		return
 	}
 	now := e.options.Clock.Now()
-	for _, own := range e.leases.applyUpdate(update, isComplete, convertTime) {
+	for _, own := range e.leases.applyUpdate(update, isCurrent, convertTime) {
 		own.room.mutex.Lock()
 		own.writeBy(now.Add(leaseWriteDelay), budget.Update, now)
 		own.room.mutex.Unlock()

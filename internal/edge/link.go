@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +32,7 @@ type Link struct {
 	isSynchronized atomic.Bool
 	// applyMutex serialises the core's batches.
 	applyMutex sync.Mutex
+	takeover   takeover
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -48,13 +48,10 @@ type Link struct {
 func (e *Edge) Connect(core Core) *Link {
 	link := &Link{edge: e, core: core}
 	link.taken.L = &link.mutex
+	link.takeover.link = link
+	link.takeover.defersSessions.Store(e.options.HasOtherEdges && e.GetLeaseReplicaAge() < maxDeferralAge)
 	e.link.Store(link)
-	link.sendPendingResumes()
-	for _, open := range e.listSessions() {
-		open.mutex.Lock()
-		open.ensureLink()
-		open.mutex.Unlock()
-	}
+	link.takeover.start()
 	return link
 }
 
@@ -192,19 +189,17 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	if batch.DeviceCount > 0 {
 		e.options.Budget.SetDeviceCount(int(batch.DeviceCount), int(batch.AbsentCount))
 	}
-	e.applyLeases(batch.Leases, batch.IsComplete, convertTime)
-	if batch.IsComplete {
-		l.beginRun(batch)
+	isCoreBatch := batch.DeviceCount > 0 || batch.IsComplete // A receipt comes in a batch of its own.
+	if isCoreBatch && !batch.HasDeferredRooms {
+		l.takeover.resumeAllSessions()
 	}
-	for _, update := range batch.Rooms {
-		if update.IsUnloaded {
-			e.removeRoom(update.RoomId)
-		} else {
-			e.ensureRoom(update.RoomId).applyUpdate(update, batch.IsComplete, convertTime)
-		}
+	e.applyLeases(batch.Leases, !batch.HasDeferredRooms, convertTime)
+	l.takeover.applyRooms(batch, convertTime)
+	if batch.Leases != nil {
+		// An earlier store would release the writes that wait for the removals of this batch.
+		e.rostersSealedAt.Store(int64(convertTime(clock.Time(batch.Leases.AsOfUs))))
+		e.position.Store(batch.Position)
 	}
-	// An earlier store would release the writes that wait for the removals of this batch.
-	e.rostersSealedAt.Store(e.leases.sealedAt.Load())
 	if batch.IsComplete {
 		l.isSynchronized.Store(true)
 	}
@@ -213,35 +208,19 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 			open.applyOutput(output)
 		}
 	}
-	if previous := clock.Time(e.self.confirmedAt.Load()); batch.IsComplete && previous != 0 {
-		e.options.Logger.Info("confirmations have resumed", "gap", e.options.Clock.Now().Sub(previous).Round(time.Millisecond))
-	}
+	l.takeover.logGap(batch)
 	for _, renewal := range batch.Renewals {
 		renewed := e.ensureServer(renewal.ServerName)
 		renewed.confirmedAt.Store(max(renewed.confirmedAt.Load(), int64(convertTime(clock.Time(renewal.ConfirmedAtUs)))))
 		renewed.renewedAt.Store(int64(convertTime(clock.Time(renewal.RenewedAtUs))))
-		renewed.signedRenewal.Store(renewal.SignedRenewal)
+		if renewal.SignedRenewal != nil { // A new leader needs the previous one's until it has adopted a room of that server.
+			renewed.signedRenewal.Store(renewal.SignedRenewal)
+		}
 		renewed.isOverloaded.Store(renewal.IsOverloaded)
 		if renewal.ProtocolVersion != nil {
 			renewed.protocolVersion.Store(*renewal.ProtocolVersion)
 		}
 		e.pushAwaitedConfirmations(renewed)
-	}
-}
-
-// beginRun handles the first batch of a new core, which lists every room. It removes the rooms that the batch
-// omits.
-func (l *Link) beginRun(batch *pb.CoreBatch) {
-	e := l.edge
-	e.mutex.RLock()
-	omitted := maps.Clone(e.rooms)
-	e.mutex.RUnlock()
-	for _, update := range batch.Rooms {
-		delete(omitted, update.RoomId)
-	}
-	e.recordOmittedRooms(omitted)
-	for roomID := range omitted {
-		e.removeRoom(roomID)
 	}
 }
 

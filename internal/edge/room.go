@@ -36,7 +36,11 @@ type room struct {
 	changes                []change
 	// lastAddedVersion is the last version that added a member.
 	lastAddedVersion uint64
-	byID             map[event.MembershipID]*member
+	// digestSum is the sum of the members' hashes.
+	digestSum uint64
+	// pendingSince is zero, or the last seal that the room has while it awaits a new core's first update.
+	pendingSince clock.Time
+	byID         map[event.MembershipID]*member
 	// byHandle names members as devices do. A handle is never reused.
 	byHandle   memberTable
 	lastHandle uint32
@@ -87,6 +91,7 @@ type member struct {
 	origin   *origin
 	userID   string
 	prefix   uint64
+	hash     uint64
 	handle   uint32
 	isSender bool
 	// isUnconfirmed gives the member unconfirmedOrigin.
@@ -207,6 +212,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		return
 	}
 	changed.content, changed.isSender, changed.isUnconfirmed = entry.Content, entry.Content.IsSender, entry.IsUnconfirmed
+	r.setMemberHash(changed, wire.HashRosterEntry(r.edge.options.DigestSalt, id[:], entry.Content, entry.IsUnconfirmed))
 	changed.encoded = encodeMember(changed, entry.UserId)
 	if own := r.outboxesByPrefix[changed.prefix]; own != nil && own.id == id {
 		own.isSender = changed.isSender
@@ -222,6 +228,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 		return
 	}
 	delete(r.byID, id)
+	r.setMemberHash(removed, 0)
 	r.byHandle.removeMember(removed)
 	r.byPrefix.removeMember(removed)
 	removed.origin.memberCount--
@@ -244,8 +251,9 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 // removeOmittedMembers removes the members that a new core's update omits, and reports whether there were any.
 // Their reasons are unknown, which a delta cannot express, so all devices then get a snapshot.
 func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
+	r.pendingSince = 0
 	for _, o := range r.origins {
-		o.confirmedAt, o.expiryDates, o.isFollowing = o.getConfirmedAt(), o.getExpiryDates(), false
+		o.stopFollowing()
 	}
 	if len(r.byID) == 0 || update.HasSameEntries {
 		return false

@@ -202,7 +202,7 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) {
 	defer s.mutex.Unlock()
 	s.keepAliveAt, s.needsConfirmations = max(s.keepAliveAt, writtenAt), true
 	s.recordKeepAlive(writtenAt)
-	link := s.ensureLink()
+	link := s.ensureLinkUnlessDeferred()
 	if link != nil {
 		link.sendKeepAlive(s.number, writtenAt)
 	}
@@ -398,7 +398,8 @@ func (s *session) Close() {
 	if len(s.messages) > 0 {
 		s.connection.Write(gateway.Frame{Messages: s.messages, CreatedAt: s.lastCreatedAt})
 	}
-	isJoinUnsent := s.hasTransferableJoin() && s.ensureLink() == nil
+	// P6: the core gets the keep-alives of a deferred session only with its resume.
+	isJoinUnsent := s.ensureLink() == nil && s.hasTransferableJoin()
 	if isJoinUnsent {
 		s.rememberResume(s.join.GetJoin(), s.joinedAt)
 	}

@@ -25,7 +25,7 @@ func (e *Edge) isReplicaStale(now clock.Time) bool {
 // hasStaleAddition reports whether the next write to s would add a member from a stale replica, or would make the device
 // apply a late frame that does. The whole write must then wait, since its confirmations and keys depend on its roster.
 func (r *room) hasStaleAddition(s *session, now clock.Time) bool {
-	if !r.edge.isReplicaStale(now) {
+	if !r.edge.isReplicaStale(now) && (r.pendingSince == 0 || now.Sub(r.pendingSince) <= maxReplicaAge) {
 		return false
 	}
 	own := s.outbox

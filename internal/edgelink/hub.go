@@ -65,8 +65,10 @@ func KeepTime(at clock.Time) clock.Time { return at }
 func NewHub(options Options, core Core) *Hub {
 	h := &Hub{options: options, core: core, streams: map[uint64]*followerStream{}}
 	h.relay = keyroute.NewRelay(options.ServerName, options.Clock, core.SendKeys)
-	// The relay needs every member, so this edge states no digests.
-	attached := h.attachEdge(nil,
+	// The relay needs every member, so this edge states digests that match no room.
+	digests := options.Edge.DigestRosters()
+	digests.Salt++
+	attached := h.attachEdge(digests,
 		func(batch *pb.CoreBatch) {
 			h.relay.ApplyRooms(batch)
 			h.local.ApplyBatch(batch, KeepTime)

@@ -32,12 +32,24 @@ const maxSmallLoadSize, maxLargeLoadCount = 128 << 10, 4
 // size does not bound the time of their replay.
 // The Room has no ControlEvents and no GraphSnapshot, and concurrent calls hold a bounded size of them.
 func (p *Pool) LoadInline(reader store.RoomReader, roomID string) (*Graph, store.Room, error) {
+	return p.loadUpTo(reader, roomID, p.tuning.MaxInlineLoadSize)
+}
+
+// preloadSizeFactor admits a room of about 100,000 past members.
+const preloadSizeFactor = 8
+
+// Preload is LoadInline for a follower, on which no iteration waits for a larger room.
+func (p *Pool) Preload(reader store.RoomReader, roomID string) (*Graph, store.Room, error) {
+	return p.loadUpTo(reader, roomID, preloadSizeFactor*p.tuning.MaxInlineLoadSize)
+}
+
+func (p *Pool) loadUpTo(reader store.RoomReader, roomID string, sizeLimit int) (*Graph, store.Room, error) {
 	hash := store.HashRoomID(roomID)
-	stored, err := reader.ReadRoom(hash, min(p.tuning.MaxInlineLoadSize, maxSmallLoadSize))
-	if errors.Is(err, store.ErrRoomTooLarge) && p.tuning.MaxInlineLoadSize > maxSmallLoadSize {
+	stored, err := reader.ReadRoom(hash, min(sizeLimit, maxSmallLoadSize))
+	if errors.Is(err, store.ErrRoomTooLarge) && sizeLimit > maxSmallLoadSize {
 		p.largeLoadSlots <- struct{}{}
 		defer func() { <-p.largeLoadSlots }()
-		stored, err = reader.ReadRoom(hash, p.tuning.MaxInlineLoadSize)
+		stored, err = reader.ReadRoom(hash, sizeLimit)
 	}
 	if errors.Is(err, store.ErrRoomTooLarge) || stored.HasProofLinks || stored.HasBacklog {
 		return nil, store.Room{}, ErrNeedsJob
@@ -50,16 +62,39 @@ func (p *Pool) LoadInline(reader store.RoomReader, roomID string) (*Graph, store
 	return g, stored, err
 }
 
+// Extend adds control events that were stored after the LoadInline of g, which must not be open. It ignores known ones. Unless
+// the result equals that of a new load, it discards g and reports false.
+func Extend(g *Graph, events []*event.Event) bool {
+	d := g.current
+	_, err := g.runLoad(func(g *Graph) {
+		if d.waiting == nil {
+			g.loadStoredEvents(slices.DeleteFunc(events, func(added *event.Event) bool { return d.isKnown(added.ID) }), nil)
+		}
+		if d.waiting != nil || g.Usage.HasSuspension() {
+			g.recordFailure(ErrNeedsJob)
+		}
+	})
+	return err == nil
+}
+
 func (g *Graph) loadStoredRoom(stored store.Room) {
-	d, byID := g.current, make(map[event.ID]*event.Event, len(stored.ControlEvents))
-	for _, loaded := range stored.ControlEvents {
+	g.loadStoredEvents(stored.ControlEvents, func() { g.current.restoreSnapshot(stored.GraphSnapshot) })
+}
+
+// loadStoredEvents calls prepare, unless it is nil, once the events are charged.
+func (g *Graph) loadStoredEvents(events []*event.Event, prepare func()) {
+	d, byID := g.current, make(map[event.ID]*event.Event, len(events))
+	for _, loaded := range events {
 		byID[loaded.ID] = loaded
 		g.Usage.chargeEvent(loaded, d.LocalServer)
 	}
+	stepLimit := d.GetStepCount() + maxInlineLoadStepCount
 	d.findStored = func(id event.ID) *event.Event { return byID[id] }
-	d.hasTime = func() bool { return d.GetStepCount() < maxInlineLoadStepCount }
-	d.restoreSnapshot(stored.GraphSnapshot)
-	d.loadEvents(slices.Values(stored.ControlEvents))
+	d.hasTime = func() bool { return d.GetStepCount() < stepLimit }
+	if prepare != nil {
+		prepare()
+	}
+	d.loadEvents(slices.Values(events))
 	if d.hasTime() {
 		g.exclusions.restoreWaitingEvents()
 	} else {
@@ -89,10 +124,14 @@ func (p *Pool) StartLoad(roomID string, finish func(*Graph, store.Room)) {
 }
 
 // buildGraph calls load with a graph that no other goroutine has, and that therefore needs no lock.
-func (p *Pool) buildGraph(roomID string, load func(*Graph)) (built *Graph, err error) {
-	g := p.newGraph(roomID)
+func (p *Pool) buildGraph(roomID string, load func(*Graph)) (*Graph, error) {
+	return p.newGraph(roomID).runLoad(load)
+}
+
+// runLoad discards g if load fails.
+func (g *Graph) runLoad(load func(*Graph)) (built *Graph, err error) {
 	defer func() {
-		if err = cmp.Or(paged.ConvertPanic(recover()), g.err, p.ctx.Err()); err != nil {
+		if err = cmp.Or(paged.ConvertPanic(recover()), g.err, g.pool.ctx.Err()); err != nil {
 			g.Discard()
 			built = nil
 		}

@@ -2,9 +2,14 @@ package server
 
 import (
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"sync"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/edgelink"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -57,15 +62,15 @@ func (s *server) describeLeases() *pb.LeaseUpdate {
 }
 
 // findNewestLeases returns the leases from which this node continues as the leader, or nil. Its own replica is old or
-// missing if its edge had no link to the last leader, so it then asks the other nodes.
-func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, hasOwnReplica bool) {
+// missing if its edge had no link to the last leader, so it then asks the other nodes. replica is nil, or replaces the list in newest.
+func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, replica call.LeaseReplica, hasOwnReplica bool) {
 	isRecent := func(leases *pb.LeaseUpdate) bool {
 		return leases != nil && s.Clock.Now().Sub(clock.Time(leases.AsOfUs)) <= limits.MaxHandoverAge
 	}
-	own := s.describeLeases()
-	if isRecent(own) {
-		return own, true
+	if timeline, reader := s.edge.ReadLeases(); isRecent(timeline) {
+		return timeline, reader, true
 	}
+	own := s.describeLeases()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := s.listOtherNodes()
@@ -78,7 +83,7 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 			newest = fetched
 		}
 	}
-	return newest, own != nil
+	return newest, nil, own != nil
 }
 
 // fetchLeases returns the replica that the node at address offers for purpose, or nil.
@@ -90,4 +95,11 @@ func (s *server) fetchLeases(ctx context.Context, purpose link.Purpose, address 
 		s.Logger.Debug("cannot fetch the leases of another node", "node", address, "purpose", purpose, "error", err)
 	}
 	return fetched
+}
+
+// deriveDigestSalt returns edge.Options.DigestSalt.
+func deriveDigestSalt(secrets *config.Secrets) uint64 {
+	mac := hmac.New(sha256.New, secrets.StorageSecret[:])
+	mac.Write([]byte("rollcall.v1 roster digest salt"))
+	return binary.BigEndian.Uint64(mac.Sum(nil))
 }

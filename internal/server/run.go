@@ -18,6 +18,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/core"
 	"github.com/rollcall/rollcall/internal/core/account"
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
@@ -31,8 +32,8 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxFirstSealDelay bounds the wait of a new leader for the messages of its followers and peers.
-const maxFirstSealDelay = 400 * time.Millisecond
+// maxFirstCommitDelay bounds the wait of a new leader's first commit for the end of its recovery.
+const maxFirstCommitDelay = 100 * time.Millisecond
 
 // run is one incarnation of the server. It implements federation.Handler by lane.
 type run struct {
@@ -170,9 +171,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 			return r.network.Run(ctx, listener)
 		})
 	}
-	// After a failover the links come up during the load, and the first seal waits as long again. It visits every room, and can then
-	// answer the peers' summaries and serve every edge in that one pass.
-	var firstSealDelay time.Duration
+	// After a failover the links come up during the load.
 	if r.isFailover() {
 		startNetwork()
 	}
@@ -186,18 +185,20 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 	serveEdges := s.connectEdges(r)
 	close(r.loaded)
 	s.setRun(r, nil)
-	if r.isFailover() {
-		firstSealDelay = min(s.Clock.Now().Sub(startedAt), maxFirstSealDelay)
-	} else {
+	if !r.isFailover() {
 		startNetwork()
 	}
 
 	group.Go(func() error { serveEdges(ctx); return nil })
+	// A failover normally replays nothing, so its first commit can serve the edges.
+	recovering, markRecovered := context.WithCancel(ctx)
+	defer markRecovered()
 	group.Go(func() error {
-		_ = s.Clock.Sleep(ctx, firstSealDelay) // Run sees the end of ctx too.
+		if r.isFailover() {
+			_ = s.Clock.Sleep(recovering, maxFirstCommitDelay) // Run sees the end of ctx too.
+		}
 		return r.engine.Run(ctx)
 	})
-	group.Go(func() error { s.savePeerBoots(ctx, r); return nil })
 	group.Go(func() error { return s.runRetention(ctx, r) })
 	if r.leadership == nil {
 		// A detached node may still have some.
@@ -220,6 +221,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 			return err
 		}
 		r.engine.MarkRecovered()
+		markRecovered()
 		if r.leadership != nil {
 			r.leadership.MarkVerified()
 		}
@@ -304,10 +306,11 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 
 func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incarnation, startedAt clock.Time) (err error) {
 	var inheritedLeases *pb.LeaseUpdate
+	var leaseReplica call.LeaseReplica
 	var getPublishedRoom func(roomID string) *pb.RoomUpdate
 	if r.isFailover() {
 		var hasOwnReplica bool
-		if inheritedLeases, hasOwnReplica = s.findNewestLeases(ctx); hasOwnReplica {
+		if inheritedLeases, leaseReplica, hasOwnReplica = s.findNewestLeases(ctx); hasOwnReplica {
 			getPublishedRoom = s.edge.DescribeRoom
 			r.elapsedClock.MarkContinuous() // This node has followed the previous leader.
 		}
@@ -335,6 +338,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		HasOtherNodes:     r.leadership != nil,
 		IsAwaitingNode:    r.isAwaitingNode,
 		InheritedLeases:   inheritedLeases,
+		LeaseReplica:      leaseReplica,
 		GetPublishedRoom:  getPublishedRoom,
 		Preloaded:         r.preloaded,
 		RequireLink:       r.network.Require,
@@ -348,7 +352,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		Logger:  s.Logger,
 		Metrics: core.NewMetrics(r.registry),
 	})
-	if err != nil {
+	if r.preloaded = (preload.Rooms{}); err != nil {
 		return err
 	}
 	if err = s.continueEarlierRun(r); err != nil {

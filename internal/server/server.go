@@ -149,7 +149,7 @@ func (s *server) serve(ctx context.Context) error {
 	if s.nodes != nil {
 		nodes = gatewayNodes{s}
 	}
-	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
+	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, DigestSalt: deriveDigestSalt(s.Secrets), Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{
 		ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, DataDirectory: s.Config.DataDirectory, Clock: s.Clock, Logger: s.Logger,
 	})

@@ -15,6 +15,12 @@ import (
 // edgeSettleDelay is how long a new leader waits for further keep-alives that the edges have taken without a leader.
 const edgeSettleDelay = 500 * time.Millisecond
 
+// LeaseReplica is the leases of the edge on the leader's node. A lease is that of the previous leader until the Machine has its membership.
+type LeaseReplica interface {
+	FindKeepAlive(event.MembershipID) (keepAliveAt clock.Time, isKnown bool)
+	CountLeases() int
+}
+
 // leaseReplication is the part of a Machine that passes leases to the edges and takes them from the previous leader.
 type leaseReplication struct {
 	// changedLeases has the memberships, ended ones included, of which the edges have yet to be told.
@@ -65,6 +71,9 @@ func (m *Machine) hasInterruptedLease(member *membership) bool {
 // if there is none, and the device must then resume.
 func (m *Machine) takeInheritedKeepAlive(id event.MembershipID) clock.Time {
 	keepAliveAt, isInherited := m.inheritedKeepAlives[id]
+	if m.options.LeaseReplica != nil && id != m.committedID {
+		keepAliveAt, isInherited = m.options.LeaseReplica.FindKeepAlive(id)
+	}
 	if !isInherited && !m.recovery.HasLostEvents() {
 		return m.inheritedAsOf // It joined after the last update that this node got.
 	}

@@ -30,6 +30,9 @@ type Options struct {
 	IsProbed func(userID, deviceID string) bool
 	// InheritedLeases is the previous leader's after a failover, and otherwise nil.
 	InheritedLeases *pb.LeaseUpdate
+	// LeaseReplica is nil, or replaces the list in InheritedLeases.
+	LeaseReplica LeaseReplica
+	Deferred     DeferredRooms
 }
 
 // Host gives a Machine access to the server's state outside its rooms. If the store fails, it returns zero values.

@@ -211,11 +211,16 @@ func (m *Machine) getOwnExclusion(member *membership) pb.LeaveReason {
 
 // HasAllMemberships reports whether no membership of an earlier run can still come from a mirror, a peer or a room's load.
 func (m *Machine) HasAllMemberships() bool {
-	return !m.recovery.MayRecoverLostEvents(m.now) && len(m.loadReports) == 0
+	return !m.recovery.MayRecoverLostEvents(m.now) && len(m.loadReports)+m.options.Deferred.Count() == 0
 }
 
-// CountMemberships returns the number of this server's live entries.
-func (m *Machine) CountMemberships() int { return len(m.memberships) }
+// CountMemberships returns the number of this server's live entries. While rooms are deferred, that is an estimate.
+func (m *Machine) CountMemberships() int {
+	if m.options.LeaseReplica != nil && m.options.Deferred.Count() > 0 {
+		return max(len(m.memberships), m.options.LeaseReplica.CountLeases())
+	}
+	return len(m.memberships)
+}
 
 // ListUsers returns the users who have a membership.
 func (m *Machine) ListUsers() iter.Seq[string] { return maps.Keys(m.membershipsOf) }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/roster"
-	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -16,6 +15,7 @@ func (m *Machine) PublishRoom(r *Room, changes []roster.Change, origins []*pb.Ro
 	if m.hasSynchronizedEdge() {
 		m.queueRoomUpdate(r, changes, origins)
 	}
+	r.isPublished = true
 	m.attachJoiners(r)
 }
 
@@ -41,7 +41,7 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 			update.Entries = append(update.Entries, newRoomEntry(change.Entry))
 		}
 	}
-	if len(changes) > 0 || len(update.Origins) > 0 {
+	if len(changes) > 0 || len(update.Origins) > 0 || !r.isPublished {
 		m.roomUpdates = append(m.roomUpdates, update)
 	}
 }
@@ -94,11 +94,11 @@ type EdgeBatch struct {
 //
 // Renewals are included only while the server is serving, when every dirty room has been published. An edge
 // applies them to each origin that it was told is following, so that state must be current.
-func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRenewal, newLeaseUpdate func() *pb.LeaseUpdate) (batches []EdgeBatch) {
+func (m *Machine) TakeBatches(position *pb.BatchPosition, listRenewals func(isComplete bool) []*pb.ServerRenewal, newLeaseUpdate func() *pb.LeaseUpdate) (batches []EdgeBatch) {
 	var renewals []*pb.ServerRenewal
 	var leases, allLeases *pb.LeaseUpdate
-	var allRooms []listedRoom
-	isServing := m.recovery.IsServing()
+	var allRooms []*pb.RoomUpdate
+	isServing, cache := m.recovery.IsServing(), digestCache{}
 	if isServing {
 		renewals, leases = listRenewals(false), newLeaseUpdate()
 		leases.Leases = m.takeChangedLeases()
@@ -106,17 +106,22 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 	for edge := range m.edges {
 		// It is rounded up, because a single absent device may dial any edge.
 		absentCount := (m.CountAbsentMemberships() + len(m.edges) - 1) / len(m.edges)
-		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(len(m.memberships)/len(m.edges) + 1), AbsentCount: uint32(absentCount)}
+		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(m.CountMemberships()/len(m.edges) + 1), AbsentCount: uint32(absentCount), HasDeferredRooms: m.options.Deferred.Count() > 0}
 		switch {
 		case edge.isSynchronized:
-			batch.Rooms, batch.Renewals, batch.Leases = m.roomUpdates, renewals, leases
+			batch.Rooms, batch.Renewals, batch.Leases = edge.selectUpdates(m.roomUpdates, cache), renewals, leases
 		case isServing:
 			if allLeases == nil {
-				allRooms, allLeases = m.listRooms(), newLeaseUpdate()
+				allRooms, allLeases = listRooms(m.rooms), newLeaseUpdate()
 				allLeases.Leases = m.listLeases()
 			}
-			batch.Rooms, batch.Renewals, batch.Leases, batch.IsComplete = selectUpdates(allRooms, edge.digests), listRenewals(true), allLeases, true
-			edge.digests = nil
+			batch.Rooms = append(edge.selectUpdates(allRooms, cache), edge.listStatuses(m.options.Deferred)...)
+			batch.Renewals, batch.Leases, batch.IsComplete, batch.KeepsOmittedRooms = listRenewals(true), allLeases, true, edge.digests != nil
+		}
+		if isServing {
+			if batch.Position = position; len(edge.digests.GetSums()) == 0 {
+				edge.digests = nil
+			}
 		}
 		edge.outputs, edge.isSynchronized = nil, edge.isSynchronized || isServing
 		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals)+len(batch.Leases.GetLeases()) > 0 || !isServing {
@@ -125,41 +130,4 @@ func (m *Machine) TakeBatches(listRenewals func(isComplete bool) []*pb.ServerRen
 	}
 	m.roomUpdates = nil
 	return batches
-}
-
-// listedRoom is all that has been published of a room, and the same without its entries.
-type listedRoom struct{ whole, withoutEntries *pb.RoomUpdate }
-
-func (m *Machine) listRooms() (listed []listedRoom) {
-	for _, r := range m.rooms {
-		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
-		for entry := range r.roster.ListPublished() {
-			whole.Entries = append(whole.Entries, newRoomEntry(entry))
-		}
-		listed = append(listed, listedRoom{whole, &pb.RoomUpdate{RoomId: r.ID, Origins: whole.Origins, HasSameEntries: true}})
-	}
-	return listed
-}
-
-// selectUpdates omits the entries of the rooms that match digests.
-func selectUpdates(rooms []listedRoom, digests *pb.RosterDigests) []*pb.RoomUpdate {
-	updates := make([]*pb.RoomUpdate, len(rooms))
-	for index, listed := range rooms {
-		updates[index] = listed.whole
-		if matchesDigest(listed.whole, digests) {
-			updates[index] = listed.withoutEntries
-		}
-	}
-	return updates
-}
-
-func matchesDigest(whole *pb.RoomUpdate, digests *pb.RosterDigests) bool {
-	sum, isReplicated := digests.GetSums()[whole.RoomId]
-	if !isReplicated {
-		return false
-	}
-	for _, entry := range whole.Entries {
-		sum -= wire.HashRosterEntry(digests.Salt, entry.MembershipId, entry.Content, entry.IsUnconfirmed)
-	}
-	return sum == 0
 }

@@ -70,6 +70,8 @@ type Room struct {
 	mayExcludeOwn, hasReportedDepartures bool
 	// hasLoadedHeads is set while the room's heads are the loadedHeadIDs of a membership.
 	hasLoadedHeads bool
+	// isPublished is set by the first PublishRoom.
+	isPublished bool
 }
 
 // AddRoom registers a loaded room. The owner then calls AddMembership for each entry of own.

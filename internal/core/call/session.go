@@ -24,7 +24,7 @@ type Edge struct {
 	sessions map[uint64]*session
 	// outputs are the messages for the edge's sessions in the open batch.
 	outputs []*pb.SessionOutput
-	// digests describes the edge's replicas until isSynchronized is set.
+	// digests is nil, or describes the edge's replicas of the rooms that have had no update.
 	digests *pb.RosterDigests
 	// isSynchronized is set once the edge has been sent every room.
 	isSynchronized bool

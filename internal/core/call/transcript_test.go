@@ -41,7 +41,7 @@ type transcript struct {
 
 func newTranscript(t testing.TB, maxCallSize int) *transcript {
 	s := &transcript{t: t, source: roster.Source{Name: "a"}, leaves: make(map[event.MembershipID]pb.LeaveReason), expiries: make(map[string]*pb.Expiry)}
-	s.Machine = New(Options{ServerName: "a", Host: s, Recovery: s, Limits: admission.Limits{MaxCallSize: maxCallSize, MaxDeviceCount: 100, MaxDevicesPerUser: 8}})
+	s.Machine = New(Options{Deferred: noDeferredRooms{}, ServerName: "a", Host: s, Recovery: s, Limits: admission.Limits{MaxCallSize: maxCallSize, MaxDeviceCount: 100, MaxDevicesPerUser: 8}})
 	s.SetTime(clock.Epoch)
 	members := roster.New(s.GetExclusion)
 	s.edge, s.room = s.AddEdge(nil), s.AddRoom(roomID, members, members.AddOrigin(&s.source), s)
@@ -214,7 +214,7 @@ func (s *transcript) seal() {
 	s.room.own.Follow(s.now)
 	s.PublishRoom(s.room, s.room.roster.TakeChanges(), nil)
 	s.executeEffects()
-	for _, taken := range s.TakeBatches(func(bool) []*pb.ServerRenewal { return nil }, func() *pb.LeaseUpdate { return &pb.LeaseUpdate{} }) {
+	for _, taken := range s.TakeBatches(nil, func(bool) []*pb.ServerRenewal { return nil }, func() *pb.LeaseUpdate { return &pb.LeaseUpdate{} }) {
 		for _, output := range taken.Batch.Outputs {
 			s.lines = append(s.lines, fmt.Sprintf("to %d: %s", output.Session, formatOutput(output)))
 		}
@@ -245,3 +245,8 @@ func (s *transcript) expectLines(expected ...string) {
 	}
 	s.lines = nil
 }
+
+type noDeferredRooms struct{}
+
+func (noDeferredRooms) Count() int                                    { return 0 }
+func (noDeferredRooms) Classify(string, *pb.BatchPosition) RoomStatus { return RoomUnloaded }

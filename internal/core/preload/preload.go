@@ -1,11 +1,13 @@
 // Package preload keeps the active rooms read and resolved on a follower, so that a new leader need not load them (P8).
 //
-// A preloaded room is a result of graph.Pool.LoadInline, which any write to the room's rows discards. So it never differs from
-// what a load would return, and a room that is missing costs only time.
+// A preloaded room is a result of graph.Pool.Preload, to which each later write to the room's rows has been applied. A write that
+// cannot be applied discards it. So it never differs from what a load would return, and a room without a graph costs only time.
 package preload
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,23 +17,78 @@ import (
 )
 
 const (
-	// pollInterval without any write is the sign of a lost leader. Every room is then loaded during the election.
-	pollInterval = 200 * time.Millisecond
-	// reloadDelay is otherwise how long a room must be unchanged, so that a call that fills is not loaded for each join.
-	reloadDelay = 10 * time.Second
+	pollInterval = 100 * time.Millisecond
+	// reloadDelay is how long after its discarding a room is loaded again, so that a series of such writes costs one load.
+	reloadDelay = 5 * time.Second
 )
 
-// Room is a result of graph.Pool.LoadInline.
+// Room is an active room.
 type Room struct {
+	// Graph and Stored are a result of graph.Pool.LoadInline. Graph is nil if the room has to be loaded.
 	Graph  *graph.Graph
 	Stored store.Room
+	ID     string
+	Hash   store.RoomHash
+	// changedIn is the last write that the Loader has seen.
+	changedIn store.BatchPosition
 }
 
-// Rooms is what a Loader hands to a new leader.
+// Rooms is what a run begins with.
 type Rooms struct {
-	// Pool has the graphs of ByID. The leader must take it over or close it.
+	// Pool is nil, or has the graphs of ByID. The run must take it over or close it.
 	Pool *graph.Pool
-	ByID map[string]Room
+	// ByID has every active room. It is nil if they are unknown.
+	ByID        map[string]*Room
+	JoinRecords store.JoinRecords
+	// oldest is store.RoomChanges.Oldest.
+	oldest store.BatchPosition
+}
+
+// ListRooms returns the active rooms of a store, without graphs.
+func ListRooms(source *store.Store) (Rooms, error) {
+	roomIDs, listErr := source.ListActiveRooms()
+	reader := source.NewRoomReader()
+	defer reader.Close()
+	records, readErr := reader.ReadJoinRecords()
+	if err := cmp.Or(listErr, readErr); err != nil {
+		return Rooms{}, err
+	}
+	rooms := Rooms{ByID: make(map[string]*Room, len(roomIDs)), JoinRecords: records}
+	for _, roomID := range roomIDs {
+		rooms.ByID[roomID] = &Room{ID: roomID, Hash: store.HashRoomID(roomID)}
+	}
+	return rooms, nil
+}
+
+// IsUnchangedSince reports whether the store is known to have no write to room from a batch after position.
+func (r Rooms) IsUnchangedSince(room *Room, position store.BatchPosition) bool {
+	isCovered := position.RunID != 0 && position.RunID == r.oldest.RunID && position.Number >= r.oldest.Number
+	return isCovered && (room.changedIn.RunID != position.RunID || room.changedIn.Number <= position.Number)
+}
+
+// ListInOrder returns the rooms with a graph first, and the most recently changed of those first. The others are in the order of
+// their rows, in which they share blocks.
+func (r Rooms) ListInOrder() []Room {
+	rooms := make([]Room, 0, len(r.ByID))
+	for _, sorted := range slices.SortedFunc(maps.Values(r.ByID), func(a, b *Room) int {
+		if a.Graph == nil && b.Graph == nil {
+			return slices.Compare(a.Hash[:], b.Hash[:])
+		}
+		return cmp.Compare(r.getRank(b), r.getRank(a))
+	}) {
+		rooms = append(rooms, Room{ID: sorted.ID, Graph: sorted.Graph})
+	}
+	return rooms
+}
+
+func (r Rooms) getRank(room *Room) uint64 {
+	switch {
+	case room.Graph == nil:
+		return 0
+	case room.changedIn.RunID != r.oldest.RunID:
+		return 1
+	}
+	return 1 + room.changedIn.Number
 }
 
 // Loader follows the writes to a node's database, from Start to Stop.
@@ -43,25 +100,20 @@ type Loader struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 
-	rooms Rooms
-	// activeIDs has every active room, and changedAt those of them that are due for a load.
-	activeIDs map[store.RoomHash]string
-	changedAt map[store.RoomHash]clock.Time
+	rooms  Rooms
+	byHash map[store.RoomHash]*Room
+	// loadTimes has the rooms that are due for a load.
+	loadTimes map[*Room]clock.Time
 }
 
 // Start takes the ServerName, Store, Clock and Tuning of options. The Store must not be a leader's view.
 func Start(options graph.Options) *Loader {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Loader{
-		store: options.Store, clock: options.Clock, watch: options.Store.WatchRooms(), cancel: cancel, done: make(chan struct{}),
-		rooms:     Rooms{Pool: graph.NewPool(options), ByID: map[string]Room{}},
-		activeIDs: map[store.RoomHash]string{}, changedAt: map[store.RoomHash]clock.Time{},
-	}
+	l := &Loader{store: options.Store, clock: options.Clock, watch: options.Store.WatchRooms(), cancel: cancel, done: make(chan struct{}), rooms: Rooms{Pool: graph.NewPool(options)}}
 	go func() {
 		defer close(l.done)
-		for l.clock.Sleep(ctx, pollInterval) == nil {
-			hasChanged := l.discardChangedRooms()
-			l.loadRooms(ctx, hasChanged)
+		for l.applyChanges(); l.clock.Sleep(ctx, pollInterval) == nil; l.applyChanges() {
+			l.loadRooms(ctx)
 		}
 	}()
 	return l
@@ -71,71 +123,104 @@ func Start(options graph.Options) *Loader {
 func (l *Loader) Stop() Rooms {
 	l.cancel()
 	<-l.done
-	l.discardChangedRooms()
+	l.applyChanges()
 	l.watch.Close()
 	return l.rooms
 }
 
-func (l *Loader) discardChangedRooms() (hasChanged bool) {
+func (l *Loader) applyChanges() {
 	changes, now := l.watch.TakeChanges(), l.clock.Now()
-	if changes.IsUnknown {
-		clear(changes.IsActiveByID) // An import may have undone them.
-		for _, roomID := range l.activeIDs {
-			changes.IsActiveByID[roomID] = false
-		}
-		roomIDs, _ := l.store.ListActiveRooms() // The leader's own load reports a failure.
-		for _, roomID := range roomIDs {
-			changes.IsActiveByID[roomID] = true
-		}
+	if changes.IsUnknown || l.rooms.ByID == nil {
+		l.restart(now)
+		return
 	}
+	l.rooms.oldest = changes.Oldest
 	for roomID, isActive := range changes.IsActiveByID {
-		hash := store.HashRoomID(roomID)
-		l.discardRoom(roomID)
-		if isActive {
-			l.activeIDs[hash], l.changedAt[hash] = roomID, now
-		} else {
-			delete(l.activeIDs, hash)
-			delete(l.changedAt, hash)
+		switch room := l.rooms.ByID[roomID]; {
+		case isActive && room == nil:
+			// Retention may have changed it while it was not active.
+			l.addRoom(&Room{ID: roomID, Hash: store.HashRoomID(roomID), changedIn: changes.Latest}, now)
+		case !isActive && room != nil:
+			room.discardGraph()
+			delete(l.rooms.ByID, roomID)
+			delete(l.byHash, room.Hash)
+			delete(l.loadTimes, room)
 		}
 	}
-	for hash := range changes.Rooms {
-		if roomID, isActive := l.activeIDs[hash]; isActive {
-			l.discardRoom(roomID)
-			l.changedAt[hash] = now
+	for hash, change := range changes.Rooms {
+		if room := l.byHash[hash]; room != nil {
+			if room.changedIn != changes.Latest {
+				room.changedIn = change.Position
+			}
+			room.applyChange(change)
+			if _, isDue := l.loadTimes[room]; room.Graph == nil && !isDue {
+				l.loadTimes[room] = now.Add(reloadDelay)
+			}
 		}
 	}
-	return len(changes.Rooms)+len(changes.IsActiveByID) > 0
-}
-
-func (l *Loader) discardRoom(roomID string) {
-	if discarded, isLoaded := l.rooms.ByID[roomID]; isLoaded {
-		discarded.Graph.Discard()
-		delete(l.rooms.ByID, roomID)
+	for id, record := range changes.JoinRecords {
+		if l.rooms.JoinRecords[id] = record; record == nil {
+			delete(l.rooms.JoinRecords, id)
+		}
 	}
 }
 
-// loadRooms leaves a room that fails, or is too large, to the leader.
-func (l *Loader) loadRooms(ctx context.Context, isDelayed bool) {
-	var due []store.RoomHash
-	now := l.clock.Now()
-	for hash, changedAt := range l.changedAt {
-		if !isDelayed || now.Sub(changedAt) >= reloadDelay {
-			due = append(due, hash)
+// restart leaves ByID nil if the store fails, which the leader's own read then reports.
+func (l *Loader) restart(now clock.Time) {
+	for _, room := range l.rooms.ByID {
+		room.discardGraph()
+	}
+	listed, _ := ListRooms(l.store)
+	listed.Pool = l.rooms.Pool
+	l.rooms, l.byHash, l.loadTimes = listed, map[store.RoomHash]*Room{}, map[*Room]clock.Time{}
+	for _, room := range listed.ByID {
+		l.addRoom(room, now)
+	}
+}
+
+func (l *Loader) addRoom(room *Room, loadAt clock.Time) {
+	l.rooms.ByID[room.ID], l.byHash[room.Hash], l.loadTimes[room] = room, room, loadAt
+}
+
+func (r *Room) applyChange(change *store.RoomChange) {
+	if r.Graph == nil {
+		return
+	}
+	switch events, isApplied := change.Apply(&r.Stored); {
+	case !isApplied:
+		r.discardGraph()
+	case len(events) > 0 && !graph.Extend(r.Graph, events):
+		r.Graph, r.Stored = nil, store.Room{}
+	}
+}
+
+func (r *Room) discardGraph() {
+	if r.Graph != nil {
+		r.Graph.Discard()
+	}
+	r.Graph, r.Stored = nil, store.Room{}
+}
+
+// loadRooms leaves a room that fails, or is too large, to the leader until its next write. It returns after about a second, so that few writes wait.
+func (l *Loader) loadRooms(ctx context.Context) {
+	var due []*Room
+	startedAt := l.clock.Now()
+	for room, loadAt := range l.loadTimes {
+		if startedAt >= loadAt {
+			due = append(due, room)
 		}
 	}
 	// Rooms in the order of their rows share blocks.
-	slices.SortFunc(due, func(a, b store.RoomHash) int { return slices.Compare(a[:], b[:]) })
+	slices.SortFunc(due, func(a, b *Room) int { return slices.Compare(a.Hash[:], b.Hash[:]) })
 	reader := l.store.NewRoomReader()
 	defer reader.Close()
-	for _, hash := range due {
-		if ctx.Err() != nil {
+	for _, room := range due {
+		if ctx.Err() != nil || l.clock.Now().Sub(startedAt) > time.Second {
 			return
 		}
-		delete(l.changedAt, hash)
-		roomID := l.activeIDs[hash]
-		control, stored, _ := l.rooms.Pool.LoadInline(reader, roomID)
-		if control != nil {
-			l.rooms.ByID[roomID] = Room{control, stored}
+		delete(l.loadTimes, room)
+		if control, stored, _ := l.rooms.Pool.Preload(reader, room.ID); control != nil {
+			room.Graph, room.Stored = control, stored
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (r *testRoom) addLeave(deviceID string) {
 	r.applyWrite(func(batch *store.Batch) { batch.PutLeave(r.hash, leave) })
 }
 
-func describeRoom(described Room) string {
+func describeRoom(described *Room) string {
 	described.Graph.Open()
 	text := fmt.Sprint(described.Graph.GetState().GetHeads())
 	for _, position := range described.Stored.Positions {
@@ -120,7 +120,7 @@ func describeStore(opened *store.Store) map[string]string {
 	defer reader.Close()
 	for _, roomID := range must(opened.ListActiveRooms()) {
 		if control, stored, _ := pool.LoadInline(reader, roomID); control != nil {
-			descriptions[roomID] = describeRoom(Room{control, stored})
+			descriptions[roomID] = describeRoom(&Room{Graph: control, Stored: stored})
 		}
 	}
 	return descriptions
@@ -130,7 +130,9 @@ func stopLoader(loader *Loader) map[string]string {
 	rooms, descriptions := loader.Stop(), map[string]string{}
 	defer rooms.Pool.Close()
 	for roomID, preloaded := range rooms.ByID {
-		descriptions[roomID] = describeRoom(preloaded)
+		if preloaded.Graph != nil {
+			descriptions[roomID] = describeRoom(preloaded)
+		}
 	}
 	return descriptions
 }
@@ -176,12 +178,12 @@ func TestPreloadedRoomsEqualALoad(t *testing.T) {
 				}
 				writes[rapid.SampledFrom(slices.Sorted(maps.Keys(writes))).Draw(t, "write")]()
 			}
-			hasElection := rapid.Bool().Draw(t, "has_election")
-			if hasElection {
-				time.Sleep(time.Second)
+			hasReloaded := rapid.Bool().Draw(t, "has_reloaded")
+			if hasReloaded {
+				time.Sleep(reloadDelay + time.Second)
 			}
 			actual, expected := stopLoader(loader), describeStore(opened)
-			if !hasElection {
+			if !hasReloaded {
 				maps.DeleteFunc(expected, func(roomID, _ string) bool { return actual[roomID] == "" })
 			}
 			if !maps.Equal(actual, expected) {
@@ -191,21 +193,24 @@ func TestPreloadedRoomsEqualALoad(t *testing.T) {
 	})
 }
 
-func TestOnlyUnchangedRoomsAreLoadedWhileWritesArrive(t *testing.T) {
+func TestRoomStaysPreloadedWhileWritesArrive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		opened := openStore()
 		defer opened.Close()
 		unchanged, busy := createRoom(opened, 0), createRoom(opened, 1)
 		loader := Start(newOptions(opened))
-		for range 4 * reloadDelay / pollInterval {
+		for index := range 20 {
 			busy.advancePosition()
+			busy.addEntry(fmt.Sprint(index))
+			userID := fmt.Sprintf("@user%d:a", index)
+			busy.addControlEvent(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, ""))
 			// A node truncates its log with a range deletion.
 			busy.applyWrite(func(batch *store.Batch) { batch.DeleteLogEntries(0, 1) })
 			time.Sleep(pollInterval / 2)
 		}
 		synctest.Wait()
-		if actual := stopLoader(loader); len(actual) != 1 || actual[unchanged.id] == "" {
-			t.Errorf("the preloaded rooms are %v, expected only %s", actual, unchanged.id)
+		if actual := stopLoader(loader); actual[unchanged.id] == "" || !maps.Equal(actual, describeStore(opened)) {
+			t.Errorf("the preloaded rooms are %v, expected %v", actual, describeStore(opened))
 		}
 	})
 }

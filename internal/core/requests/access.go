@@ -16,6 +16,9 @@ import (
 func (s *Service) SetAccess(ctx context.Context, request *pb.SetAccessRequest) (*pb.Receipt, error) {
 	var result *pb.ModerationResult
 	receipt, err := s.commitRequest(ctx, func() (_ *event.Event, err error) {
+		if err := s.rooms.Deferred.RequireNone(); err != nil {
+			return nil, err
+		}
 		result, err = s.resolveAccessTarget(request)
 		if err != nil {
 			return nil, err

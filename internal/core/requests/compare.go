@@ -47,7 +47,7 @@ func (s *Service) ListCalls(ctx context.Context, limit int, compare bool) ([]*pb
 	var calls []*pb.CallStatus
 	var queries []*rosterQuery
 	err := s.host.Run(ctx, func() error {
-		if err := s.rooms.CheckReady(); err != nil {
+		if err := cmp.Or(s.rooms.CheckReady(), s.rooms.Deferred.RequireNone()); err != nil {
 			return err
 		}
 		var rooms []*Room

@@ -14,6 +14,9 @@ import (
 // stored events.
 func (s *Service) EraseUser(ctx context.Context, userIDs []string, newestEventMs int64) (*pb.Receipt, error) {
 	return s.commitRequest(ctx, func() (*event.Event, error) {
+		if err := s.rooms.Deferred.RequireNone(); err != nil {
+			return nil, err
+		}
 		for _, userID := range userIDs {
 			if event.GetServerName(userID) != s.rooms.ServerName {
 				return nil, apierror.WrapInvalidArgument(fmt.Errorf("user %s is not a user of server %s; only the user's own server can erase", userID, s.rooms.ServerName))

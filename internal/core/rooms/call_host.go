@@ -79,6 +79,9 @@ func (h CallHost) FindExpiry(deviceKey []byte) *pb.Expiry {
 }
 
 func (h CallHost) FindJoinRecord(id event.MembershipID) *pb.JoinRecord {
+	if record := h.Deferred.rooms.JoinRecords.Take(id); record != nil {
+		return record
+	}
 	record, err := h.GetStore().FindJoinRecord(id)
 	h.CheckStore(err)
 	return record

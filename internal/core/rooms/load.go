@@ -11,6 +11,7 @@ import (
 // FindRoom returns a room, which it loads if needed, or nil if the store has none of its events. The
 // error is a *BusyError.
 func (t *Table) FindRoom(roomID string) (*Room, error) {
+	t.Deferred.Adopt(roomID)
 	if found := t.Loaded[roomID]; found != nil {
 		found.usedAt = t.Now
 		return found, nil
@@ -69,8 +70,7 @@ func (t *Table) finishLoad(r *Room, isPartOfStart bool) {
 	t.GetWrites().SetRoomActive(r.ID, true)
 	if t.Recovery.HasReplayed() {
 		if isPartOfStart {
-			t.Replication.AskFormerServers(r.Room)
-			r.InheritRoom()
+			r.FinishRecovery()
 			r.StartSync(roomsync.PeerEvents)
 		}
 		r.StartSync(roomsync.Replay, roomsync.Proofs)

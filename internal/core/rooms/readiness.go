@@ -6,7 +6,6 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/core/replication"
-	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -22,7 +21,7 @@ func (t *Table) RecordRenewal(isFull bool) {
 	}
 	if isServing {
 		t.MarkAllDirty()
-		t.Logger.Info("ready", "devices", t.Calls.CountMemberships(), "absent_devices", t.Calls.CountAbsentMemberships(), "rooms", len(t.Loaded))
+		t.Logger.Info("ready", "devices", t.Calls.CountMemberships(), "absent_devices", t.Calls.CountAbsentMemberships(), "rooms", len(t.Loaded)+t.Deferred.Count())
 		t.SignalReadiness()
 		t.Calls.ResumeJoins("")
 	}
@@ -55,7 +54,7 @@ func (t *Table) recordLostEvent(createdAt time.Time, source graph.Source) {
 
 // clearLoss forgets a disk loss once every membership of an earlier run is decided.
 func (t *Table) clearLoss() {
-	if t.Recovery.HasDecidedMemberships() && len(t.Loads) == 0 && t.GetLogStatus() == recovery.LogTruncated {
+	if t.Recovery.HasDecidedMemberships() && len(t.Loads)+t.Deferred.Count() == 0 && t.GetLogStatus() == recovery.LogTruncated {
 		t.Mirror.ClearLoss(t.GetWrites())
 	}
 }
@@ -96,19 +95,6 @@ func (r *Room) RequireRoster(needsWholeRoster bool) error {
 		return t.newUnreadyError("the room's devices to resume")
 	}
 	return nil
-}
-
-// InheritRoom continues a room's roster from the previous leader's. The server does not wait for its peers after a
-// failover, so a room that has nothing to inherit does.
-func (r *Room) InheritRoom() {
-	if r.table.GetPublishedRoom == nil {
-		return
-	}
-	if published := r.table.GetPublishedRoom(r.ID); published != nil {
-		r.table.Replication.InheritRoom(r.Room, published)
-	} else {
-		r.StartSync(roomsync.PeerEvents)
-	}
 }
 
 // CheckLoad refuses new work while the disk is behind. Leaves and keep-alives do not call it.

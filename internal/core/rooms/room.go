@@ -34,6 +34,8 @@ type Room struct {
 	suspectingServers []string
 	// IsPublished is set once a finalisation has told the edges of the roster.
 	IsPublished bool
+	// lacksInheritedRoster delays that until the peers have answered, since another edge may show their members.
+	lacksInheritedRoster bool
 	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
 	hasFailedMigration bool
 	// nextPrefetchAt is when a lobby may bootstrap the room again.
@@ -78,7 +80,7 @@ func (r *Room) markTimed() { r.table.timedRooms[r] = struct{}{} }
 func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster.Change)) {
 	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
 	// removal from a room that was never published.
-	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay()) {
+	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay() && !(r.lacksInheritedRoster && r.sync.IsPending(roomsync.PeerEvents))) {
 		r.IsPublished = true
 		changes := r.Roster.TakeChanges()
 		notifyWatchers(r.ID, changes)

@@ -79,6 +79,8 @@ type Table struct {
 	Loaded           map[string]*Room
 	// Loads has the rooms that are not in Loaded yet.
 	Loads map[string]bool
+	// Deferred has the active rooms that are in neither.
+	Deferred DeferredRooms
 	// revokedUnitCounts is what this run has taken beyond each room's hard limit.
 	revokedUnitCounts map[store.RoomHash]int
 	// waiting has the queue of each busy room.
@@ -107,7 +109,8 @@ func New(options Options, callOptions call.Options) *Table {
 		timedRooms:        make(map[*Room]struct{}),
 		joiningRooms:      make(map[*Room]struct{}),
 	}
-	callOptions.Host, callOptions.Recovery = CallHost{t}, options.Recovery
+	t.Deferred.table = t
+	callOptions.Host, callOptions.Recovery, callOptions.Deferred = CallHost{t}, options.Recovery, &t.Deferred
 	t.Calls = call.New(callOptions)
 	return t
 }

@@ -352,11 +352,19 @@ type CoreBatch struct {
 	Outputs []*SessionOutput       `protobuf:"bytes,2,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	// The servers whose last renewal has changed.
 	Renewals []*ServerRenewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
-	// `rooms` has every member of every room. The edge removes all others.
+	// The first batch of a core with rooms. The first update of each room from here on has all its members, and the edge removes
+	// all others. It also removes each room that this batch omits, unless `keeps_omitted_rooms` is set.
 	IsComplete bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// With `is_complete`: an omitted room has every committed leave of this server, whose renewals therefore go on confirming it.
+	// Its first update follows.
+	KeepsOmittedRooms bool `protobuf:"varint,20,opt,name=keeps_omitted_rooms,json=keepsOmittedRooms,proto3" json:"keeps_omitted_rooms,omitempty"`
+	// The core has yet to adopt some rooms. The edge should resume their sessions only with their first updates.
+	HasDeferredRooms bool `protobuf:"varint,21,opt,name=has_deferred_rooms,json=hasDeferredRooms,proto3" json:"has_deferred_rooms,omitempty"`
+	// With `leases`, on a server of several nodes.
+	Position *BatchPosition `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
 	// This edge's share of the server's memberships, connected or not. Zero means no news.
 	DeviceCount uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
-	// Applied first. With `is_complete` it lists every lease.
+	// Applied first. Every lease is listed once, no later than with the first update of its room.
 	Leases *LeaseUpdate `protobuf:"bytes,7,opt,name=leases,proto3" json:"leases,omitempty"`
 	// The part of `device_count` that has yet to resume after a restart or a stall.
 	AbsentCount   uint32 `protobuf:"varint,8,opt,name=absent_count,json=absentCount,proto3" json:"absent_count,omitempty"`
@@ -422,6 +430,27 @@ func (x *CoreBatch) GetIsComplete() bool {
 	return false
 }
 
+func (x *CoreBatch) GetKeepsOmittedRooms() bool {
+	if x != nil {
+		return x.KeepsOmittedRooms
+	}
+	return false
+}
+
+func (x *CoreBatch) GetHasDeferredRooms() bool {
+	if x != nil {
+		return x.HasDeferredRooms
+	}
+	return false
+}
+
+func (x *CoreBatch) GetPosition() *BatchPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 func (x *CoreBatch) GetDeviceCount() uint32 {
 	if x != nil {
 		return x.DeviceCount
@@ -439,6 +468,59 @@ func (x *CoreBatch) GetLeases() *LeaseUpdate {
 func (x *CoreBatch) GetAbsentCount() uint32 {
 	if x != nil {
 		return x.AbsentCount
+	}
+	return 0
+}
+
+// BatchPosition names one batch of one run of the core.
+type BatchPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RunId         uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchPosition) Reset() {
+	*x = BatchPosition{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchPosition) ProtoMessage() {}
+
+func (x *BatchPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchPosition.ProtoReflect.Descriptor instead.
+func (*BatchPosition) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *BatchPosition) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *BatchPosition) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
 	}
 	return 0
 }
@@ -464,7 +546,7 @@ type LeaseUpdate struct {
 
 func (x *LeaseUpdate) Reset() {
 	*x = LeaseUpdate{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +558,7 @@ func (x *LeaseUpdate) String() string {
 func (*LeaseUpdate) ProtoMessage() {}
 
 func (x *LeaseUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[5]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +571,7 @@ func (x *LeaseUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseUpdate.ProtoReflect.Descriptor instead.
 func (*LeaseUpdate) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseUpdate) GetLeases() []*Lease {
@@ -553,7 +635,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +647,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[6]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +660,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetMembershipId() []byte {
@@ -611,8 +693,10 @@ type RoomUpdate struct {
 	Origins []*RoomOrigin `protobuf:"bytes,4,rep,name=origins,proto3" json:"origins,omitempty"`
 	// The core has dropped the room from memory.
 	IsUnloaded bool `protobuf:"varint,5,opt,name=is_unloaded,json=isUnloaded,proto3" json:"is_unloaded,omitempty"`
-	// In a complete batch: the members are those of the edge's RosterDigests, and `entries` is empty.
+	// In a room's first update: the members are those of the edge's RosterDigests, and `entries` is empty.
 	HasSameEntries bool `protobuf:"varint,6,opt,name=has_same_entries,json=hasSameEntries,proto3" json:"has_same_entries,omitempty"`
+	// The first update is still to come, and the edge may lack a leave. No renewal confirms the room until then.
+	IsStale bool `protobuf:"varint,20,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	// Set in a room's first update, in a complete batch, and after a change. A core of release 0.3 omits it.
 	Moderators    *Moderators `protobuf:"bytes,7,opt,name=moderators,proto3" json:"moderators,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -621,7 +705,7 @@ type RoomUpdate struct {
 
 func (x *RoomUpdate) Reset() {
 	*x = RoomUpdate{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +717,7 @@ func (x *RoomUpdate) String() string {
 func (*RoomUpdate) ProtoMessage() {}
 
 func (x *RoomUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[7]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +730,7 @@ func (x *RoomUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomUpdate.ProtoReflect.Descriptor instead.
 func (*RoomUpdate) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoomUpdate) GetRoomId() string {
@@ -691,6 +775,13 @@ func (x *RoomUpdate) GetHasSameEntries() bool {
 	return false
 }
 
+func (x *RoomUpdate) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
+}
+
 func (x *RoomUpdate) GetModerators() *Moderators {
 	if x != nil {
 		return x.Moderators
@@ -701,17 +792,19 @@ func (x *RoomUpdate) GetModerators() *Moderators {
 // RosterDigests describes the replicas of an edge that has no link, so that the next core lists only the rooms that differ.
 type RosterDigests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, so that no server can choose members whose digests collide.
+	// Secret, so that no server can choose members whose digests collide.
 	Salt uint64 `protobuf:"fixed64,1,opt,name=salt,proto3" json:"salt,omitempty"`
 	// By room ID, the sum of the hashes of its members.
-	Sums          map[string]uint64 `protobuf:"bytes,2,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Sums map[string]uint64 `protobuf:"bytes,2,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The last CoreBatch.position that the edge has applied. It is unset after a batch without one.
+	Position      *BatchPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RosterDigests) Reset() {
 	*x = RosterDigests{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +816,7 @@ func (x *RosterDigests) String() string {
 func (*RosterDigests) ProtoMessage() {}
 
 func (x *RosterDigests) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[8]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +829,7 @@ func (x *RosterDigests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDigests.ProtoReflect.Descriptor instead.
 func (*RosterDigests) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RosterDigests) GetSalt() uint64 {
@@ -753,6 +846,13 @@ func (x *RosterDigests) GetSums() map[string]uint64 {
 	return nil
 }
 
+func (x *RosterDigests) GetPosition() *BatchPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 // Moderators lists the users who can kick or ban, in ascending order.
 type Moderators struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -763,7 +863,7 @@ type Moderators struct {
 
 func (x *Moderators) Reset() {
 	*x = Moderators{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +875,7 @@ func (x *Moderators) String() string {
 func (*Moderators) ProtoMessage() {}
 
 func (x *Moderators) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[9]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +888,7 @@ func (x *Moderators) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moderators.ProtoReflect.Descriptor instead.
 func (*Moderators) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Moderators) GetUserIds() []string {
@@ -809,7 +909,7 @@ type RoomRemoval struct {
 
 func (x *RoomRemoval) Reset() {
 	*x = RoomRemoval{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +921,7 @@ func (x *RoomRemoval) String() string {
 func (*RoomRemoval) ProtoMessage() {}
 
 func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[10]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +934,7 @@ func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomRemoval.ProtoReflect.Descriptor instead.
 func (*RoomRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RoomRemoval) GetMembershipId() []byte {
@@ -865,7 +965,7 @@ type RoomEntry struct {
 
 func (x *RoomEntry) Reset() {
 	*x = RoomEntry{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +977,7 @@ func (x *RoomEntry) String() string {
 func (*RoomEntry) ProtoMessage() {}
 
 func (x *RoomEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +990,7 @@ func (x *RoomEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomEntry.ProtoReflect.Descriptor instead.
 func (*RoomEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RoomEntry) GetMembershipId() []byte {
@@ -953,7 +1053,7 @@ type RoomOrigin struct {
 
 func (x *RoomOrigin) Reset() {
 	*x = RoomOrigin{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1065,7 @@ func (x *RoomOrigin) String() string {
 func (*RoomOrigin) ProtoMessage() {}
 
 func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1078,7 @@ func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOrigin.ProtoReflect.Descriptor instead.
 func (*RoomOrigin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RoomOrigin) GetServerName() string {
@@ -1058,7 +1158,7 @@ type EntryDates struct {
 
 func (x *EntryDates) Reset() {
 	*x = EntryDates{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1170,7 @@ func (x *EntryDates) String() string {
 func (*EntryDates) ProtoMessage() {}
 
 func (x *EntryDates) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1183,7 @@ func (x *EntryDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDates.ProtoReflect.Descriptor instead.
 func (*EntryDates) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EntryDates) GetMembershipPrefixes() []uint64 {
@@ -1125,7 +1225,7 @@ type ServerRenewal struct {
 
 func (x *ServerRenewal) Reset() {
 	*x = ServerRenewal{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1237,7 @@ func (x *ServerRenewal) String() string {
 func (*ServerRenewal) ProtoMessage() {}
 
 func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1250,7 @@ func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRenewal.ProtoReflect.Descriptor instead.
 func (*ServerRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServerRenewal) GetServerName() string {
@@ -1212,7 +1312,7 @@ type SessionOutput struct {
 
 func (x *SessionOutput) Reset() {
 	*x = SessionOutput{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1324,7 @@ func (x *SessionOutput) String() string {
 func (*SessionOutput) ProtoMessage() {}
 
 func (x *SessionOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1337,7 @@ func (x *SessionOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOutput.ProtoReflect.Descriptor instead.
 func (*SessionOutput) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SessionOutput) GetSession() uint64 {
@@ -1350,7 +1450,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1462,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1475,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Attachment) GetRoomId() string {
@@ -1414,7 +1514,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1526,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1539,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{18}
 }
 
 // LobbyGrant lets the edge answer one LobbyRequest.
@@ -1456,7 +1556,7 @@ type LobbyGrant struct {
 
 func (x *LobbyGrant) Reset() {
 	*x = LobbyGrant{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1568,7 @@ func (x *LobbyGrant) String() string {
 func (*LobbyGrant) ProtoMessage() {}
 
 func (x *LobbyGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1581,7 @@ func (x *LobbyGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyGrant.ProtoReflect.Descriptor instead.
 func (*LobbyGrant) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LobbyGrant) GetRequestId() uint32 {
@@ -1540,16 +1640,22 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x0e\n" +
-	"\fSessionClose\"\xc1\x02\n" +
+	"\fSessionClose\"\xd7\x03\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1a.rollcall.v1.SessionOutputR\aoutputs\x126\n" +
 	"\brenewals\x18\x03 \x03(\v2\x1a.rollcall.v1.ServerRenewalR\brenewals\x12\x1f\n" +
 	"\vis_complete\x18\x04 \x01(\bR\n" +
-	"isComplete\x12!\n" +
+	"isComplete\x12.\n" +
+	"\x13keeps_omitted_rooms\x18\x14 \x01(\bR\x11keepsOmittedRooms\x12,\n" +
+	"\x12has_deferred_rooms\x18\x15 \x01(\bR\x10hasDeferredRooms\x126\n" +
+	"\bposition\x18\x16 \x01(\v2\x1a.rollcall.v1.BatchPositionR\bposition\x12!\n" +
 	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x120\n" +
 	"\x06leases\x18\a \x01(\v2\x18.rollcall.v1.LeaseUpdateR\x06leases\x12!\n" +
-	"\fabsent_count\x18\b \x01(\rR\vabsentCount\"\xaf\x02\n" +
+	"\fabsent_count\x18\b \x01(\rR\vabsentCount\">\n" +
+	"\rBatchPosition\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xaf\x02\n" +
 	"\vLeaseUpdate\x12*\n" +
 	"\x06leases\x18\x01 \x03(\v2\x12.rollcall.v1.LeaseR\x06leases\x12\x18\n" +
 	"\bas_of_us\x18\x02 \x01(\x03R\x06asOfUs\x12\"\n" +
@@ -1561,7 +1667,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05Lease\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
 	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
-	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xc4\x02\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xdf\x02\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +
@@ -1570,13 +1676,15 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\aorigins\x18\x04 \x03(\v2\x17.rollcall.v1.RoomOriginR\aorigins\x12\x1f\n" +
 	"\vis_unloaded\x18\x05 \x01(\bR\n" +
 	"isUnloaded\x12(\n" +
-	"\x10has_same_entries\x18\x06 \x01(\bR\x0ehasSameEntries\x127\n" +
+	"\x10has_same_entries\x18\x06 \x01(\bR\x0ehasSameEntries\x12\x19\n" +
+	"\bis_stale\x18\x14 \x01(\bR\aisStale\x127\n" +
 	"\n" +
 	"moderators\x18\a \x01(\v2\x17.rollcall.v1.ModeratorsR\n" +
-	"moderators\"\x96\x01\n" +
+	"moderators\"\xce\x01\n" +
 	"\rRosterDigests\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x128\n" +
-	"\x04sums\x18\x02 \x03(\v2$.rollcall.v1.RosterDigests.SumsEntryR\x04sums\x1a7\n" +
+	"\x04sums\x18\x02 \x03(\v2$.rollcall.v1.RosterDigests.SumsEntryR\x04sums\x126\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.rollcall.v1.BatchPositionR\bposition\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"'\n" +
@@ -1666,69 +1774,72 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
 	(*SessionOpen)(nil),   // 2: rollcall.v1.SessionOpen
 	(*SessionClose)(nil),  // 3: rollcall.v1.SessionClose
 	(*CoreBatch)(nil),     // 4: rollcall.v1.CoreBatch
-	(*LeaseUpdate)(nil),   // 5: rollcall.v1.LeaseUpdate
-	(*Lease)(nil),         // 6: rollcall.v1.Lease
-	(*RoomUpdate)(nil),    // 7: rollcall.v1.RoomUpdate
-	(*RosterDigests)(nil), // 8: rollcall.v1.RosterDigests
-	(*Moderators)(nil),    // 9: rollcall.v1.Moderators
-	(*RoomRemoval)(nil),   // 10: rollcall.v1.RoomRemoval
-	(*RoomEntry)(nil),     // 11: rollcall.v1.RoomEntry
-	(*RoomOrigin)(nil),    // 12: rollcall.v1.RoomOrigin
-	(*EntryDates)(nil),    // 13: rollcall.v1.EntryDates
-	(*ServerRenewal)(nil), // 14: rollcall.v1.ServerRenewal
-	(*SessionOutput)(nil), // 15: rollcall.v1.SessionOutput
-	(*Attachment)(nil),    // 16: rollcall.v1.Attachment
-	(*Detachment)(nil),    // 17: rollcall.v1.Detachment
-	(*LobbyGrant)(nil),    // 18: rollcall.v1.LobbyGrant
-	nil,                   // 19: rollcall.v1.EdgeBatch.ResumeProbesEntry
-	nil,                   // 20: rollcall.v1.RosterDigests.SumsEntry
-	(*ClientMessage)(nil), // 21: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 22: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 23: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 24: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 25: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 26: rollcall.v1.Error
-	(*LobbyRequest)(nil),  // 27: rollcall.v1.LobbyRequest
+	(*BatchPosition)(nil), // 5: rollcall.v1.BatchPosition
+	(*LeaseUpdate)(nil),   // 6: rollcall.v1.LeaseUpdate
+	(*Lease)(nil),         // 7: rollcall.v1.Lease
+	(*RoomUpdate)(nil),    // 8: rollcall.v1.RoomUpdate
+	(*RosterDigests)(nil), // 9: rollcall.v1.RosterDigests
+	(*Moderators)(nil),    // 10: rollcall.v1.Moderators
+	(*RoomRemoval)(nil),   // 11: rollcall.v1.RoomRemoval
+	(*RoomEntry)(nil),     // 12: rollcall.v1.RoomEntry
+	(*RoomOrigin)(nil),    // 13: rollcall.v1.RoomOrigin
+	(*EntryDates)(nil),    // 14: rollcall.v1.EntryDates
+	(*ServerRenewal)(nil), // 15: rollcall.v1.ServerRenewal
+	(*SessionOutput)(nil), // 16: rollcall.v1.SessionOutput
+	(*Attachment)(nil),    // 17: rollcall.v1.Attachment
+	(*Detachment)(nil),    // 18: rollcall.v1.Detachment
+	(*LobbyGrant)(nil),    // 19: rollcall.v1.LobbyGrant
+	nil,                   // 20: rollcall.v1.EdgeBatch.ResumeProbesEntry
+	nil,                   // 21: rollcall.v1.RosterDigests.SumsEntry
+	(*ClientMessage)(nil), // 22: rollcall.v1.ClientMessage
+	(*Removal)(nil),       // 23: rollcall.v1.Removal
+	(*CallEntry)(nil),     // 24: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil), // 25: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil), // 26: rollcall.v1.ServerMessage
+	(*Error)(nil),         // 27: rollcall.v1.Error
+	(*LobbyRequest)(nil),  // 28: rollcall.v1.LobbyRequest
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
-	19, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
+	20, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
 	2,  // 2: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	21, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	22, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 4: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
-	7,  // 5: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	15, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	14, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
-	5,  // 8: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
-	6,  // 9: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
-	10, // 10: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	11, // 11: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	12, // 12: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	9,  // 13: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
-	20, // 14: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	22, // 15: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	23, // 16: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	24, // 17: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	13, // 18: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	24, // 19: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	16, // 20: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	17, // 21: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	25, // 22: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	26, // 23: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	18, // 24: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
-	27, // 25: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	8,  // 5: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
+	16, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	15, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	5,  // 8: rollcall.v1.CoreBatch.position:type_name -> rollcall.v1.BatchPosition
+	6,  // 9: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
+	7,  // 10: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
+	11, // 11: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	12, // 12: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	13, // 13: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	10, // 14: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
+	21, // 15: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	5,  // 16: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
+	23, // 17: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	24, // 18: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	25, // 19: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	14, // 20: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	25, // 21: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	17, // 22: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	18, // 23: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	26, // 24: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	27, // 25: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	19, // 26: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
+	28, // 27: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1745,8 +1856,8 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionInput_Request)(nil),
 		(*SessionInput_Close)(nil),
 	}
-	file_rollcall_v1_edge_proto_msgTypes[14].OneofWrappers = []any{}
-	file_rollcall_v1_edge_proto_msgTypes[15].OneofWrappers = []any{
+	file_rollcall_v1_edge_proto_msgTypes[15].OneofWrappers = []any{}
+	file_rollcall_v1_edge_proto_msgTypes[16].OneofWrappers = []any{
 		(*SessionOutput_Attachment)(nil),
 		(*SessionOutput_Detachment)(nil),
 		(*SessionOutput_Message)(nil),
@@ -1759,7 +1870,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

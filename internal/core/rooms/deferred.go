@@ -1,0 +1,153 @@
+package rooms
+
+import (
+	"errors"
+
+	"github.com/rollcall/rollcall/internal/core/call"
+	"github.com/rollcall/rollcall/internal/core/preload"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/graph"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// allRooms is the room ID of a BusyError that lasts until no room is deferred.
+const allRooms = ""
+
+// DeferredRooms has the rooms that were active when the previous run ended, and that this run has yet to adopt. Nothing writes
+// to their rows. After a failover the server serves meanwhile, so that a takeover costs only what it touches; see journal/takeover.md.
+type DeferredRooms struct {
+	table *Table
+	rooms preload.Rooms
+	// hasUnpublishedRoom is set from an adoption until the next finalisation.
+	hasUnpublishedRoom bool
+}
+
+// SetRooms takes ownership of the maps of rooms.
+func (d *DeferredRooms) SetRooms(rooms preload.Rooms) { d.rooms = rooms }
+
+// ListInOrder is that of preload.Rooms.
+func (d *DeferredRooms) ListInOrder() []preload.Room { return d.rooms.ListInOrder() }
+
+// Count returns the number of deferred rooms.
+func (d *DeferredRooms) Count() int { return len(d.rooms.ByID) }
+
+// Has reports whether a room is deferred.
+func (d *DeferredRooms) Has(roomID string) bool { return d.rooms.ByID[roomID] != nil }
+
+// RequireNone precedes a request that depends on the memberships or the rosters of all rooms. Its error is a *BusyError.
+func (d *DeferredRooms) RequireNone() error {
+	if d.Count() > 0 || d.hasUnpublishedRoom {
+		return NewBusyError(allRooms)
+	}
+	return nil
+}
+
+// maxInlineAdoptionCount bounds the rooms that one call of RequireSelected adopts.
+const maxInlineAdoptionCount = 64
+
+// RequireSelected adopts the selected rooms if they are few, and is otherwise RequireNone. With isUnpublished, the caller must
+// wait for the next finalisation.
+func (d *DeferredRooms) RequireSelected(isSelected func(roomID string) bool) (isUnpublished bool, _ error) {
+	var roomIDs []string
+	for roomID := range d.rooms.ByID {
+		if isSelected(roomID) {
+			if roomIDs = append(roomIDs, roomID); len(roomIDs) > maxInlineAdoptionCount {
+				return false, d.RequireNone()
+			}
+		}
+	}
+	for _, roomID := range roomIDs {
+		d.Adopt(roomID)
+	}
+	for _, r := range d.table.Replication.ListDirtyRooms() {
+		isUnpublished = isUnpublished || d.hasUnpublishedRoom && !d.table.Loaded[r.ID].IsPublished && isSelected(r.ID)
+	}
+	return isUnpublished, nil
+}
+
+// MarkPublished follows each finalisation of a server that is serving.
+func (d *DeferredRooms) MarkPublished() {
+	if d.hasUnpublishedRoom {
+		if d.hasUnpublishedRoom = false; d.Count() == 0 {
+			d.rooms = preload.Rooms{}
+			d.table.ResumeWaiting(allRooms)
+			d.table.Pipeline.Wake()
+		}
+	}
+}
+
+// Classify implements call.DeferredRooms.
+func (d *DeferredRooms) Classify(roomID string, position *pb.BatchPosition) call.RoomStatus {
+	switch deferred := d.rooms.ByID[roomID]; {
+	case deferred != nil && d.rooms.IsUnchangedSince(deferred, store.BatchPosition{RunID: position.GetRunId(), Number: position.GetNumber()}):
+		return call.RoomUnchanged
+	case deferred != nil || d.table.Loads[roomID] || d.table.Loaded[roomID] != nil:
+		return call.RoomStale
+	}
+	return call.RoomUnloaded
+}
+
+// Adopt registers a deferred room, or starts its load in the background. It ignores any other room.
+func (d *DeferredRooms) Adopt(roomID string) {
+	if deferred := d.rooms.ByID[roomID]; deferred != nil && deferred.Graph != nil {
+		d.AdoptLoaded(roomID, deferred.Graph, deferred.Stored, nil)
+	} else if deferred != nil {
+		reader := d.table.Store.NewRoomReader()
+		defer reader.Close()
+		control, stored, err := d.table.Graphs.LoadInline(reader, roomID)
+		d.AdoptLoaded(roomID, control, stored, err)
+	}
+}
+
+// AdoptLoaded is Adopt with a result of graph.Pool.LoadInline, which it discards if the room is no longer deferred.
+func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored store.Room, loadErr error) {
+	t, deferred := d.table, d.rooms.ByID[roomID]
+	if deferred == nil {
+		if control != nil {
+			control.Discard()
+		}
+		return
+	}
+	delete(d.rooms.ByID, roomID)
+	d.hasUnpublishedRoom = true
+	switch {
+	case control != nil:
+		t.AddRoom(roomID, stored, control).continueEarlierRun()
+		if t.waiting[roomID] != nil {
+			t.ResumeWaiting(roomID)
+		}
+	case errors.Is(loadErr, graph.ErrNeedsJob):
+		t.StartLoad(roomID, true)
+		t.Calls.ReportRoom(roomID, call.RoomStale)
+	default:
+		t.CheckStore(loadErr)
+		t.Calls.ReportRoom(roomID, call.RoomUnloaded)
+		t.ResumeWaiting(roomID)
+	}
+}
+
+// continueEarlierRun follows the AddRoom of a room that was active when the previous run ended.
+func (r *Room) continueEarlierRun() {
+	r.sync.MarkPartOfStart()
+	r.MarkNeedsPush()
+	if r.table.Recovery.HasReplayed() {
+		r.FinishRecovery()
+	}
+}
+
+// FinishRecovery follows both the load of such a room and the replay of the mirrors. It continues the roster from the previous
+// leader's. The server does not wait for its peers after a failover, so a room that has nothing to inherit does.
+func (r *Room) FinishRecovery() {
+	r.table.Replication.AskFormerServers(r.Room)
+	if r.table.GetPublishedRoom == nil {
+		return
+	}
+	if published := r.table.GetPublishedRoom(r.ID); published != nil {
+		r.table.Replication.InheritRoom(r.Room, published)
+	} else {
+		r.lacksInheritedRoster = true
+		r.StartSync(roomsync.PeerEvents)
+		r.table.Calls.ReportRoom(r.ID, call.RoomStale)
+	}
+}
