@@ -19,6 +19,7 @@ import (
 	"github.com/rollcall/rollcall/internal/budget"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/gateway"
+	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
@@ -33,6 +34,8 @@ type testCall struct {
 	clock   clock.Clock
 	servers map[string]*testServer
 	devices []*testDevice
+	// acceptsBuckets is that of the devices that are created from now on.
+	acceptsBuckets bool
 	// writeAttemptCount includes the writes that had nothing to send.
 	writeAttemptCount atomic.Int64
 }
@@ -131,6 +134,7 @@ type deviceView struct {
 	// keys has the user ID of the sender and the key index of each record, in order.
 	keys                       []string
 	keyCount                   uint64
+	shortRecords               []byte
 	frames                     []*pb.ServerFrame
 	snapshotCount, resumeCount int
 	reports                    []*pb.DeliveryReport
@@ -145,6 +149,7 @@ func (c *testCall) newDevice(serverName string, isSender bool) *testDevice {
 	publicKey := sha256.Sum256([]byte(userID))
 	d := &testDevice{server: c.servers[serverName], id: event.ComputeMembershipID(testRoomID, userID, "phone", publicKey[:])}
 	d.entry = &pb.RoomEntry{MembershipId: d.id[:], UserId: userID, ServerName: serverName, Content: &pb.CallEntry{DeviceId: "phone", PublicKey: publicKey[:], IsSender: isSender}}
+	d.entry.Content.AcceptsBuckets = c.acceptsBuckets
 	c.devices = append(c.devices, d)
 	return d
 }
@@ -195,6 +200,7 @@ func (d *testDevice) openSession() {
 
 func (d *testDevice) newJoin(isResume bool) *pb.Join {
 	join := &pb.Join{RoomId: testRoomID, PublicKey: d.entry.Content.PublicKey, IsSender: d.entry.Content.IsSender, IsResume: isResume, DecidedAtUs: 1}
+	join.AcceptsBuckets = d.entry.Content.AcceptsBuckets
 	if !d.omitsVersion {
 		join.RosterVersion = &pb.RosterVersion{}
 		proto.Merge(join.RosterVersion, d.getView().version)
@@ -321,6 +327,10 @@ func (c testConnection) Write(written gateway.Frame) {
 	defer d.mutex.Unlock()
 	if d.isLosing || c.number != d.connectionNumber {
 		return
+	}
+	if written.HasShortRecords {
+		count, _ := keyrecord.CountRecords(written.Keys)
+		d.keyCount, d.shortRecords, written.Keys = d.keyCount+uint64(count), append(d.shortRecords, written.Keys...), nil
 	}
 	d.keyCount += uint64(len(written.Keys) / limits.KeyRecordSize)
 	if written.NeedsAcknowledgement && !d.isMute {
