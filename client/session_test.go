@@ -67,7 +67,7 @@ func TestRosterSizeLimit(t *testing.T) {
 	if err := deliverMessage(call, newDelta(2, limits.MaxCallSize-1)); err != nil {
 		t.Fatal(err)
 	}
-	if err := deliverMessage(call, newDelta(limits.MaxCallSize+1, 1)); err == nil || !strings.Contains(err.Error(), "limit is 20000") {
+	if err := deliverMessage(call, newDelta(limits.MaxCallSize+1, 1)); err == nil || !strings.Contains(err.Error(), "limit is 24000") {
 		t.Fatalf("one more member gave %v", err)
 	}
 }

@@ -152,7 +152,7 @@ func NewDefault() Config {
 		Federation:    Federation{ListenAddress: ":8448", DirectoryFile: "directory.toml"},
 		OIDC:          OIDC{UserClaim: "sub"},
 		Limits: Limits{
-			MaxCallSize:           12_000,
+			MaxCallSize:           20_000,
 			MaxDeviceCount:        50_000,
 			MaxDevicesPerUser:     32,
 			MaxConnectionsPerUser: 256,

@@ -60,7 +60,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		{"is_behind_proxy = ", "f:6: "},
 		{`listen_address = ":1"`, "f:6: "},
 		{`certificate_file = "c"`, "f: devices.private_key_file: a value is required"},
-		{"[limits]\n# comment\nmax_call_size = 20001", "f:8: limits.max_call_size: expected 1 to 20000, not 20001"},
+		{"[limits]\n# comment\nmax_call_size = 24001", "f:8: limits.max_call_size: expected 1 to 24000, not 24001"},
 		{"[limits]\nrequest_burst = 0", "f:7: limits.request_burst: expected 1 to"},
 		{"[limits]\nmax_call_size = 'many'", "f:7: limits.max_call_size: expected a whole number"},
 		{"[limits]\nmax_call_size = '100'", "f:7: limits.max_call_size: expected a whole number without quotes"},
@@ -81,7 +81,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		_, err := parse("f", []byte(minimalFile+c.addition+"\n"), nil)
 		checkError(t, err, c.expected)
 	}
-	_, err := parse("f", []byte(minimalFile+"[limits]\nmax_call_size = 20000"), nil)
+	_, err := parse("f", []byte(minimalFile+"[limits]\nmax_call_size = 24000"), nil)
 	checkNoError(t, err)
 }
 

@@ -78,8 +78,12 @@ func (r *room) estimateJoinCost(id event.MembershipID, isSender bool) (cost int,
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	cost = baseJoinCost
-	for _, own := range r.outboxes {
-		if own.version == r.version && (isSender || own.isSender) {
+	affected := r.outboxes
+	if !isSender {
+		affected = affected[r.summaryOutboxCount:]
+	}
+	for _, own := range affected {
+		if (own.version == r.version || own.followsSummary()) && (isSender || own.isSender) {
 			cost += costPerDevice
 		}
 	}

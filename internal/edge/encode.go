@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,17 +17,20 @@ const (
 
 	deltaRemovalsField, deltaMembersField, deltaConfirmationsField protowire.Number = 1, 2, 3
 	deltaCounterField, deltaIsResumeField, deltaKeepAliveField     protowire.Number = 4, 5, 6
+
+	// Only a summary has these. memberCountField is in both messages.
+	snapshotIsSummaryField, memberCountField, deltaDepartedPrefixesField, deltaDepartureProofsField protowire.Number = 7, 8, 9, 10
 )
 
-func encodeMember(encoded *member, userID string) []byte {
-	content, originHandle := encoded.content, encoded.origin.handle
-	if encoded.isUnconfirmed {
+func describeMember(described *member) *pb.Member {
+	content, originHandle := described.content, described.origin.handle
+	if described.isUnconfirmed {
 		originHandle = unconfirmedOrigin
 	}
-	return wire.Encode(&pb.Member{
-		Handle: encoded.handle, Origin: originHandle, UserId: userID, DeviceId: content.DeviceId,
+	return &pb.Member{
+		Handle: described.handle, Origin: originHandle, UserId: described.userID, DeviceId: content.DeviceId,
 		PublicKey: content.PublicKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData, AcceptsBuckets: content.AcceptsBuckets,
-	})
+	}
 }
 
 // appendBody appends a ServerMessage whose field is body.
@@ -41,24 +43,36 @@ func (f *frameBuffer) appendBody(field protowire.Number, body []byte) {
 func (r *room) appendConfirmations(body []byte, field protowire.Number, version uint64) []byte {
 	for _, o := range r.origins {
 		if o.memberCount > 0 && o.version > version {
-			r.recordConfirmation(o)
-			fields := wire.AppendVarint(make([]byte, 0, 32), 1, uint64(o.handle))
-			fields = wire.AppendVarint(wire.AppendVarint(fields, 2, uint64(o.getConfirmedAt())), 3, uint64(o.linkEpoch))
-			fields = wire.AppendVarint(fields, 4, protowire.EncodeBool(!o.server.hasCompactKeys()))
-			body = wire.AppendBytes(body, field, fields)
+			body = r.appendConfirmation(body, field, o)
 		}
 	}
 	return body
 }
 
+func (r *room) appendConfirmation(body []byte, field protowire.Number, o *origin) []byte {
+	r.recordConfirmation(o)
+	fields := wire.AppendVarint(make([]byte, 0, 32), 1, uint64(o.handle))
+	fields = wire.AppendVarint(wire.AppendVarint(fields, 2, uint64(o.getConfirmedAt())), 3, uint64(o.linkEpoch))
+	fields = wire.AppendVarint(fields, 4, protowire.EncodeBool(!o.server.hasCompactKeys()))
+	return wire.AppendBytes(body, field, fields)
+}
+
+// appendSnapshotEnd appends the fields that follow the confirmations.
+func (r *room) appendSnapshotEnd(body []byte, own *outbox) []byte {
+	body = wire.AppendBytes(body, snapshotVersionField, wire.Encode(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
+	return wire.AppendVarint(body, snapshotKeepAliveField, own.takeKeepAliveTime(true))
+}
+
 func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
+	if own.followsSummary() {
+		r.appendSummarySnapshot(frame, own)
+		return
+	}
 	body := frame.scratch[:0]
 	for _, listed := range r.byHandle {
 		body = wire.AppendBytes(body, snapshotMembersField, listed.member.encoded)
 	}
-	body = r.appendConfirmations(body, snapshotConfirmationsField, 0)
-	body = wire.AppendBytes(body, snapshotVersionField, wire.Encode(&pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}))
-	body = wire.AppendVarint(body, snapshotKeepAliveField, own.takeKeepAliveTime(true))
+	body = r.appendSnapshotEnd(r.appendConfirmations(body, snapshotConfirmationsField, 0), own)
 	frame.appendBody(snapshotField, body)
 	frame.scratch, frame.kind = body, writeSnapshot
 }
@@ -67,27 +81,20 @@ func (r *room) appendSnapshot(frame *frameBuffer, own *outbox) {
 // that version. All removals precede the confirmations, so that no confirmation covers a member that the device
 // wrongly believes to be present.
 func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirmations bool) {
-	start, _ := slices.BinarySearchFunc(r.changes, own.version+1, func(logged change, version uint64) int { return cmp.Compare(logged.version, version) })
-	changes, body, hasMovedMember := r.changes[start:], frame.scratch[:0], false
-	for _, logged := range changes {
-		if changed := logged.member; changed.version == logged.version && changed.addedVersion <= own.version {
-			if changed.isRemoved {
-				body = wire.AppendBytes(body, deltaRemovalsField, changed.encoded)
-			} else if changed.movedVersion > own.version {
-				hasMovedMember = true
-			}
-		}
+	if own.followsSummary() {
+		r.appendSummaryDifference(frame, own, needsAllConfirmations)
+		return
 	}
-	if hasMovedMember && !own.appliesMoves {
+	changes := r.listChanges(own.version)
+	body := appendRemovals(frame.scratch[:0], changes, own.version, 0)
+	if !own.appliesMoves && slices.ContainsFunc(changes, func(logged change) bool {
+		return !logged.listing.isRemoved && logged.listing.addedVersion <= own.version && logged.listing.movedVersion > own.version
+	}) {
 		frame.appendBody(deltaField, body)
 		r.appendSnapshot(frame, own)
 		return
 	}
-	for _, logged := range changes {
-		if changed := logged.member; changed.version == logged.version && !changed.isRemoved {
-			body = wire.AppendBytes(body, deltaMembersField, changed.encoded)
-		}
-	}
+	body = appendMembers(body, changes, 0)
 	confirmedVersion := own.version
 	if needsAllConfirmations || own.isResuming {
 		confirmedVersion = 0
@@ -96,12 +103,36 @@ func (r *room) appendDifference(frame *frameBuffer, own *outbox, needsAllConfirm
 	if len(body) == 0 && confirmedVersion != 0 && len(changes) == 0 && !own.lease.isLagging() {
 		return
 	}
+	frame.scratch = r.appendDeltaEnd(frame, body, own)
+	frame.appendBody(deltaField, frame.scratch)
+}
+
+// appendRemovals appends the removals of the members that a view had at version, except the one with omittedHandle.
+func appendRemovals(body []byte, changes []change, version uint64, omittedHandle uint32) []byte {
+	for _, logged := range changes {
+		if changed := logged.listing; changed.version == logged.version && changed.isRemoved && changed.addedVersion <= version && changed.handle != omittedHandle {
+			body = wire.AppendBytes(body, deltaRemovalsField, changed.encoded)
+		}
+	}
+	return body
+}
+
+// appendMembers appends the new and changed members, except the one with omittedHandle.
+func appendMembers(body []byte, changes []change, omittedHandle uint32) []byte {
+	for _, logged := range changes {
+		if changed := logged.listing; changed.version == logged.version && !changed.isRemoved && changed.handle != omittedHandle {
+			body = wire.AppendBytes(body, deltaMembersField, changed.encoded)
+		}
+	}
+	return body
+}
+
+// appendDeltaEnd appends the fields that follow the confirmations.
+func (r *room) appendDeltaEnd(frame *frameBuffer, body []byte, own *outbox) []byte {
 	body = wire.AppendVarint(body, deltaCounterField, r.version)
 	frame.kind = writeDelta
 	if own.isResuming {
 		body, frame.kind = wire.AppendVarint(body, deltaIsResumeField, 1), writeResume
 	}
-	body = wire.AppendVarint(body, deltaKeepAliveField, own.takeKeepAliveTime(own.isResuming))
-	frame.appendBody(deltaField, body)
-	frame.scratch = body
+	return wire.AppendVarint(body, deltaKeepAliveField, own.takeKeepAliveTime(own.isResuming))
 }

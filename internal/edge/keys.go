@@ -238,7 +238,10 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	var header []byte
 	headerKind, cursor := keyrecord.Plain, keyroute.NewCursor(bundle)
 	r.reports.sequence++
-	isJoinersKey := now.Sub(sender.addedAt) < joinDuration
+	isUnmuting := sender.recordBundle(now)
+	isJoinersKey := isUnmuting || now.Sub(sender.addedAt) < joinDuration
+	// An Update waits for the report of its first key, so the acknowledgements are not spaced.
+	isReportAwaited := isUnmuting && bundle.ReportId != 0 && !bundle.CanDeferReport
 	// Just after a link's failover, a rotated key may be close to its deadline, so it must not wait for a batch
 	// (P5).
 	isOverdue := now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
@@ -270,6 +273,9 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 			recipient.writeBy(r.reserveUrgentTime(now), budget.Update, now)
 		default:
 			recipient.writeBy(r.reserveBatchTime(now), budget.Key, now)
+		}
+		if isReportAwaited {
+			recipient.askedAt = 0
 		}
 		recipient.lastSequence = r.reports.sequence
 		recipient.queueKey(header, ciphertext, now)

@@ -1,8 +1,6 @@
 package edge
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -110,7 +108,7 @@ func (r *room) describeForLobby(body []byte, roster *pb.LobbyRoster, request *pb
 	known := request.Version.GetCounter()
 	roster.IsComplete = request.Version.GetReplicaId() != r.replicaID || known < r.oldestVersion || known > r.version || request.HasNames != roster.HasNames
 	roster.Version, roster.MemberCount = &pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}, uint32(len(r.byHandle))
-	isShown := func(listed *member) bool { return !listed.isRemoved && (listed.isSender || !request.OmitsListeners) }
+	isShown := func(listed *member) bool { return listed != nil && (listed.isSender || !request.OmitsListeners) }
 	if roster.IsComplete {
 		for _, row := range r.byHandle {
 			if isShown(row.member) {
@@ -118,12 +116,11 @@ func (r *room) describeForLobby(body []byte, roster *pb.LobbyRoster, request *pb
 			}
 		}
 	} else {
-		start, _ := slices.BinarySearchFunc(r.changes, known+1, func(logged change, version uint64) int { return cmp.Compare(logged.version, version) })
-		for _, logged := range r.changes[start:] {
-			switch changed := logged.member; {
+		for _, logged := range r.listChanges(known) {
+			switch changed, listed := logged.listing, r.byHandle.findMember(logged.listing.handle); {
 			case changed.version != logged.version:
-			case isShown(changed):
-				body = appendLobbyMember(body, changed, roster.HasNames)
+			case isShown(listed):
+				body = appendLobbyMember(body, listed, roster.HasNames)
 			case changed.addedVersion <= known:
 				roster.RemovedHandles = append(roster.RemovedHandles, changed.handle)
 			}

@@ -41,6 +41,11 @@ type outbox struct {
 	// appliesMoves is set by Join.roster_version, without which a device takes a member's new origin only from a snapshot.
 	// isResuming makes the next delta the answer to a resume.
 	appliesMoves, isResuming bool
+	// needsAllConfirmations is set until the write that tells the device that it is a sender. Its first key goes only to
+	// the members of recently confirmed origins.
+	needsAllConfirmations bool
+	// memberCount is the last count that was written with a summary.
+	memberCount int
 	// readsShortRecords is Join.accepts_buckets.
 	readsShortRecords bool
 
@@ -97,7 +102,8 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		own.isSender = listed.isSender
 	}
 	known := join.GetRosterVersion()
-	own.isResuming = canResume && join.IsResume && own.version != 0 && known.GetReplicaId() == r.replicaID && known.GetCounter() <= r.version
+	isDeviceView := own.selectView(join.PrefersSummary, now)
+	own.isResuming = canResume && isDeviceView && join.IsResume && own.version != 0 && known.GetReplicaId() == r.replicaID && known.GetCounter() <= r.version
 	own.version = 0
 	if own.isResuming {
 		own.version = known.GetCounter()
@@ -130,6 +136,7 @@ func (r *room) detachSession(s *session, own *outbox) {
 }
 
 func (r *room) removeOutbox(removed *outbox, now clock.Time) {
+	removed.setFollowsSummary(false)
 	last := r.outboxes[len(r.outboxes)-1]
 	r.outboxes[removed.index], last.index = last, removed.index
 	r.outboxes = slices.Delete(r.outboxes, len(r.outboxes)-1, len(r.outboxes))
@@ -241,11 +248,12 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	if s.isBlocked {
 		return
 	}
-	if s.mayHaveLateAddition || own.version < max(r.oldestVersion, r.lastAddedVersion) {
+	log := own.getChangeLog()
+	if s.mayHaveLateAddition || own.version < max(log.oldestVersion, log.lastAddedVersion) {
 		s.mayHaveLateAddition, frame.CreatedAt = true, now
 	}
 	switch {
-	case own.version < r.oldestVersion:
+	case own.version < log.oldestVersion:
 		r.appendSnapshot(frame, own)
 	case s.needsConfirmations && r.edge.link.Load() == nil:
 		// There is no core to apply this keep-alive. A device that states no lease_age_ms dates its lease by its last
@@ -253,9 +261,9 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		r.appendDifference(frame, own, false)
 		frame.appendBody(deltaField, nil)
 	default:
-		r.appendDifference(frame, own, s.needsConfirmations)
+		r.appendDifference(frame, own, s.needsConfirmations || own.needsAllConfirmations)
 	}
-	own.version, own.isResuming, own.dueAt, own.class = r.version, false, never, budget.Update
+	own.version, own.isResuming, own.needsAllConfirmations, own.dueAt, own.class = r.version, false, false, never, budget.Update
 	own.appendReports(frame)
 	own.appendRequests(frame)
 

@@ -111,6 +111,13 @@ func (r *room) sendReports(now clock.Time) (nextAt clock.Time) {
 	if len(q.pending) == 0 {
 		return never
 	}
+	if q.blocker != nil {
+		// Most rounds find the same blocker, and need not visit the other outboxes.
+		if oldest := q.blocker.getOldestKeys().sequence; oldest != 0 && oldest <= q.pending[0].sequence && now < q.blocker.getAwaitedUntil() {
+			r.wakeBy(q.blocker.getAwaitedUntil(), now)
+			return q.blocker.getAwaitedUntil()
+		}
+	}
 	var abandoned []*outbox
 	blockedSequence := uint64(math.MaxUint64)
 	for _, own := range r.outboxes {

@@ -31,11 +31,13 @@ type room struct {
 
 	// mutex guards the fields below, and every member, origin and outbox of the room.
 	mutex sync.Mutex
-	// version counts the updates from 1. changes has those after oldestVersion, in order.
-	version, oldestVersion uint64
-	changes                []change
-	// lastAddedVersion is the last version that added a member.
-	lastAddedVersion uint64
+	// version counts the updates from 1. changeLog is that of the whole roster.
+	version uint64
+	changeLog
+	// moderators is nil under a core of release 0.3, and no device then gets a summary.
+	moderators *pb.Moderators
+	summary    *summaryView
+	byName     nameIndex
 	// digestSum is the sum of the members' hashes.
 	digestSum uint64
 	// pendingSince is zero, or the last seal that the room has while it awaits a new core's first update.
@@ -50,7 +52,9 @@ type room struct {
 	// origins is indexed by handle, less one. This server is the first.
 	origins []*origin
 
-	outboxes []*outbox
+	// outboxes begins with the summaryOutboxCount that follow the summary.
+	outboxes           []*outbox
+	summaryOutboxCount int
 	// outboxesByPrefix names recipients as other servers do.
 	outboxesByPrefix map[uint64]*outbox
 	schedule
@@ -73,7 +77,8 @@ type origin struct {
 	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change.
 	linkEpoch, coreEpoch uint32
 	relinkedAt           clock.Time
-	memberCount          int
+	// summaryCount is the part of memberCount that room.summary lists.
+	memberCount, summaryCount int
 	// silentSince is the first confirmation since the last push that was written beyond limits.SilentOriginAge, or zero.
 	silentSince clock.Time
 	// version is the last update after which devices needed the confirmation.
@@ -88,34 +93,27 @@ func (o *origin) getConfirmedAt() clock.Time {
 }
 
 type member struct {
+	// listing is that of the whole roster.
+	listing
 	origin   *origin
 	userID   string
 	prefix   uint64
 	hash     uint64
-	handle   uint32
 	isSender bool
 	// isUnconfirmed gives the member unconfirmedOrigin.
 	isUnconfirmed bool
 	content       *pb.CallEntry
-	// encoded is the Member, or the Removal once isRemoved.
-	encoded   []byte
-	isRemoved bool
-	// The versions that added the member, changed its origin, and last changed it in any way.
-	addedVersion, movedVersion, version uint64
-	addedAt                             clock.Time
+	addedAt       clock.Time
+	// inSummaryUntil is never for a sender or a moderator, and zero for a member that has been neither.
+	inSummaryUntil clock.Time
+	unmuteState
 	// limiter counts its bundles and requests, and bundleLimiter its bundles at the rate of one pair (pair_rate.go).
 	limiter, bundleLimiter clock.Allowance
 }
 
-type change struct {
-	member    *member
-	version   uint64
-	changedAt clock.Time
-}
-
 func newRoom(e *Edge, roomID string) *room {
 	return &room{
-		edge: e, id: roomID, replicaID: rand.Uint64(), version: 1, oldestVersion: 1, origins: []*origin{{server: e.self, handle: 1}},
+		edge: e, id: roomID, replicaID: rand.Uint64(), version: 1, changeLog: changeLog{oldestVersion: 1}, origins: []*origin{{server: e.self, handle: 1}},
 		byID: map[event.MembershipID]*member{}, outboxesByPrefix: map[uint64]*outbox{},
 		schedule: schedule{wakeAt: never, urgentAt: never},
 	}
@@ -155,8 +153,9 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	r.version++
 	var summary changeSummary
 	if isComplete {
-		summary.isCritical = r.removeOmittedMembers(update)
+		r.removeOmittedMembers(update, &summary)
 	}
+	r.setModerators(update.Moderators, now, &summary)
 	for _, removed := range update.Removals {
 		removal := &pb.Removal{Reason: removed.Removal.GetReason(), ConfirmedAtUs: int64(convertTime(clock.Time(removed.Removal.GetConfirmedAtUs())))}
 		removal.DepartureProof = removed.Removal.GetDepartureProof()
@@ -195,10 +194,14 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 	switch {
 	case changed == nil:
 		r.lastHandle++
-		changed = &member{origin: r.ensureOrigin(entry.ServerName), userID: entry.UserId, prefix: id.GetPrefix(), handle: r.lastHandle, addedVersion: r.version, addedAt: now}
+		changed = &member{
+			listing: listing{handle: r.lastHandle, addedVersion: r.version}, origin: r.ensureOrigin(entry.ServerName), userID: entry.UserId, prefix: id.GetPrefix(),
+			content: entry.Content, isSender: entry.Content.IsSender, addedAt: now,
+		}
 		changed.origin.memberCount++
 		r.byID[id], r.lastAddedVersion = changed, r.version
 		r.byHandle.addMember(changed)
+		r.byName.addMember(changed)
 		r.byPrefix.addMember(changed)
 		// A sender can answer a join before the joiner is attached. With several edges, the leader's relay holds such keys.
 		if r.edge.isOnlyEdgeOf(changed.origin.server) {
@@ -211,15 +214,20 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 	case changed.content.Revision == entry.Content.Revision && changed.isSender == entry.Content.IsSender && slices.Equal(changed.content.ApplicationData, entry.Content.ApplicationData):
 		return
 	}
+	isUnmute := entry.Content.IsSender && !changed.isSender
 	changed.content, changed.isSender, changed.isUnconfirmed = entry.Content, entry.Content.IsSender, entry.IsUnconfirmed
 	r.setMemberHash(changed, wire.HashRosterEntry(r.edge.options.DigestSalt, id[:], entry.Content, entry.IsUnconfirmed))
-	changed.encoded = encodeMember(changed, entry.UserId)
+	changed.encoded = wire.Encode(describeMember(changed))
 	if own := r.outboxesByPrefix[changed.prefix]; own != nil && own.id == id {
-		own.isSender = changed.isSender
+		own.setSender(changed.isSender, now)
+	}
+	if isUnmute {
+		changed.recordUnmute(now)
 	}
 	// A sender needs a fresh confirmation before it encrypts a key for the member.
-	changed.origin.version = r.version
-	r.recordChange(changed, now, summary)
+	changed.origin.version, summary.hasChange = r.version, true
+	r.recordChange(&changed.listing, r.version, now)
+	r.updateSummary(changed, true, now, summary)
 }
 
 func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now clock.Time, summary *changeSummary) {
@@ -230,15 +238,17 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	delete(r.byID, id)
 	r.setMemberHash(removed, 0)
 	r.byHandle.removeMember(removed)
+	r.byName.removeMember(removed)
 	r.byPrefix.removeMember(removed)
 	removed.origin.memberCount--
-	summary.hasRemoval = true
+	summary.hasChange, summary.hasRemoval = true, true
 	if event.IsByModerator(removal.Reason) {
 		removal.ArrivedAtUs, summary.isCritical = int64(now), true
 	}
 	removal.Handle = removed.handle
 	removed.isRemoved, removed.content, removed.encoded = true, nil, wire.Encode(removal)
-	r.recordChange(removed, now, summary)
+	r.recordChange(&removed.listing, r.version, now)
+	r.summary.recordRemoval(removed, removal, now, summary)
 	if own := r.outboxesByPrefix[removed.prefix]; own != nil && own.id == id {
 		// If the member returned, a delta would tell its device of its own removal, so it must get a snapshot.
 		own.version, own.isResuming = 0, false
@@ -248,15 +258,15 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	}
 }
 
-// removeOmittedMembers removes the members that a new core's update omits, and reports whether there were any.
-// Their reasons are unknown, which a delta cannot express, so all devices then get a snapshot.
-func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
+// removeOmittedMembers removes the members that a new core's update omits. Their reasons are unknown, which a delta
+// cannot express, so all devices that have them get a snapshot.
+func (r *room) removeOmittedMembers(update *pb.RoomUpdate, summary *changeSummary) {
 	r.pendingSince = 0
 	for _, o := range r.origins {
 		o.stopFollowing()
 	}
 	if len(r.byID) == 0 || update.HasSameEntries {
-		return false
+		return
 	}
 	isListed := make(map[event.MembershipID]bool, len(update.Entries))
 	for _, entry := range update.Entries {
@@ -264,26 +274,18 @@ func (r *room) removeOmittedMembers(update *pb.RoomUpdate) (hasRemoved bool) {
 	}
 	for id := range r.byID {
 		if !isListed[id] {
-			r.removeMember(id, &pb.Removal{}, r.edge.options.Clock.Now(), &changeSummary{})
-			r.oldestVersion, hasRemoved = r.version, true
+			r.removeMember(id, &pb.Removal{}, r.edge.options.Clock.Now(), summary)
+			r.oldestVersion = r.version
 		}
 	}
-	return hasRemoved
-}
-
-func (r *room) recordChange(changed *member, now clock.Time, summary *changeSummary) {
-	changed.version, summary.hasChange = r.version, true
-	r.changes = append(r.changes, change{member: changed, version: r.version, changedAt: now})
 }
 
 // trimChanges drops the changes that no device can ask for.
 func (r *room) trimChanges(now clock.Time) {
-	for len(r.changes) > 0 && (len(r.outboxes) == 0 && now >= r.lobbyRetainedUntil || len(r.changes) > maxChangeCount || now.Sub(r.changes[0].changedAt) > changeRetention) {
-		r.oldestVersion = max(r.oldestVersion, r.changes[0].version)
-		r.changes[0].member, r.changes = nil, r.changes[1:]
-	}
-	if len(r.changes) == 0 {
-		r.changes = nil
+	r.dropOldChanges(len(r.outboxes) > 0 || now < r.lobbyRetainedUntil, now)
+	if r.summary != nil {
+		r.expireSummary(now)
+		r.summary.dropOldChanges(r.summaryOutboxCount > 0, now)
 	}
 }
 
@@ -296,7 +298,7 @@ func (r *room) close() (attached []*session) {
 			attached, own.session = append(attached, own.session), nil
 		}
 	}
-	r.outboxes, r.reports = nil, reportQueue{}
+	r.outboxes, r.summaryOutboxCount, r.reports = nil, 0, reportQueue{}
 	clear(r.outboxesByPrefix)
 	return attached
 }

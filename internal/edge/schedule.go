@@ -18,6 +18,7 @@ import (
 //	rotated keys and key requests                       with the room's next batch
 //	another removal, for a sender                       within removalDelay
 //	a new link epoch, for a sender                       at once if it has unconfirmed keys, else within relinkSpread
+//	a change outside the summary, for its listeners     with their next write
 //	anything else                                       within idleDelay
 const (
 	// A round writes to all of a room's devices that are due. Urgent rounds are roundIntervalPerMember apart for
@@ -60,6 +61,7 @@ type schedule struct {
 	// wakeAt is the next runRound, which stopTimer cancels.
 	wakeAt    clock.Time
 	stopTimer func()
+	due       dueQueue
 	// urgentAt is the next urgent round, and lastUrgentAt the previous one.
 	urgentAt, lastUrgentAt     clock.Time
 	batchAt, removalAt, idleAt clock.Time
@@ -78,6 +80,8 @@ type changeSummary struct {
 	hasRelink bool
 	// isCritical is set if a member may have been removed by a moderator.
 	isCritical bool
+	// hasSummaryChange and isSummaryCritical are hasChange and isCritical for the members of room.summary.
+	hasSummaryChange, isSummaryCritical bool
 }
 
 func (r *room) getRoundInterval() time.Duration {
@@ -133,7 +137,7 @@ func reserveSharedTime(sharedAt *clock.Time, delay time.Duration, now clock.Time
 // scheduleRelink has the senders told of a new link epoch, on which they repeat their unconfirmed keys.
 func (r *room) scheduleRelink(now clock.Time) {
 	spreadAt := now.Add(rand.N(relinkSpread))
-	for _, own := range r.outboxes {
+	for _, own := range r.outboxes[r.summaryOutboxCount:] {
 		switch {
 		case own.hasUnconfirmedKey || len(own.expectedReports) > 0:
 			own.writeBy(r.reserveUrgentTime(now), budget.Confirmation, now)
@@ -147,7 +151,7 @@ func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
 	if summary.hasRelink {
 		r.scheduleRelink(now)
 	}
-	if len(r.outboxes) == 0 || (!summary.hasChange && !summary.hasConfirmation && !summary.isCritical) {
+	if len(r.outboxes) == 0 || (!summary.hasChange && !summary.hasConfirmation && !summary.hasSummaryChange) {
 		return
 	}
 	if summary.isCritical {
@@ -158,7 +162,8 @@ func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
 		earliest = now.Add(keyWait)
 	}
 	isUrgentForAll := summary.isCritical || len(r.byHandle) <= maxSmallCallSize
-	for _, own := range r.outboxes {
+	r.scheduleSummaryNews(summary, now, earliest)
+	for _, own := range r.outboxes[r.summaryOutboxCount:] {
 		class := budget.Update
 		if own.isSender && (summary.isCritical || summary.hasConfirmation) {
 			class = budget.Confirmation
@@ -179,6 +184,7 @@ func (o *outbox) writeBy(dueAt clock.Time, class budget.Class, now clock.Time) {
 	o.class = min(o.class, class)
 	if dueAt < o.dueAt && o.session != nil {
 		o.dueAt = dueAt
+		o.room.due.addOutbox(o)
 		o.room.wakeBy(dueAt, now)
 	}
 }
@@ -212,16 +218,11 @@ func (r *room) runRound() {
 		r.urgentAt, r.lastUrgentAt = never, now
 	}
 	var due []dueWrite
-	for _, own := range r.outboxes {
-		if own.dueAt > now {
-			nextAt = min(nextAt, own.dueAt)
-			continue
-		}
-		own.dueAt = never
+	nextAt = min(nextAt, r.due.takeDue(now, func(own *outbox) {
 		if own.session != nil {
 			due = append(due, dueWrite{own.session, own.class})
 		}
-	}
+	}))
 	r.wakeAt = never
 	r.wakeBy(nextAt, now)
 	r.mutex.Unlock()

@@ -152,6 +152,9 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	case *pb.ClientMessage_IdentityRequest:
 		counters.requests.Inc()
 		return s.handleIdentityRequest(body.IdentityRequest)
+	case *pb.ClientMessage_RosterQuery:
+		counters.requests.Inc()
+		return s.handleRosterQuery(message.RequestId, body.RosterQuery)
 	case *pb.ClientMessage_LobbyRequest:
 		counters.requests.Inc()
 		return s.forwardLobbyRequest(message, writtenAt)

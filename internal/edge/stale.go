@@ -28,9 +28,9 @@ func (r *room) hasStaleAddition(s *session, now clock.Time) bool {
 	if !r.edge.isReplicaStale(now) && (r.pendingSince == 0 || now.Sub(r.pendingSince) <= maxReplicaAge) {
 		return false
 	}
-	own := s.outbox
-	return s.mayHaveLateAddition || own.version < r.oldestVersion || own.version < r.lastAddedVersion && slices.ContainsFunc(r.changes, func(logged change) bool {
-		return !logged.member.isRemoved && logged.member.addedVersion > own.version
+	own, log := s.outbox, s.outbox.getChangeLog()
+	return s.mayHaveLateAddition || own.version < log.oldestVersion || own.version < log.lastAddedVersion && slices.ContainsFunc(log.changes, func(logged change) bool {
+		return !logged.listing.isRemoved && logged.listing.addedVersion > own.version
 	})
 }
 

@@ -342,7 +342,7 @@ func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, w
 		isRateLimited = true
 	case *pb.ClientMessage_Leave:
 		isRateLimited, r.hasLeft = r.hasLeft, true
-	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest:
+	case *pb.ClientMessage_Update, *pb.ClientMessage_IdentityRequest, *pb.ClientMessage_RosterQuery:
 		isRateLimited = true
 	}
 	if isRateLimited {

@@ -25,8 +25,9 @@ const (
 
 // Counts.
 const (
-	// MaxCallSize is the protocol's bound on the memberships of one call.
-	MaxCallSize = 20_000
+	// MaxCallSize is the protocol's bound on the memberships of one call. It fits 20,000 devices and the leases of those
+	// that have vanished. Release 0.3 has a bound of 20,000.
+	MaxCallSize = 24_000
 	// MaxRosterPageSize bounds the members of one RosterPage.
 	MaxRosterPageSize = 500
 	// MaxControlParentCount bounds the control heads that one event names.
