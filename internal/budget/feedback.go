@@ -87,6 +87,8 @@ type controller struct {
 	countSinceShortage, ignoredCount int
 	// hasDeviceCount is set once the core has counted its devices, and hasReturningDevices once one has had to resume.
 	hasDeviceCount, hasReturningDevices bool
+	// lossMemoryCount is the number of further measurements for which the last loss counts as recent.
+	lossMemoryCount int
 	// busyCount and coreBusyCount are the measurements in a row with isBusy and with isCoreBusy.
 	busyCount, coreBusyCount int
 	decreaseCounts           map[Shortage]int
@@ -102,6 +104,10 @@ func newController(ceiling float64) controller {
 func (c *controller) observeMeasurement(measured measurement) {
 	c.deficits.countMeasurement()
 	c.countSinceDecrease++
+	c.lossMemoryCount = max(c.lossMemoryCount-1, 0)
+	if measured.lossShare > 0 {
+		c.lossMemoryCount = maxLossMemoryCount
+	}
 	c.recentRates[c.countSinceDecrease%settlingCount] = measured.spentRate
 	c.busyCount, c.coreBusyCount = extendSeries(c.busyCount, measured.isBusy), extendSeries(c.coreBusyCount, measured.isCoreBusy)
 	c.observeShortage(measured.lossShare > 0 || c.busyCount >= minBusyCount)

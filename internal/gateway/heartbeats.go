@@ -37,13 +37,14 @@ type heartbeatWheel struct {
 }
 
 // enableHeartbeats reports false on a server of one node, whose devices have no other to turn to.
-func (c *connection) enableHeartbeats() bool {
+func (r *reader) enableHeartbeats() bool {
+	c := r.connection
 	if c.gateway.options.Nodes == nil {
 		return false
 	}
 	now := c.gateway.options.Clock.Now()
 	c.outputMutex.Lock()
-	c.heartbeatDueAt = now.Add(limits.MinHeartbeatInterval)
+	c.heartbeatDueAt, c.account = now.Add(limits.MinHeartbeatInterval), r.userID
 	c.outputMutex.Unlock()
 	c.gateway.heartbeats.addConnection(c, now)
 	return true
@@ -106,6 +107,7 @@ func (c *connection) writeDueHeartbeat() (visitAt clock.Time, isWritten bool) {
 		c.timingMutex.Unlock()
 		// The bytes of a full socket serve as heartbeats.
 		if isWritten = isAnswered && !c.isDraining; isWritten {
+			c.gateway.options.Budget.ObserveWrite(c.account, c, now)
 			_, err = c.codec.writeFrame(output, outboundFrame{heartbeatInterval: c.renewHeartbeat(now)})
 		}
 		return err

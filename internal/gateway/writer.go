@@ -39,6 +39,8 @@ type writer struct {
 	lastCreatedAt clock.Time
 	// heartbeatDueAt is when the interval of the last frame ends, or zero without heartbeats.
 	heartbeatDueAt clock.Time
+	// account is the user ID under which the budget samples the heartbeats.
+	account string
 	// handleWritable is nil until the session is open.
 	handleWritable func()
 }
