@@ -42,7 +42,7 @@ func listRooms(rooms map[string]*Room) (updates []*pb.RoomUpdate) {
 		if !r.isPublished {
 			continue
 		}
-		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
+		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Moderators: r.listModerators(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
 		for entry := range r.roster.ListPublished() {
 			whole.Entries = append(whole.Entries, newRoomEntry(entry))
 		}
@@ -98,7 +98,7 @@ func (edge *Edge) selectUpdates(updates []*pb.RoomUpdate, cache digestCache) []*
 			continue
 		}
 		if delete(sums, update.RoomId); !update.IsUnloaded && sum == cache.computeSum(update, edge.digests.Salt) {
-			selected[index] = &pb.RoomUpdate{RoomId: update.RoomId, Origins: update.Origins, HasSameEntries: true}
+			selected[index] = &pb.RoomUpdate{RoomId: update.RoomId, Origins: update.Origins, Moderators: update.Moderators, HasSameEntries: true}
 		}
 	}
 	return selected

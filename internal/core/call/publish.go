@@ -41,9 +41,16 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 			update.Entries = append(update.Entries, newRoomEntry(change.Entry))
 		}
 	}
-	if len(changes) > 0 || len(update.Origins) > 0 || !r.isPublished {
+	if !r.HasPublishedModerators { // It is also false in the first update.
+		update.Moderators, r.HasPublishedModerators = r.listModerators(), true
+	}
+	if len(changes) > 0 || len(update.Origins) > 0 || update.Moderators != nil {
 		m.roomUpdates = append(m.roomUpdates, update)
 	}
+}
+
+func (r *Room) listModerators() *pb.Moderators {
+	return &pb.Moderators{UserIds: r.state.GetGraph().ListModerators()}
 }
 
 func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {

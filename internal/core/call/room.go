@@ -49,6 +49,7 @@ type Graph interface {
 	HasTakenEffect(event.ID) bool
 	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
 	ListHeadIDs() [][]byte
+	ListModerators() []string
 	ListPrecedingEvents(userID string) [][]byte
 	ListRevokedPrefixes(userID string) []uint64
 	FindLastJoin(userID string) event.ID
@@ -70,6 +71,8 @@ type Room struct {
 	mayExcludeOwn, hasReportedDepartures bool
 	// hasLoadedHeads is set while the room's heads are the loadedHeadIDs of a membership.
 	hasLoadedHeads bool
+	// HasPublishedModerators must be cleared when a power level may have changed.
+	HasPublishedModerators bool
 	// isPublished is set by the first PublishRoom.
 	isPublished bool
 }

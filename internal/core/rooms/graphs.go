@@ -2,6 +2,7 @@ package rooms
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -53,6 +54,7 @@ func (r *Room) ApplyGraphUpdate() {
 	}
 	if update.IsRebuilt {
 		r.resetParticipants()
+		r.Call.HasPublishedModerators = false
 	}
 	r.applyStateChanges(update.Changes)
 	if len(update.Changes) > 0 || update.IsRelayDue {
@@ -78,6 +80,9 @@ func (r *Room) applyStateChanges(changes []roomgraph.Change) {
 	for _, change := range changes {
 		if change.Type == roomgraph.TypeCallRemoval || r.GetState().GetVersion() >= event.RoomVersion4 && affectsEntries(change) {
 			mayExclude, mayAdmitAny = true, true
+		}
+		if strings.HasPrefix(change.Type, roomgraph.TypePowerLevels) || change.Type == roomgraph.TypeCreate {
+			r.Call.HasPublishedModerators = false
 		}
 		isJoined, wasJoined := change.Current == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 		if isJoined == wasJoined {
