@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/rooms"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
@@ -184,6 +185,10 @@ func (e *Engine) applyOriginInput(r *rooms.Room, o *replication.Origin, body any
 	case inbound.SummaryChanges:
 		r.Backlog.AdoptFetchMarkers(o, body.FetchMarkers)
 		e.replication.HandleSummaryChanges(o, body.SummaryChanges, body.WatermarksByOrigin)
+	case inbound.Introduction:
+		if newcomer := e.peers[event.GetServerName(body.UserID)]; newcomer != nil && !r.IsWithheldFrom(newcomer.Peer) {
+			o.HandleIntroduction(e.replication, body.UserID, body.WatermarksByOrigin)
+		}
 	case inbound.Absences:
 		e.replication.SetAbsences(o, body.Absences)
 	case inbound.Refusal:

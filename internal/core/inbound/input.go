@@ -79,3 +79,9 @@ type ProofLinks struct {
 
 // ProofPageEnd follows the ProofLinks of Page.
 type ProofPageEnd struct{ Page *pb.ProofPage }
+
+// Introduction is a pb.Introduction.
+type Introduction struct {
+	UserID             string
+	WatermarksByOrigin map[string][]stream.Watermark
+}

@@ -69,6 +69,15 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 			return err
 		}
 		return r.addInput(SummaryChanges{body.SummaryChanges, watermarks})
+	case *pb.ReplicationMessage_Introduction:
+		watermarks, err := r.decodeWatermarks(body.Introduction.Marks)
+		if errors.Is(err, stream.ErrTooManyStreams) {
+			return nil
+		}
+		if err = cmp.Or(err, event.ValidateUserID(body.Introduction.EnteringUserId)); err != nil {
+			return fmt.Errorf("introduction: %w", err)
+		}
+		return r.addRequest(Introduction{body.Introduction.EnteringUserId, watermarks})
 	case *pb.ReplicationMessage_Absences:
 		return r.addInput(Absences{roster.DecodeAbsences(body.Absences)})
 	case *pb.ReplicationMessage_Refusal:

@@ -175,6 +175,9 @@ func (m *Machine) admitBootstrappingPeer(requester *Origin, userID string) {
 	// The bootstrapping peer compares an empty room with its other former servers itself. Only those are told of a new entry.
 	if r.Own.IsParticipant || r.isEmpty() && r.Own.wasAdmitted() {
 		if err = refusal; err == nil {
+			if len(requester.request) == 0 && !m.MayRead(requester) {
+				requester.introducedUserID = userID
+			}
 			requester.bootstrapAccessUntil = m.now.Add(bootstrapAccessDuration)
 			return
 		}

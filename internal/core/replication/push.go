@@ -97,6 +97,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
 	}
+	r.sendIntroductions(m)
 }
 
 func encodePushes(r *Room, events []*event.Event) (pushes [][]byte) {

@@ -98,6 +98,8 @@ type exchange struct {
 	bootstrapAccessUntil clock.Time
 	// waitingUserID is the user of a bootstrapping server whose admission waits for the resolved state.
 	waitingUserID string
+	// introducedUserID is the user of a bootstrapping server that the next finalisation introduces to the others.
+	introducedUserID string
 	// needsSummary makes the next finalisation send a summary, and needsAnswer makes that summary ask for an answer.
 	needsSummary, needsAnswer bool
 	// hasAskedForWatermarks is set once the request for isAwaitingWatermarks has gone out, and hasRepeatedAsk once

@@ -101,6 +101,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_RoomListRequest
 	//	*ReplicationMessage_RoomListPage
 	//	*ReplicationMessage_SummaryChanges
+	//	*ReplicationMessage_Introduction
 	//	*ReplicationMessage_ErasureRequest
 	//	*ReplicationMessage_ErasureConfirmation
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
@@ -334,6 +335,15 @@ func (x *ReplicationMessage) GetSummaryChanges() *SummaryChanges {
 	return nil
 }
 
+func (x *ReplicationMessage) GetIntroduction() *Introduction {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_Introduction); ok {
+			return x.Introduction
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetErasureRequest() *Erasure {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicationMessage_ErasureRequest); ok {
@@ -453,6 +463,10 @@ type ReplicationMessage_SummaryChanges struct {
 	SummaryChanges *SummaryChanges `protobuf:"bytes,22,opt,name=summary_changes,json=summaryChanges,proto3,oneof"`
 }
 
+type ReplicationMessage_Introduction struct {
+	Introduction *Introduction `protobuf:"bytes,29,opt,name=introduction,proto3,oneof"`
+}
+
 type ReplicationMessage_ErasureRequest struct {
 	// Asks for an erasure of one of the sender's users. It is repeated on each link until it is confirmed.
 	ErasureRequest *Erasure `protobuf:"bytes,30,opt,name=erasure_request,json=erasureRequest,proto3,oneof"`
@@ -503,9 +517,66 @@ func (*ReplicationMessage_RoomListPage) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_SummaryChanges) isReplicationMessage_Body() {}
 
+func (*ReplicationMessage_Introduction) isReplicationMessage_Body() {}
+
 func (*ReplicationMessage_ErasureRequest) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ErasureConfirmation) isReplicationMessage_Body() {}
+
+// Introduction says that the sender has just let a server without a copy bootstrap the room. The receiver may answer that server
+// as if it had sent a summary with these fields and `needs_answer`. Release 0.3 ignores it.
+type Introduction struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	EnteringUserId string                 `protobuf:"bytes,1,opt,name=entering_user_id,json=enteringUserId,proto3" json:"entering_user_id,omitempty"`
+	// The sender's control streams, which that server is being sent.
+	Marks         []*StreamMark `protobuf:"bytes,2,rep,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Introduction) Reset() {
+	*x = Introduction{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Introduction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Introduction) ProtoMessage() {}
+
+func (x *Introduction) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Introduction.ProtoReflect.Descriptor instead.
+func (*Introduction) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Introduction) GetEnteringUserId() string {
+	if x != nil {
+		return x.EnteringUserId
+	}
+	return ""
+}
+
+func (x *Introduction) GetMarks() []*StreamMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
 
 type EventBatch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -525,7 +596,7 @@ type EventBatch struct {
 
 func (x *EventBatch) Reset() {
 	*x = EventBatch{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[2]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +608,7 @@ func (x *EventBatch) String() string {
 func (*EventBatch) ProtoMessage() {}
 
 func (x *EventBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[2]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +621,7 @@ func (x *EventBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventBatch.ProtoReflect.Descriptor instead.
 func (*EventBatch) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EventBatch) GetEvents() []*SignedEvent {
@@ -609,7 +680,7 @@ type StreamDeletion struct {
 
 func (x *StreamDeletion) Reset() {
 	*x = StreamDeletion{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +692,7 @@ func (x *StreamDeletion) String() string {
 func (*StreamDeletion) ProtoMessage() {}
 
 func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[3]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +705,7 @@ func (x *StreamDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamDeletion.ProtoReflect.Descriptor instead.
 func (*StreamDeletion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StreamDeletion) GetAnchor() *StreamMark {
@@ -697,7 +768,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +780,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[4]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +793,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Erasure) GetUserHash() []byte {
@@ -787,7 +858,7 @@ type StreamMark struct {
 
 func (x *StreamMark) Reset() {
 	*x = StreamMark{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +870,7 @@ func (x *StreamMark) String() string {
 func (*StreamMark) ProtoMessage() {}
 
 func (x *StreamMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[5]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +883,7 @@ func (x *StreamMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamMark.ProtoReflect.Descriptor instead.
 func (*StreamMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamMark) GetOrigin() string {
@@ -891,7 +962,7 @@ type RoomSummary struct {
 
 func (x *RoomSummary) Reset() {
 	*x = RoomSummary{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +974,7 @@ func (x *RoomSummary) String() string {
 func (*RoomSummary) ProtoMessage() {}
 
 func (x *RoomSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[6]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +987,7 @@ func (x *RoomSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomSummary.ProtoReflect.Descriptor instead.
 func (*RoomSummary) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RoomSummary) GetMarks() []*StreamMark {
@@ -1019,7 +1090,7 @@ type SummaryChanges struct {
 
 func (x *SummaryChanges) Reset() {
 	*x = SummaryChanges{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1102,7 @@ func (x *SummaryChanges) String() string {
 func (*SummaryChanges) ProtoMessage() {}
 
 func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[7]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1115,7 @@ func (x *SummaryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SummaryChanges.ProtoReflect.Descriptor instead.
 func (*SummaryChanges) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SummaryChanges) GetMarks() []*StreamMark {
@@ -1099,7 +1170,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1182,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[8]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1195,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Renewal) GetAsOfUs() int64 {
@@ -1193,7 +1264,7 @@ type Absences struct {
 
 func (x *Absences) Reset() {
 	*x = Absences{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1276,7 @@ func (x *Absences) String() string {
 func (*Absences) ProtoMessage() {}
 
 func (x *Absences) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[9]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1289,7 @@ func (x *Absences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absences.ProtoReflect.Descriptor instead.
 func (*Absences) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Absences) GetOverduePrefixes() []uint64 {
@@ -1258,7 +1329,7 @@ type SignedRenewal struct {
 
 func (x *SignedRenewal) Reset() {
 	*x = SignedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1341,7 @@ func (x *SignedRenewal) String() string {
 func (*SignedRenewal) ProtoMessage() {}
 
 func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[10]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1354,7 @@ func (x *SignedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRenewal.ProtoReflect.Descriptor instead.
 func (*SignedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SignedRenewal) GetOrigin() string {
@@ -1338,7 +1409,7 @@ type ForwardedRenewal struct {
 
 func (x *ForwardedRenewal) Reset() {
 	*x = ForwardedRenewal{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1421,7 @@ func (x *ForwardedRenewal) String() string {
 func (*ForwardedRenewal) ProtoMessage() {}
 
 func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[11]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1434,7 @@ func (x *ForwardedRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedRenewal.ProtoReflect.Descriptor instead.
 func (*ForwardedRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForwardedRenewal) GetSignedRenewal() *SignedRenewal {
@@ -1407,7 +1478,7 @@ type RoomOffer struct {
 
 func (x *RoomOffer) Reset() {
 	*x = RoomOffer{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1490,7 @@ func (x *RoomOffer) String() string {
 func (*RoomOffer) ProtoMessage() {}
 
 func (x *RoomOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[12]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1503,7 @@ func (x *RoomOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOffer.ProtoReflect.Descriptor instead.
 func (*RoomOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RoomOffer) GetRoomHash() []byte {
@@ -1468,7 +1539,7 @@ type RoomListRequest struct {
 
 func (x *RoomListRequest) Reset() {
 	*x = RoomListRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1551,7 @@ func (x *RoomListRequest) String() string {
 func (*RoomListRequest) ProtoMessage() {}
 
 func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[13]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1564,7 @@ func (x *RoomListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListRequest.ProtoReflect.Descriptor instead.
 func (*RoomListRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoomListRequest) GetFirstRoomHash() []byte {
@@ -1516,7 +1587,7 @@ type RoomListPage struct {
 
 func (x *RoomListPage) Reset() {
 	*x = RoomListPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1599,7 @@ func (x *RoomListPage) String() string {
 func (*RoomListPage) ProtoMessage() {}
 
 func (x *RoomListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[14]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1612,7 @@ func (x *RoomListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomListPage.ProtoReflect.Descriptor instead.
 func (*RoomListPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoomListPage) GetFirstRoomHash() []byte {
@@ -1577,7 +1648,7 @@ type RoomDigest struct {
 
 func (x *RoomDigest) Reset() {
 	*x = RoomDigest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1660,7 @@ func (x *RoomDigest) String() string {
 func (*RoomDigest) ProtoMessage() {}
 
 func (x *RoomDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[15]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1673,7 @@ func (x *RoomDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomDigest.ProtoReflect.Descriptor instead.
 func (*RoomDigest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RoomDigest) GetRoomId() string {
@@ -1631,7 +1702,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1714,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[16]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1727,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HistoryRequest) GetCursors() []*StreamMark {
@@ -1684,7 +1755,7 @@ type ParentRequest struct {
 
 func (x *ParentRequest) Reset() {
 	*x = ParentRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1767,7 @@ func (x *ParentRequest) String() string {
 func (*ParentRequest) ProtoMessage() {}
 
 func (x *ParentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[17]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1780,7 @@ func (x *ParentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentRequest.ProtoReflect.Descriptor instead.
 func (*ParentRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ParentRequest) GetEventIds() [][]byte {
@@ -1734,7 +1805,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1817,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[18]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1830,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProofRequest) GetEventIds() [][]byte {
@@ -1809,7 +1880,7 @@ type ProofPage struct {
 
 func (x *ProofPage) Reset() {
 	*x = ProofPage{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1892,7 @@ func (x *ProofPage) String() string {
 func (*ProofPage) ProtoMessage() {}
 
 func (x *ProofPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[19]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1905,7 @@ func (x *ProofPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofPage.ProtoReflect.Descriptor instead.
 func (*ProofPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProofPage) GetLinks() []*ProofLink {
@@ -1888,7 +1959,7 @@ type ProofLink struct {
 
 func (x *ProofLink) Reset() {
 	*x = ProofLink{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1971,7 @@ func (x *ProofLink) String() string {
 func (*ProofLink) ProtoMessage() {}
 
 func (x *ProofLink) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[20]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1984,7 @@ func (x *ProofLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofLink.ProtoReflect.Descriptor instead.
 func (*ProofLink) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProofLink) GetEvent() *SignedEvent {
@@ -1948,7 +2019,7 @@ type RosterReport struct {
 
 func (x *RosterReport) Reset() {
 	*x = RosterReport{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2031,7 @@ func (x *RosterReport) String() string {
 func (*RosterReport) ProtoMessage() {}
 
 func (x *RosterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[21]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2044,7 @@ func (x *RosterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterReport.ProtoReflect.Descriptor instead.
 func (*RosterReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RosterReport) GetRequestId() uint64 {
@@ -2020,7 +2091,7 @@ type LogRecord struct {
 
 func (x *LogRecord) Reset() {
 	*x = LogRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2103,7 @@ func (x *LogRecord) String() string {
 func (*LogRecord) ProtoMessage() {}
 
 func (x *LogRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[22]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2116,7 @@ func (x *LogRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRecord.ProtoReflect.Descriptor instead.
 func (*LogRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogRecord) GetEvents() []*SignedEvent {
@@ -2137,7 +2208,7 @@ type WriteValue struct {
 
 func (x *WriteValue) Reset() {
 	*x = WriteValue{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2220,7 @@ func (x *WriteValue) String() string {
 func (*WriteValue) ProtoMessage() {}
 
 func (x *WriteValue) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[23]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2233,7 @@ func (x *WriteValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteValue.ProtoReflect.Descriptor instead.
 func (*WriteValue) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WriteValue) GetDigest() []byte {
@@ -2199,7 +2270,7 @@ type FetchMarker struct {
 
 func (x *FetchMarker) Reset() {
 	*x = FetchMarker{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2282,7 @@ func (x *FetchMarker) String() string {
 func (*FetchMarker) ProtoMessage() {}
 
 func (x *FetchMarker) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[24]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2295,7 @@ func (x *FetchMarker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchMarker.ProtoReflect.Descriptor instead.
 func (*FetchMarker) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchMarker) GetRoomId() string {
@@ -2281,7 +2352,7 @@ type ReadableRange struct {
 
 func (x *ReadableRange) Reset() {
 	*x = ReadableRange{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2364,7 @@ func (x *ReadableRange) String() string {
 func (*ReadableRange) ProtoMessage() {}
 
 func (x *ReadableRange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[25]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2377,7 @@ func (x *ReadableRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadableRange.ProtoReflect.Descriptor instead.
 func (*ReadableRange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadableRange) GetRoomId() string {
@@ -2341,7 +2412,7 @@ type LocalTombstone struct {
 
 func (x *LocalTombstone) Reset() {
 	*x = LocalTombstone{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2424,7 @@ func (x *LocalTombstone) String() string {
 func (*LocalTombstone) ProtoMessage() {}
 
 func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[26]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2437,7 @@ func (x *LocalTombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalTombstone.ProtoReflect.Descriptor instead.
 func (*LocalTombstone) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocalTombstone) GetMembershipId() []byte {
@@ -2416,7 +2487,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2499,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[27]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2512,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Expiry) GetDeviceKey() []byte {
@@ -2532,7 +2603,7 @@ type FirstJoin struct {
 
 func (x *FirstJoin) Reset() {
 	*x = FirstJoin{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2615,7 @@ func (x *FirstJoin) String() string {
 func (*FirstJoin) ProtoMessage() {}
 
 func (x *FirstJoin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[28]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2628,7 @@ func (x *FirstJoin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstJoin.ProtoReflect.Descriptor instead.
 func (*FirstJoin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
@@ -2589,7 +2660,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2672,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[29]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2685,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2681,7 +2752,7 @@ type JoinTimes struct {
 
 func (x *JoinTimes) Reset() {
 	*x = JoinTimes{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2764,7 @@ func (x *JoinTimes) String() string {
 func (*JoinTimes) ProtoMessage() {}
 
 func (x *JoinTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2777,7 @@ func (x *JoinTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinTimes.ProtoReflect.Descriptor instead.
 func (*JoinTimes) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *JoinTimes) GetEarliestRequestElapsedUs() int64 {
@@ -2756,7 +2827,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2839,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2852,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2835,7 +2906,7 @@ type PendingRemoval struct {
 
 func (x *PendingRemoval) Reset() {
 	*x = PendingRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2918,7 @@ func (x *PendingRemoval) String() string {
 func (*PendingRemoval) ProtoMessage() {}
 
 func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2931,7 @@ func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRemoval.ProtoReflect.Descriptor instead.
 func (*PendingRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PendingRemoval) GetRoomId() string {
@@ -2924,7 +2995,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3007,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3020,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -3027,7 +3098,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3110,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3123,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -3077,8 +3148,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10ReplicationFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
 	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
-	"\x12_elapsed_offset_us\"\xfe\n" +
-	"\n" +
+	"\x12_elapsed_offset_us\"\xbf\v\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -3103,10 +3173,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x11room_list_request\x18\x14 \x01(\v2\x1c.rollcall.v1.RoomListRequestH\x00R\x0froomListRequest\x12A\n" +
 	"\x0eroom_list_page\x18\x15 \x01(\v2\x19.rollcall.v1.RoomListPageH\x00R\froomListPage\x12F\n" +
 	"\x0fsummary_changes\x18\x16 \x01(\v2\x1b.rollcall.v1.SummaryChangesH\x00R\x0esummaryChanges\x12?\n" +
+	"\fintroduction\x18\x1d \x01(\v2\x19.rollcall.v1.IntroductionH\x00R\fintroduction\x12?\n" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
 	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
-	"\x04body\"\x8c\x02\n" +
+	"\x04body\"g\n" +
+	"\fIntroduction\x12(\n" +
+	"\x10entering_user_id\x18\x01 \x01(\tR\x0eenteringUserId\x12-\n" +
+	"\x05marks\x18\x02 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"\x8c\x02\n" +
 	"\n" +
 	"EventBatch\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x127\n" +
@@ -3336,113 +3410,116 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
-	(*EventBatch)(nil),         // 2: rollcall.v1.EventBatch
-	(*StreamDeletion)(nil),     // 3: rollcall.v1.StreamDeletion
-	(*Erasure)(nil),            // 4: rollcall.v1.Erasure
-	(*StreamMark)(nil),         // 5: rollcall.v1.StreamMark
-	(*RoomSummary)(nil),        // 6: rollcall.v1.RoomSummary
-	(*SummaryChanges)(nil),     // 7: rollcall.v1.SummaryChanges
-	(*Renewal)(nil),            // 8: rollcall.v1.Renewal
-	(*Absences)(nil),           // 9: rollcall.v1.Absences
-	(*SignedRenewal)(nil),      // 10: rollcall.v1.SignedRenewal
-	(*ForwardedRenewal)(nil),   // 11: rollcall.v1.ForwardedRenewal
-	(*RoomOffer)(nil),          // 12: rollcall.v1.RoomOffer
-	(*RoomListRequest)(nil),    // 13: rollcall.v1.RoomListRequest
-	(*RoomListPage)(nil),       // 14: rollcall.v1.RoomListPage
-	(*RoomDigest)(nil),         // 15: rollcall.v1.RoomDigest
-	(*HistoryRequest)(nil),     // 16: rollcall.v1.HistoryRequest
-	(*ParentRequest)(nil),      // 17: rollcall.v1.ParentRequest
-	(*ProofRequest)(nil),       // 18: rollcall.v1.ProofRequest
-	(*ProofPage)(nil),          // 19: rollcall.v1.ProofPage
-	(*ProofLink)(nil),          // 20: rollcall.v1.ProofLink
-	(*RosterReport)(nil),       // 21: rollcall.v1.RosterReport
-	(*LogRecord)(nil),          // 22: rollcall.v1.LogRecord
-	(*WriteValue)(nil),         // 23: rollcall.v1.WriteValue
-	(*FetchMarker)(nil),        // 24: rollcall.v1.FetchMarker
-	(*ReadableRange)(nil),      // 25: rollcall.v1.ReadableRange
-	(*LocalTombstone)(nil),     // 26: rollcall.v1.LocalTombstone
-	(*Expiry)(nil),             // 27: rollcall.v1.Expiry
-	(*FirstJoin)(nil),          // 28: rollcall.v1.FirstJoin
-	(*JoinRecord)(nil),         // 29: rollcall.v1.JoinRecord
-	(*JoinTimes)(nil),          // 30: rollcall.v1.JoinTimes
-	(*LastRemoval)(nil),        // 31: rollcall.v1.LastRemoval
-	(*PendingRemoval)(nil),     // 32: rollcall.v1.PendingRemoval
-	(*AccessRule)(nil),         // 33: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 34: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 35: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 36: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 37: rollcall.v1.LeaveReason
+	(*Introduction)(nil),       // 2: rollcall.v1.Introduction
+	(*EventBatch)(nil),         // 3: rollcall.v1.EventBatch
+	(*StreamDeletion)(nil),     // 4: rollcall.v1.StreamDeletion
+	(*Erasure)(nil),            // 5: rollcall.v1.Erasure
+	(*StreamMark)(nil),         // 6: rollcall.v1.StreamMark
+	(*RoomSummary)(nil),        // 7: rollcall.v1.RoomSummary
+	(*SummaryChanges)(nil),     // 8: rollcall.v1.SummaryChanges
+	(*Renewal)(nil),            // 9: rollcall.v1.Renewal
+	(*Absences)(nil),           // 10: rollcall.v1.Absences
+	(*SignedRenewal)(nil),      // 11: rollcall.v1.SignedRenewal
+	(*ForwardedRenewal)(nil),   // 12: rollcall.v1.ForwardedRenewal
+	(*RoomOffer)(nil),          // 13: rollcall.v1.RoomOffer
+	(*RoomListRequest)(nil),    // 14: rollcall.v1.RoomListRequest
+	(*RoomListPage)(nil),       // 15: rollcall.v1.RoomListPage
+	(*RoomDigest)(nil),         // 16: rollcall.v1.RoomDigest
+	(*HistoryRequest)(nil),     // 17: rollcall.v1.HistoryRequest
+	(*ParentRequest)(nil),      // 18: rollcall.v1.ParentRequest
+	(*ProofRequest)(nil),       // 19: rollcall.v1.ProofRequest
+	(*ProofPage)(nil),          // 20: rollcall.v1.ProofPage
+	(*ProofLink)(nil),          // 21: rollcall.v1.ProofLink
+	(*RosterReport)(nil),       // 22: rollcall.v1.RosterReport
+	(*LogRecord)(nil),          // 23: rollcall.v1.LogRecord
+	(*WriteValue)(nil),         // 24: rollcall.v1.WriteValue
+	(*FetchMarker)(nil),        // 25: rollcall.v1.FetchMarker
+	(*ReadableRange)(nil),      // 26: rollcall.v1.ReadableRange
+	(*LocalTombstone)(nil),     // 27: rollcall.v1.LocalTombstone
+	(*Expiry)(nil),             // 28: rollcall.v1.Expiry
+	(*FirstJoin)(nil),          // 29: rollcall.v1.FirstJoin
+	(*JoinRecord)(nil),         // 30: rollcall.v1.JoinRecord
+	(*JoinTimes)(nil),          // 31: rollcall.v1.JoinTimes
+	(*LastRemoval)(nil),        // 32: rollcall.v1.LastRemoval
+	(*PendingRemoval)(nil),     // 33: rollcall.v1.PendingRemoval
+	(*AccessRule)(nil),         // 34: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 35: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 36: rollcall.v1.Error
+	(*SignedEvent)(nil),        // 37: rollcall.v1.SignedEvent
+	(LeaveReason)(0),           // 38: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
-	2,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
-	6,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
-	8,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	35, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
-	12, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
-	16, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
-	2,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
-	21, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
-	17, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
-	8,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
-	18, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
-	19, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
-	8,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
-	9,  // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
-	13, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
-	14, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
-	7,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
-	4,  // 18: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
-	4,  // 19: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	36, // 20: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	5,  // 21: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	3,  // 22: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	5,  // 23: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
-	5,  // 24: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	5,  // 25: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	11, // 26: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	9,  // 27: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	24, // 28: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	5,  // 29: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	24, // 30: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	10, // 31: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	10, // 32: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	15, // 33: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	5,  // 34: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	20, // 35: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	36, // 36: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	36, // 37: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	33, // 38: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	26, // 39: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	27, // 40: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	29, // 41: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	3,  // 42: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	4,  // 43: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	24, // 44: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	23, // 45: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	25, // 46: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
-	5,  // 47: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	5,  // 48: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	37, // 49: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	28, // 50: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	29, // 51: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	27, // 52: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	28, // 53: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	30, // 54: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	37, // 55: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	23, // 56: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	31, // 57: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	31, // 58: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	34, // 59: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	3,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
+	7,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
+	9,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
+	36, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	13, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
+	17, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
+	3,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
+	22, // 8: rollcall.v1.ReplicationMessage.roster_report:type_name -> rollcall.v1.RosterReport
+	18, // 9: rollcall.v1.ReplicationMessage.parent_request:type_name -> rollcall.v1.ParentRequest
+	9,  // 10: rollcall.v1.ReplicationMessage.returned_renewal:type_name -> rollcall.v1.Renewal
+	19, // 11: rollcall.v1.ReplicationMessage.proof_request:type_name -> rollcall.v1.ProofRequest
+	20, // 12: rollcall.v1.ReplicationMessage.proof_page:type_name -> rollcall.v1.ProofPage
+	9,  // 13: rollcall.v1.ReplicationMessage.partial_renewal:type_name -> rollcall.v1.Renewal
+	10, // 14: rollcall.v1.ReplicationMessage.absences:type_name -> rollcall.v1.Absences
+	14, // 15: rollcall.v1.ReplicationMessage.room_list_request:type_name -> rollcall.v1.RoomListRequest
+	15, // 16: rollcall.v1.ReplicationMessage.room_list_page:type_name -> rollcall.v1.RoomListPage
+	8,  // 17: rollcall.v1.ReplicationMessage.summary_changes:type_name -> rollcall.v1.SummaryChanges
+	2,  // 18: rollcall.v1.ReplicationMessage.introduction:type_name -> rollcall.v1.Introduction
+	5,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
+	5,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
+	6,  // 21: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
+	37, // 22: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	6,  // 23: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	4,  // 24: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	6,  // 25: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
+	6,  // 26: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	6,  // 27: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	12, // 28: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	10, // 29: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	25, // 30: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	6,  // 31: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	25, // 32: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	11, // 33: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	11, // 34: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	16, // 35: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	6,  // 36: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	21, // 37: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	37, // 38: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	37, // 39: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	34, // 40: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	27, // 41: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	28, // 42: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	30, // 43: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	4,  // 44: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	5,  // 45: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	25, // 46: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	24, // 47: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	26, // 48: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
+	6,  // 49: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	6,  // 50: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	38, // 51: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	29, // 52: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	30, // 53: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	28, // 54: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	29, // 55: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	31, // 56: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	38, // 57: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	24, // 58: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	32, // 59: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	32, // 60: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	35, // 61: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3474,17 +3551,18 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_RoomListRequest)(nil),
 		(*ReplicationMessage_RoomListPage)(nil),
 		(*ReplicationMessage_SummaryChanges)(nil),
+		(*ReplicationMessage_Introduction)(nil),
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[33].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
