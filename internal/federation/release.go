@@ -19,28 +19,31 @@ func (n *Network) admitPeer(c *connection, current *directory.Directory) error {
 	}
 	hello := c.peerHello
 	n.options.ElapsedSource.ObservePeer(hello.ServerName, decodeMeasurements(hello.PeerBoots), n.options.Clock.Now())
-	var refusal error
-	switch minimum := current.GetMinimumRoomVersion(); {
-	case hello.RoomVersion < event.RoomVersion3:
-		refusal = fmt.Errorf("server %q runs a release before 0.3 (version %q), which lacks room version %d; upgrade it to 0.3, or revoke it", hello.ServerName, hello.Version, event.RoomVersion3)
-	case hello.RoomVersion < minimum:
-		refusal = fmt.Errorf("server %q (version %q) lacks room version %d, which directory version %d requires; upgrade it, or revoke it", hello.ServerName, hello.Version, minimum, current.GetVersion())
-	}
+	refusal := checkRoomVersion(hello.ServerName, hello.Version, hello.RoomVersion, current.GetMinimumRoomVersion())
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	p := n.ensurePeer(hello.ServerName)
-	if refusal != nil {
-		if p.version = hello.Version; p.releaseErr == nil {
-			n.options.Logger.Warn("refusing the links of a server", "peer", p.name, "error", refusal)
-		}
+	if refusal != nil && p.releaseErr == nil {
+		n.options.Logger.Warn("refusing the links of a server", "peer", p.name, "error", refusal)
 	}
-	p.releaseErr = refusal
+	p.version, p.roomVersion, p.releaseErr = hello.Version, max(hello.RoomVersion, event.RoomVersion), refusal
 	return refusal
 }
 
-// CheckReleases probes every other unrevoked server until ctx ends, and fails if admitPeer refuses any. It does not need Run.
-func (n *Network) CheckReleases(ctx context.Context) (err error) {
-	names := n.options.Directory.ListActive()
+func checkRoomVersion(serverName, release string, roomVersion, minimum uint32) error {
+	switch {
+	case roomVersion < event.RoomVersion3:
+		return fmt.Errorf("server %q runs a release before 0.3 (version %q), which lacks room version %d; upgrade it to 0.3, or revoke it", serverName, release, event.RoomVersion3)
+	case roomVersion < minimum:
+		return fmt.Errorf("server %q (version %q) lacks room version %d, which the directory requires; upgrade it, or revoke it", serverName, release, minimum)
+	}
+	return nil
+}
+
+// CheckReleases probes the other unrevoked servers of next until ctx ends, and fails if admitPeer would refuse any under that
+// directory. It does not need Run.
+func (n *Network) CheckReleases(ctx context.Context, next *directory.Directory) (err error) {
+	names := next.ListActive()
 	var probes sync.WaitGroup
 	for _, name := range names {
 		if name != n.options.ServerName {
@@ -51,8 +54,8 @@ func (n *Network) CheckReleases(ctx context.Context) (err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, name := range names {
-		if p := n.peers[name]; p != nil {
-			err = errors.Join(err, p.releaseErr)
+		if p := n.peers[name]; p != nil && p.roomVersion != 0 {
+			err = errors.Join(err, checkRoomVersion(name, p.version, p.roomVersion, next.GetMinimumRoomVersion()))
 		}
 	}
 	return err
