@@ -12,10 +12,10 @@ const (
 	// maxUsefulHeartbeatInterval is the longest interval that is worth its packets, beside a keep-alive every 4 s.
 	maxUsefulHeartbeatInterval = limits.KeepAliveInterval / 2
 	// maxLossMemoryCount is the measurements after a loss for which heartbeats follow the rate that the host is known to carry.
-	// The budget's own rate soon exceeds that again if it is not used. For the first lossPauseCount of them there are
-	// none, because each one that is lost twice causes a handshake.
+	// The budget's own rate soon exceeds that again if it is not used.
 	maxLossMemoryCount = int(time.Minute / measurementInterval)
-	lossPauseCount     = int(3 * time.Second / measurementInterval)
+	// shortagePauseCount is the measurements after any shortage without heartbeats, because each late one causes a handshake.
+	shortagePauseCount = int(3 * time.Second / measurementInterval)
 )
 
 // GetHeartbeatInterval returns the interval at which the host can afford a heartbeat on connectionCount connections.
@@ -28,7 +28,7 @@ func (b *Budget) GetHeartbeatInterval(connectionCount int) time.Duration {
 		rate = min(rate, c.knownRate)
 	}
 	interval := time.Duration(float64(connectionCount) / (maxHeartbeatShare * rate) * float64(time.Second))
-	if interval > maxUsefulHeartbeatInterval || c.lossMemoryCount > maxLossMemoryCount-lossPauseCount || b.getPace(now) >= maxJoinPace || b.isCPUExhausted() {
+	if interval > maxUsefulHeartbeatInterval || c.countSinceShortage < shortagePauseCount || b.getPace(now) >= maxJoinPace || b.isCPUExhausted() {
 		return limits.MaxHeartbeatInterval
 	}
 	return max(interval, limits.MinHeartbeatInterval)
