@@ -24,7 +24,8 @@ import (
 // A dead instance signs nothing, so a restarted, restored or wiped server always takes over. No peer can forge a proof.
 //
 // Two copies of a server of several nodes share their instance ID, so there the incarnations of their leaders take its
-// place. A deposed leader completes no handshake, and so signs nothing against its successor.
+// place. A deposed leader completes no handshake, and so signs nothing against its successor. A successor that names
+// the leader on the open link is no copy, and skips all three steps.
 
 const (
 	// duplicateAlertDuration is how long HasSeenDuplicate holds.
@@ -34,7 +35,7 @@ const (
 	// proofLifetime lets an instance serve again once the other is gone, although it keeps its ID. While both run, each
 	// new link brings a new proof.
 	proofLifetime = 10 * time.Second
-	// minFailoverSilence is the least silence of a lost leader before its successor connects.
+	// minFailoverSilence is the least silence of a lost leader before a successor connects that does not name it.
 	minFailoverSilence = time.Second
 	// verdictAllowance and two round trips bound step 1, which delays a restart that follows a power loss within suspectSilence.
 	verdictAllowance = 250 * time.Millisecond
@@ -78,6 +79,9 @@ func (n *Network) describeInstanceChange(p *peer, c *connection) (change *pb.Lin
 	hello, maxSilence := c.peerHello, suspectSilence
 	change = &pb.LinkInstanceChange{ReplacedId: p.instanceID, ReplacingId: hello.InstanceId, ReplacingLogEpoch: hello.LogEpoch}
 	if change.ReplacedId == change.ReplacingId && hello.HasOtherNodes {
+		if hello.PreviousIncarnation == p.incarnation {
+			return change, nil, false
+		}
 		change.ReplacedId, change.ReplacingId, maxSilence = p.incarnation, hello.Incarnation, minFailoverSilence
 	}
 	if open = p.getOpenSession(); open == nil || change.ReplacedId == change.ReplacingId || change.ReplacedId == 0 || change.ReplacingId == 0 {

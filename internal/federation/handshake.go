@@ -82,6 +82,7 @@ func explainFailure(ctx context.Context, err error) error {
 // completeHello fills the fields that both ends send.
 func (n *Network) completeHello(c *connection, hello *pb.LinkHello, current *directory.Directory) *pb.LinkHello {
 	hello.ServerName, hello.Incarnation, hello.DirectoryVersion = n.options.ServerName, n.incarnation, current.GetVersion()
+	hello.PreviousIncarnation = n.options.PreviousIncarnation
 	hello.Version, hello.InstanceId, hello.HasOtherNodes = n.options.Version, n.options.InstanceID, n.options.ConfirmLeadership != nil
 	hello.RoomVersion = event.LatestRoomVersion
 	hello.LogEpoch, hello.ProtocolVersion = n.options.GetLogEpoch(), limits.ProtocolVersion

@@ -34,6 +34,8 @@ type Options struct {
 	Version string
 	// InstanceID must be equal for the processes that ensure by other means that only one of them serves. Zero draws a random one.
 	InstanceID uint64
+	// PreviousIncarnation is zero, or the GetIncarnation of the leader that this one has replaced.
+	PreviousIncarnation uint64
 	// GetLogEpoch, if set, returns a positive number that each restore of the log raises. It must not block.
 	GetLogEpoch func() uint64
 	// GetSigningKeys returns the keys of this server. It is called again whenever the directory names
@@ -179,6 +181,9 @@ func (n *Network) Require(name string) (release func()) {
 		}
 	})
 }
+
+// GetIncarnation returns the random number by which peers know this Network.
+func (n *Network) GetIncarnation() uint64 { return n.incarnation }
 
 // HasOtherNodes reports whether the latest link with the server name was to one of several nodes.
 func (n *Network) HasOtherNodes(name string) bool {

@@ -231,14 +231,14 @@ func (n *Node) advanceGuard() error {
 // wait of up to another electionTimeout, so no vote is split.
 func (n *Node) isFirstCandidate() bool {
 	state := n.raft.BasicStatus().RaftState
-	hasRecentLeader := n.guard.hasHeardLeader && n.now.Sub(n.guard.lastLeaderContactAt) < electionTimeout+n.getTimeoutExtension(n.guard.lastLeaderContactAt)
-	if state != raft.StateFollower && state != raft.StatePreCandidate || hasRecentLeader || n.tickCount%heartbeatTickCount != 0 {
+	hasRecentLeader := n.guard.hasHeardLeader && !n.leaderWatch.isSuspected && n.now.Sub(n.guard.lastLeaderContactAt) < electionTimeout+n.leaderWatch.getExtension(n.guard.lastLeaderContactAt)
+	if state != raft.StateFollower && state != raft.StatePreCandidate || hasRecentLeader || state == raft.StatePreCandidate && n.tickCount%heartbeatTickCount != 0 {
 		return false
 	}
 	voters, heardCount := n.listVoters(), countTrue(n.guard.hasHeardLeader)
 	var candidates []*peer
 	for _, address := range voters {
-		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping && !n.isOnOtherBranch(p) {
+		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping && !n.isOnOtherBranch(p) && !(n.leaderWatch.isSuspected && p == n.leaderWatch.leader) {
 			candidates, heardCount = append(candidates, p), heardCount+countTrue(p.report.HasHeardLeader)
 		}
 	}
@@ -251,7 +251,7 @@ func (n *Node) isFirstCandidate() bool {
 			order = cmp.Or(leaseOrder, order)
 		}
 		problemOrder := countTrue(n.getReportedProblem() != "") - countTrue(p.report.Problem != "")
-		if p.report.HasLeader || !n.isRefused(p) && cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
+		if p.report.HasLeader && !p.report.SuspectsLeader || !n.isRefused(p) && cmp.Or(order, problemOrder, cmp.Compare(n.options.Address, p.address)) > 0 {
 			return false
 		}
 	}

@@ -30,6 +30,8 @@ type Leadership struct {
 	IsIntact bool
 	// GroupID is random, and the same for every leader of these nodes.
 	GroupID uint64
+	// PreviousLinkIncarnation is the last argument of SetLinkIncarnation on any earlier leader that this process knows of, or zero.
+	PreviousLinkIncarnation uint64
 	// GuardEndsAt is zero unless a node has voted early. The server then starts at that time, and not at the election.
 	GuardEndsAt clock.Time
 
@@ -44,9 +46,10 @@ type Leadership struct {
 	overlay *store.Overlay
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
-	// isVerified and unreadyReason are set by the code that uses Store, and are sent in this node's reports.
-	isVerified    atomic.Bool
-	unreadyReason atomic.Pointer[string]
+	// isVerified, unreadyReason and linkIncarnation are set by the code that uses Store, and are sent in this node's reports.
+	isVerified      atomic.Bool
+	unreadyReason   atomic.Pointer[string]
+	linkIncarnation atomic.Uint64
 
 	// Node.Run owns the fields below. The counts are of entries with writes, and of read indexes.
 	proposedCount, appliedCount   uint64
@@ -61,7 +64,7 @@ type waiter struct {
 }
 
 func (n *Node) startLeadership() {
-	l := &Leadership{IsIntact: n.guard.isVerified, GroupID: n.log.state.GroupId, node: n, term: n.group.Applied.Term}
+	l := &Leadership{IsIntact: n.guard.isVerified, GroupID: n.log.state.GroupId, PreviousLinkIncarnation: n.linkIncarnation, node: n, term: n.group.Applied.Term}
 	l.hasContinuousMajority = n.coversContinuousMajority()
 	n.guard.isContinuous = n.guard.isContinuous && l.hasContinuousMajority
 	n.updateMarker()
@@ -108,6 +111,9 @@ func (l *Leadership) HasEveryEntry() bool { return l.hasContinuousMajority || l.
 
 // SetUnreadyReason sets why the server is not ready, for all nodes. It is empty when the server is.
 func (l *Leadership) SetUnreadyReason(reason string) { l.unreadyReason.Store(&reason) }
+
+// SetLinkIncarnation tells the next leader how the other servers know this one.
+func (l *Leadership) SetLinkIncarnation(incarnation uint64) { l.linkIncarnation.Store(incarnation) }
 
 // Commit implements store.Log.
 func (l *Leadership) Commit() error { return l.awaitQuorum(true) }

@@ -35,8 +35,7 @@ const (
 	tickInterval = 50 * time.Millisecond
 	// heartbeatTickCount is also the interval of reports.
 	heartbeatTickCount = 2
-	// electionTimeout is the silence before an election. It leaves most of the 4 s of a failover (P8) to the new leader's load
-	// and its links.
+	// electionTimeout is the silence after which Raft elects. leader_watch.go elects sooner if every reachable voter agrees.
 	electionTimeout = time.Second
 	// silenceTimeout is the age from which a report no longer counts, and its stream is dialled again.
 	silenceTimeout = electionTimeout
@@ -129,8 +128,9 @@ type Node struct {
 	waitReason        string
 	nextWaitWarningAt clock.Time
 	tickCount         int
-	// extensionEndsAt is pauseMemory after the last short pause of a leader.
-	extensionEndsAt clock.Time
+	leaderWatch       leaderWatch
+	// linkIncarnation is the last NodeReport.link_incarnation of any leader.
+	linkIncarnation uint64
 	// now advances only with the ticks, as Raft's time does, so a node that was stalled does not conclude that the
 	// others were silent.
 	now clock.Time
@@ -258,6 +258,7 @@ func (n *Node) tick() error {
 		if err := n.completeResignation(); err != nil {
 			return err
 		}
+		n.checkLeader()
 		switch isLeading := n.getLeadership() != nil; {
 		case n.extendDiskWaits() || n.hasResigned() || n.isElectionDeferred():
 		case n.mayCampaign() || isLeading:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -73,7 +74,7 @@ func (n *Node) ensurePeer(address string) *peer {
 func (n *Node) isReachable(p *peer) bool {
 	timeout := silenceTimeout
 	if p.report.GetIsLeader() {
-		timeout += n.getTimeoutExtension(p.heardAt)
+		timeout += n.leaderWatch.getExtension(p.heardAt)
 	}
 	return p.report != nil && n.now.Sub(p.heardAt) < timeout
 }
@@ -191,12 +192,13 @@ func (n *Node) sendReports() {
 	report := &pb.NodeReport{
 		NodeId: n.log.state.NodeId, Term: n.log.state.Term, LastEntry: n.log.getLastEntry(), AppliedIndex: n.group.Applied.Index,
 		HasOwnDatabase: n.hasOwnDatabase, DirectoryVersion: current.GetVersion(), Version: n.options.Version, IsStopping: n.isStopping,
-		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, DeviceUrl: n.options.DeviceURL,
+		HasLeader: n.leader.Load().Address != "", HasHeardLeader: n.guard.hasHeardLeader, SuspectsLeader: n.leaderWatch.isSuspected, DeviceUrl: n.options.DeviceURL,
 		RoomVersion: event.LatestRoomVersion, StoreFormat: storeFormat, IsContinuous: n.guard.isContinuous, RemainingGuardMs: uint32(n.guard.getRemainingWait(n.now).Milliseconds()),
 		Problem: n.getReportedProblem(), TermStarts: n.log.state.TermStarts, ServedPurgeRequest: n.servedPurgeRequest, PurgedEntry: n.purgedEntry,
 	}
 	if l := n.leadership; l != nil {
 		report.IsLeader, report.UnreadyReason, report.Nodes = true, *l.unreadyReason.Load(), n.listNodes()
+		report.LinkIncarnation, n.linkIncarnation = l.linkIncarnation.Load(), cmp.Or(l.linkIncarnation.Load(), n.linkIncarnation)
 	}
 	message := n.newMessage()
 	for _, p := range n.peers {
@@ -259,11 +261,16 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 		p.diskNoticeAt = n.now
 		return nil
 	}
-	n.recordLeaderPause(p)
+	if p.report.GetIsLeader() {
+		n.leaderWatch.recordSilence(n.now.Sub(p.heardAt), n.now)
+	}
 	p.heardAt = n.now
 	if report := message.GetReport(); report != nil {
 		p.report, p.groupID, p.isVerified, p.hasCopyMark, p.reportedAt = report, message.GroupId, message.IsVerified, message.HasCopyMark, n.now
 		if report.IsLeader {
+			if report.Term >= n.log.state.Term {
+				n.linkIncarnation = cmp.Or(report.LinkIncarnation, n.linkIncarnation)
+			}
 			n.publishStatus()
 		}
 		return n.recordOutrankedBranch(p)
@@ -280,6 +287,7 @@ func (n *Node) handleMessage(p *peer, message *pb.NodeMessage, decoded *raftpb.M
 	p.answeredAt = n.now
 	if isFromLeader(decoded) && decoded.GetTo() == n.log.state.NodeId && decoded.GetTerm() >= n.raft.BasicStatus().GetTerm() {
 		n.guard.lastLeaderContactAt, n.guard.hasHeardLeader = n.now, true
+		n.leaderWatch.leader, n.leaderWatch.isSuspected = p, false
 		if !message.IsVerified {
 			n.guard.clearVerification()
 			if err := n.inheritCopyMark(message); err != nil {

@@ -249,7 +249,7 @@ func (r *run) isAwaitingNode(now clock.Time) bool {
 // createNetwork also creates the mirror.
 func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error) {
 	r.registry, r.loaded = prometheus.NewRegistry(), make(chan struct{})
-	var instanceID uint64
+	var instanceID, previousIncarnation uint64
 	var confirmLeadership func() error
 	var inheritedClock *elapsed.Clock
 	logMarker := s.Marker
@@ -259,24 +259,31 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 	if err := s.loadPeerBoots(r); err != nil {
 		return err
 	}
+	if r.isFailover() {
+		previousIncarnation = r.leadership.PreviousLinkIncarnation
+	}
 	r.network = federation.New(federation.Options{
-		ServerName:        s.Config.ServerName,
-		Version:           s.Version,
-		GetSigningKeys:    s.listSigningKeys,
-		Directory:         s.Directory,
-		Clock:             s.Clock,
-		Dial:              s.Dial,
-		TakeSocket:        s.takeSocket,
-		AddressOverrides:  s.Config.Federation.AddressOverrides,
-		Handler:           r,
-		ElapsedSource:     s.elapsedSource,
-		PeerBoots:         r.peerBoots,
-		InstanceID:        instanceID,
-		GetLogEpoch:       func() uint64 { return 1 + r.mirror.GetMirroredEpoch() },
-		ConfirmLeadership: confirmLeadership,
-		Logger:            s.Logger,
-		Registerer:        r.registry,
+		ServerName:          s.Config.ServerName,
+		Version:             s.Version,
+		GetSigningKeys:      s.listSigningKeys,
+		Directory:           s.Directory,
+		Clock:               s.Clock,
+		Dial:                s.Dial,
+		TakeSocket:          s.takeSocket,
+		AddressOverrides:    s.Config.Federation.AddressOverrides,
+		Handler:             r,
+		ElapsedSource:       s.elapsedSource,
+		PeerBoots:           r.peerBoots,
+		InstanceID:          instanceID,
+		PreviousIncarnation: previousIncarnation,
+		GetLogEpoch:         func() uint64 { return 1 + r.mirror.GetMirroredEpoch() },
+		ConfirmLeadership:   confirmLeadership,
+		Logger:              s.Logger,
+		Registerer:          r.registry,
 	})
+	if r.leadership != nil {
+		r.leadership.SetLinkIncarnation(r.network.GetIncarnation())
+	}
 	r.mirror, err = mirror.New(mirror.Options{
 		ServerName:       s.Config.ServerName,
 		Secret:           s.Secrets.StorageSecret,

@@ -123,8 +123,10 @@ type LinkHello struct {
 	PeerBoots []*BootMeasurement `protobuf:"bytes,44,rep,name=peer_boots,json=peerBoots,proto3" json:"peer_boots,omitempty"`
 	// The additions to the protocol that every node of the writer's server supports. Release 0.3 sends zero.
 	ProtocolVersion uint32 `protobuf:"varint,50,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The `incarnation` of the leader that the writer has followed and replaced, or zero. It is never stored, so a copy of the disks lacks it.
+	PreviousIncarnation uint64 `protobuf:"fixed64,80,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LinkHello) Reset() {
@@ -328,6 +330,13 @@ func (x *LinkHello) GetPeerBoots() []*BootMeasurement {
 func (x *LinkHello) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *LinkHello) GetPreviousIncarnation() uint64 {
+	if x != nil {
+		return x.PreviousIncarnation
 	}
 	return 0
 }
@@ -800,7 +809,7 @@ var File_rollcall_v1_link_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xca\a\n" +
+	"\x16rollcall/v1/link.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\"\xfd\a\n" +
 	"\tLinkHello\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1b\n" +
@@ -834,7 +843,8 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\x10uptime_offset_us\x18) \x01(\x12R\x0euptimeOffsetUs\x12;\n" +
 	"\n" +
 	"peer_boots\x18, \x03(\v2\x1c.rollcall.v1.BootMeasurementR\tpeerBoots\x12)\n" +
-	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersionJ\x04\b*\x10+J\x04\b+\x10,\"f\n" +
+	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x121\n" +
+	"\x14previous_incarnation\x18P \x01(\x06R\x13previousIncarnationJ\x04\b*\x10+J\x04\b+\x10,\"f\n" +
 	"\x0fBootMeasurement\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x12R\buptimeUs\x12\x1d\n" +

@@ -328,8 +328,12 @@ type NodeReport struct {
 	IsContinuous bool `protobuf:"varint,60,opt,name=is_continuous,json=isContinuous,proto3" json:"is_continuous,omitempty"`
 	// The rest of the node's wait for silent nodes, if it votes before the end of that wait.
 	RemainingGuardMs uint32 `protobuf:"varint,61,opt,name=remaining_guard_ms,json=remainingGuardMs,proto3" json:"remaining_guard_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader of `has_leader` has been silent for so long that the node would vote for another.
+	SuspectsLeader bool `protobuf:"varint,80,opt,name=suspects_leader,json=suspectsLeader,proto3" json:"suspects_leader,omitempty"`
+	// With `is_leader`: LinkHello.incarnation of the node's links, or zero.
+	LinkIncarnation uint64 `protobuf:"fixed64,81,opt,name=link_incarnation,json=linkIncarnation,proto3" json:"link_incarnation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -512,6 +516,20 @@ func (x *NodeReport) GetIsContinuous() bool {
 func (x *NodeReport) GetRemainingGuardMs() uint32 {
 	if x != nil {
 		return x.RemainingGuardMs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetSuspectsLeader() bool {
+	if x != nil {
+		return x.SuspectsLeader
+	}
+	return false
+}
+
+func (x *NodeReport) GetLinkIncarnation() uint64 {
+	if x != nil {
+		return x.LinkIncarnation
 	}
 	return 0
 }
@@ -1052,7 +1070,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xe7\x06\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xbb\a\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -1082,7 +1100,9 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\fpurged_entry\x18- \x01(\v2\x18.rollcall.v1.LogPositionR\vpurgedEntry\x12!\n" +
 	"\fstore_format\x183 \x01(\rR\vstoreFormat\x12#\n" +
 	"\ris_continuous\x18< \x01(\bR\fisContinuous\x12,\n" +
-	"\x12remaining_guard_ms\x18= \x01(\rR\x10remainingGuardMsJ\x04\b2\x103\"\xfe\x03\n" +
+	"\x12remaining_guard_ms\x18= \x01(\rR\x10remainingGuardMs\x12'\n" +
+	"\x0fsuspects_leader\x18P \x01(\bR\x0esuspectsLeader\x12)\n" +
+	"\x10link_incarnation\x18Q \x01(\x06R\x0flinkIncarnationJ\x04\b2\x103\"\xfe\x03\n" +
 	"\tNodeState\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x12\x18\n" +
