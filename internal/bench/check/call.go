@@ -34,7 +34,7 @@ type Call struct {
 	options    CallOptions
 	timeline   *Timeline
 	violations violationLog
-	nodeLosses nodeLosses
+	nodeLosses intervalSet
 
 	// These are written under mutex and read without it. A published slice's elements never change.
 	membershipsByID membershipTable
@@ -92,7 +92,7 @@ type receipt struct {
 func NewCall(options CallOptions) *Call {
 	options.FramesEnd = cmp.Or(options.FramesEnd, never)
 	c := &Call{options: options, timeline: options.Timeline, users: map[string]*user{}, finalReadAt: never}
-	c.violations.call, c.nodeLosses = c, newNodeLosses(c.timeline, options.Servers)
+	c.violations.call, c.nodeLosses = c, listNodeLosses(c.timeline, options.Servers)
 	c.report.Checks = map[Promise]int64{}
 	c.memberships.Store(new([]*membership))
 	c.members.Store(new([]*membership))

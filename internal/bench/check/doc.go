@@ -32,8 +32,6 @@ const (
 	keepAliveGapLimit     = 15 * time.Second // P6
 	resumeLimit           = 5 * time.Second  // P6
 	backwardSecrecyLimit  = 2 * time.Second  // P7
-	failoverLimit         = 4 * time.Second  // P8
-	largeCallSenderCount  = 128              // P8
 	catchUpAllowance      = 10 * time.Second
 	connectedRoundTripMax = time.Second // exclusive
 )

@@ -101,7 +101,7 @@ func (d *Device) RecordFrameSent(frame Frame) {
 		}
 	}
 	d.counters.decryptabilityChecks.Add(owedCount)
-	if c.nodeLosses.periods.contains(now) {
+	if c.nodeLosses.contains(now) {
 		d.counters.nodeLossChecks.Add(owedCount)
 	}
 	c.countFrame(now, &d.counters.frames.sent, &d.counters.settledFrames.sent, owedCount > 0)

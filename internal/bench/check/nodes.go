@@ -104,72 +104,23 @@ func lacksNodeMarker(faults []NodeFault, server int, stop Fault) bool {
 	})
 }
 
-// nodeLosses is what the loss of nodes means for one call. Only failovers changes after NewCall.
-type nodeLosses struct {
-	// periods has the times at which a server of the call lacks a node, and the 10 s after each.
-	periods intervalSet
-	// failovers is guarded by violationLog.mutex.
-	failovers []failover
-}
-
-type failover struct {
-	start                 time.Duration
-	isJudged, wasDraining bool
-}
-
-func newNodeLosses(timeline *Timeline, servers []int) (losses nodeLosses) {
+// listNodeLosses returns the times at which one of servers lacks a node, and the 10 s after each.
+func listNodeLosses(timeline *Timeline, servers []int) (losses intervalSet) {
 	for _, fault := range timeline.nodeFaults {
-		if !slices.Contains(servers, fault.Server) {
-			continue
-		}
-		losses.periods.add(fault.Start, fault.End+catchUpAllowance)
-		if !fault.IsFollower {
-			losses.failovers = append(losses.failovers, failover{start: fault.Start})
+		if slices.Contains(servers, fault.Server) {
+			losses.add(fault.Start, fault.End+catchUpAllowance)
 		}
 	}
 	return losses
 }
 
-// classifyViolation moves a violation of P5 or P6 during the loss of a node to P8, and excuses the frames that a
-// large, draining call misses in a failover. It needs violationLog.mutex.
-func (c *Call) classifyViolation(rule Rule, at time.Duration) (classified Rule, isExcused bool) {
+// classifyViolation moves a violation of P5 or P6 during the loss of a node to P8.
+func (c *Call) classifyViolation(rule Rule, at time.Duration) Rule {
 	promise, name, _ := strings.Cut(string(rule), ".")
-	if Promise(promise) != P5 && Promise(promise) != P6 || !c.nodeLosses.periods.contains(at) {
-		return rule, false
+	if Promise(promise) != P5 && Promise(promise) != P6 || !c.nodeLosses.contains(at) {
+		return rule
 	}
-	isMissedFrame := rule == RuleFrameWithheld || rule == RuleKeyMissing || rule == RuleFrameUndecryptable
-	for index := range c.nodeLosses.failovers {
-		current := &c.nodeLosses.failovers[index]
-		if !isMissedFrame || at < current.start || at > current.start+failoverLimit {
-			continue
-		}
-		if !current.isJudged {
-			current.isJudged, current.wasDraining = true, c.isLargeAndDraining(current.start)
-		}
-		if current.wasDraining {
-			return rule, true
-		}
-	}
-	return Rule(string(P8) + "." + name), false
-}
-
-// drainLeaveCount is the least number of recent leaves with which a call counts as draining.
-const drainLeaveCount = 100
-
-// isLargeAndDraining reports whether the call had over largeCallSenderCount senders, and drainLeaveCount leaves that they
-// may still have had to lock out.
-func (c *Call) isLargeAndDraining(at time.Duration) bool {
-	senderCount, leaveCount := 0, 0
-	for _, m := range c.listMemberships() {
-		leftAt := m.leftAt.load()
-		if m.isSender && m.requestedAt <= at && at < leftAt {
-			senderCount++
-		}
-		if at-lockoutLimit <= leftAt && leftAt <= at+failoverLimit {
-			leaveCount++
-		}
-	}
-	return senderCount > largeCallSenderCount && leaveCount >= drainLeaveCount
+	return Rule(string(P8) + "." + name)
 }
 
 // RecordNodeLoss records that the node to which the device was connected was lost at lostAt. The device has 10 s from
@@ -203,7 +154,7 @@ func (d *Device) isBoundToLostNode(now time.Duration) bool {
 func (c *Call) checkJoinDuringNodeLoss(joiner *membership, completedAt time.Duration) {
 	d := joiner.device
 	deadline := d.startedAt + decryptabilityLimit
-	if !c.nodeLosses.periods.contains(d.startedAt) || d.wasShed || d.wasInterrupted(d.startedAt, deadline) ||
+	if !c.nodeLosses.contains(d.startedAt) || d.wasShed || d.wasInterrupted(d.startedAt, deadline) ||
 		!c.canEnterRoom(d.home, d.startedAt) || !c.canEnterRoom(d.home, deadline) {
 		return
 	}

@@ -248,31 +248,17 @@ func TestJoinerThatLosesItsNodeMeanwhileHasTenSecondsForItsKeys(t *testing.T) {
 	}
 }
 
-func TestOnlyALargeDrainingCallMayMissFramesInAFailover(t *testing.T) {
-	for _, test := range []struct {
-		senderCount int
-		leaveCount  int
-		delay       time.Duration
-		isExcused   bool
-	}{
-		{129, 100, failoverLimit, true},
-		{129, 100, failoverLimit + 1, false},
-		{128, 100, 0, false},
-		{129, 99, 0, false},
-		{129, 0, 0, false},
-	} {
-		h := newHistoryWith(t, TimelineOptions{NodeFaults: []NodeFault{newNodeFault(Kill, 20, 50)}})
-		h.advanceTo(19)
-		for number := range test.leaveCount {
-			h.leave(h.join("leaver "+string(rune('A'+number)), 0))
-		}
-		for number := serverCount; number < test.senderCount; number++ {
-			h.join(string(rune('A'+number)), 0)
-		}
-		h.alice.RecordFrameWithheld(toDuration(20) + test.delay)
-		report := h.finish()
-		if isExcused := report.ExcusedFailoverFrameCount == 1; isExcused != test.isExcused || isExcused == (report.Violations[P8] == 1) {
-			t.Errorf("%+v: got %d excused frames and the violations %v", test, report.ExcusedFailoverFrameCount, report.ViolationsByRule)
-		}
+func TestLargeDrainingCallMayMissNoFrameInAFailover(t *testing.T) {
+	h := newHistoryWith(t, TimelineOptions{NodeFaults: []NodeFault{newNodeFault(Kill, 20, 50)}})
+	h.advanceTo(19)
+	for number := range 100 {
+		h.leave(h.join("leaver "+string(rune('A'+number)), 0))
+	}
+	for number := serverCount; number < 129; number++ {
+		h.join(string(rune('A'+number)), 0)
+	}
+	h.alice.RecordFrameWithheld(toDuration(21))
+	if report := h.finish(); report.Violations[P8] != 1 {
+		t.Errorf("the violations are %v, expected one of P8", report.ViolationsByRule)
 	}
 }

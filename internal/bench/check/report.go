@@ -68,8 +68,6 @@ type Report struct {
 	CappedMissingKeyCount int64 `json:"capped_missing_key_count"`
 	// ExcusedLostEventCount counts acknowledged events of which faults destroyed every copy.
 	ExcusedLostEventCount int64 `json:"excused_lost_event_count"`
-	// ExcusedFailoverFrameCount counts what would break P5 but for the failover of a large, draining call.
-	ExcusedFailoverFrameCount int64 `json:"excused_failover_frame_count"`
 	// ExcusedRejoinCount counts the memberships of live devices that ended after a disk loss.
 	ExcusedRejoinCount int64 `json:"excused_rejoin_count"`
 	// ExcusedUnreadyTimes has, for each server that had to wait for a mirror beyond its allowance, the longest
@@ -117,7 +115,6 @@ func (r *Report) Merge(other *Report) {
 	r.addExamples(other.Examples)
 	r.CappedMissingKeyCount += other.CappedMissingKeyCount
 	r.ExcusedLostEventCount += other.ExcusedLostEventCount
-	r.ExcusedFailoverFrameCount += other.ExcusedFailoverFrameCount
 	r.ExcusedRejoinCount += other.ExcusedRejoinCount
 	for server, unreadyTime := range other.ExcusedUnreadyTimes {
 		r.addUnreadyTime(server, unreadyTime)

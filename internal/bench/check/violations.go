@@ -69,22 +69,17 @@ type violation struct {
 
 // violationLog counts a call's violations, and keeps the first few of each rule.
 type violationLog struct {
-	call         *Call
-	mutex        sync.Mutex
-	counts       map[Rule]int64
-	seconds      Seconds
-	excusedCount int64
-	examples     []violation
+	call     *Call
+	mutex    sync.Mutex
+	counts   map[Rule]int64
+	seconds  Seconds
+	examples []violation
 }
 
 func (l *violationLog) add(rule Rule, at time.Duration, subject *membership, format string, arguments ...any) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	rule, isExcused := l.call.classifyViolation(rule, at)
-	if isExcused {
-		l.excusedCount++
-		return
-	}
+	rule = l.call.classifyViolation(rule, at)
 	if l.counts == nil {
 		l.counts = map[Rule]int64{}
 	}
@@ -105,7 +100,6 @@ func (c *Call) exportViolations(report *Report) {
 	c.violations.mutex.Lock()
 	defer c.violations.mutex.Unlock()
 	addCounts(&report.ViolationsByRule, c.violations.counts)
-	report.ExcusedFailoverFrameCount += c.violations.excusedCount
 	report.Seconds.merge(c.violations.seconds)
 	for rule, count := range c.violations.counts {
 		report.Violations[rule.getPromise()] += count

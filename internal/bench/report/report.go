@@ -10,18 +10,17 @@ import (
 
 // Report is the JSON report. internal/bench/README.md defines its fields.
 type Report struct {
-	Scenario                  string                  `json:"scenario"`
-	Seed                      int64                   `json:"seed"`
-	MeasuredS                 float64                 `json:"measured_s"`
-	MissingLoadHosts          []int                   `json:"missing_load_hosts,omitempty"`
-	Violations                map[check.Promise]int64 `json:"violations"`
-	ViolationsByRule          map[check.Rule]int64    `json:"violations_by_rule"`
-	ViolationExamples         []check.Example         `json:"violation_examples"`
-	Checks                    map[check.Promise]int64 `json:"checks"`
-	CappedMissingKeyCount     int64                   `json:"capped_missing_key_count"`
-	ExcusedLostEventCount     int64                   `json:"excused_lost_event_count"`
-	ExcusedRejoinCount        int64                   `json:"excused_rejoin_count"`
-	ExcusedFailoverFrameCount int64                   `json:"excused_failover_frame_count"`
+	Scenario              string                  `json:"scenario"`
+	Seed                  int64                   `json:"seed"`
+	MeasuredS             float64                 `json:"measured_s"`
+	MissingLoadHosts      []int                   `json:"missing_load_hosts,omitempty"`
+	Violations            map[check.Promise]int64 `json:"violations"`
+	ViolationsByRule      map[check.Rule]int64    `json:"violations_by_rule"`
+	ViolationExamples     []check.Example         `json:"violation_examples"`
+	Checks                map[check.Promise]int64 `json:"checks"`
+	CappedMissingKeyCount int64                   `json:"capped_missing_key_count"`
+	ExcusedLostEventCount int64                   `json:"excused_lost_event_count"`
+	ExcusedRejoinCount    int64                   `json:"excused_rejoin_count"`
 	// ExcusedUnreadyS is keyed by server.
 	ExcusedUnreadyS   map[int]float64    `json:"excused_unready_s"`
 	HealToConvergence check.Distribution `json:"heal_to_convergence_ms"`
@@ -156,7 +155,6 @@ func (r *Result) BuildReport() *Report {
 	for server, unreadyTime := range total.ExcusedUnreadyTimes {
 		report.ExcusedUnreadyS[server] = unreadyTime.Seconds()
 	}
-	report.ExcusedFailoverFrameCount = total.ExcusedFailoverFrameCount
 	report.Timeline = buildTimeline(total.Seconds)
 	report.HealToConvergence, report.ConfirmationGap = total.HealToConvergence.Summarize(), r.ConfirmationGaps.Summarize()
 	for _, host := range r.Hosts {

@@ -48,9 +48,6 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "\nExcused: %d acknowledged events of which faults destroyed every copy, %d rejoins after a disk loss, %d keys missing across capped links\n",
 		r.ExcusedLostEventCount, r.ExcusedRejoinCount, r.CappedMissingKeyCount)
-	if r.ExcusedFailoverFrameCount > 0 {
-		fmt.Fprintf(table, "Excused: %d frames that large, draining calls missed during a failover\n", r.ExcusedFailoverFrameCount)
-	}
 	for _, server := range slices.Sorted(maps.Keys(r.ExcusedUnreadyS)) {
 		fmt.Fprintf(table, "Excused: server %d served no roster for %.0f s, waiting for a mirror\n", server, r.ExcusedUnreadyS[server])
 	}

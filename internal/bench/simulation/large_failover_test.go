@@ -6,7 +6,7 @@ import (
 	"github.com/rollcall/rollcall/test/slow"
 )
 
-// P8 lets only a draining call miss frames, and one leave does not drain a call.
+// P8: the senders rotate just as the leader is lost.
 func TestLargeCallWithOneLeaveMissesNoFrameInAFailover(t *testing.T) {
 	slow.SkipIfShort(t)
 	simulateScenarioFile(t, `{"seed": 1, "duration_s": 35, "servers": {"count": 2, "node_counts": [3]},
