@@ -149,7 +149,7 @@ func (r *Ring) sealForBuckets(bundle *Bundle, recipients []*member) (others []*m
 		for _, holder := range used.holders {
 			bundle.Recipients = append(bundle.Recipients, holder.Handle)
 		}
-		bundle.BucketSizes, used.holders = append(bundle.BucketSizes, uint32(used.size)), nil
+		bundle.BucketSizes, used.holders = append(bundle.BucketSizes, uint32(len(used.holders))), nil
 		bundle.Ciphertexts = used.key.newCipher().Seal(bundle.Ciphertexts, nonce[:], table.seed[:], nil)
 		bundle.BucketUses = append(bundle.BucketUses, BucketUse{Fingerprint: used.fingerprint})
 	}

@@ -133,6 +133,33 @@ var bucketScenarios = map[string]func(c bucketCall){
 			}
 		}
 	},
+	// A node that is lost can repeat a record after later ones.
+	"earlier-enrolment-arrives-again": func(c bucketCall) {
+		c.removeDevice(c.passive[4], true)
+		c.advanceTime(time.Second)
+		earlier := c.a.enrolments[c.b]
+		c.b.ring.handleRequest(c.now, c.a.Handle, false)
+		c.pollDevice(c.b)
+		c.rotateKeys()
+		c.a.ring.receiveRecords(c.now, earlier)
+		if c.rotateKeys(); c.unopenedCount > 0 || c.a.lastKinds[c.b] != keyrecord.Bucket {
+			c.t.Fatalf("%d bucket records did not open, and the last kind is %d", c.unopenedCount, c.a.lastKinds[c.b])
+		}
+	},
+	// A receiver with a summary roster erases the keys of a former sender.
+	"sender-becomes-a-listener": func(c bucketCall) {
+		for _, isSender := range []bool{false, true} {
+			entry := c.a.Member
+			entry.IsSender = isSender
+			c.a.ring.applyUpdate(c.now, Update{WrittenAt: c.now, Members: []Member{entry}}, false)
+			c.pollDevice(c.a)
+		}
+		if kind := c.b.lastKinds[c.a]; kind != keyrecord.Enrolment {
+			c.t.Fatalf("b got a record of kind %d, expected an enrolment", kind)
+		}
+		c.advanceTime(settleTime)
+		c.undecryptableCount = 0
+	},
 	"member-of-release-0.3": func(c bucketCall) {
 		c.acceptsBuckets = false
 		earlier := c.joinDevice(c.b.home.index)
@@ -235,6 +262,22 @@ func TestFewSendersLockOutLeaversWithoutReports(t *testing.T) {
 	h.requireNoLostFrame()
 	requireAtMost(t, "lockout time", getMaxLockoutTime(departed), lockoutTarget+2*linkDelay)
 	h.sample[0].ring.checkTranscript(t, "few-senders")
+}
+
+// P5: the second leave would force the switch before the repeated key has had its time to arrive.
+func TestFewSendersGiveARepeatedKeyItsDeliveryTime(t *testing.T) {
+	f := newFederation(t, 5, 5)
+	f.arePassiveMembersListeners = true
+	h := fillCall(f, maxSmallCallSize+10, 3)
+	h.startMeasuring()
+	h.setLinkCut(0, 1, true)
+	h.removeMembers(1, 100*time.Millisecond, false)
+	h.removeDevice(h.passive[4], false)
+	h.advanceTime(2 * time.Second)
+	h.keyDelay = 4 * time.Second
+	h.setLinkCut(0, 1, false)
+	h.advanceTime(20 * time.Second)
+	h.requireNoLostFrame()
 }
 
 // P5: the outage is longer than deliveryTimeout, and ends before the current generation expires.

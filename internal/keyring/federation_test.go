@@ -84,7 +84,9 @@ type device struct {
 	lockedOutAt map[*device]clock.Time
 	// lastKinds has, by sender, the kind of the last record for the device.
 	lastKinds map[*device]keyrecord.Kind
-	audit     bucketAudit
+	// enrolments has, by sender, the last such record.
+	enrolments map[*device][]byte
+	audit      bucketAudit
 }
 
 type sentFrame struct {
@@ -231,7 +233,7 @@ func (f *federation) joinPassive(serverIndex int) *device {
 	handle := uint32(len(f.devices) + 1)
 	joiner := &device{home: f.servers[serverIndex], joinedAt: f.now, heldGenerations: map[*device]uint64{}, lockedOutAt: map[*device]clock.Time{}}
 	joiner.Member = Member{Handle: handle, Origin: uint32(serverIndex + 1), IsSender: !f.arePassiveMembersListeners, AcceptsBuckets: f.acceptsBuckets}
-	joiner.lastKinds = map[*device]keyrecord.Kind{}
+	joiner.lastKinds, joiner.enrolments = map[*device]keyrecord.Kind{}, map[*device][]byte{}
 	_, _ = f.random.Read(joiner.PublicKey[:])
 	_, _ = f.random.Read(joiner.ID[:])
 	f.devices = append(f.devices, joiner)
@@ -351,6 +353,9 @@ func (f *federation) routeBundle(source *device, bundle Bundle) {
 		kind, ciphertext := cursor.ReadNext()
 		record := keyrecord.Record{Handle: source.Handle, Kind: kind, Index: uint64(bundle.Index), Ciphertext: ciphertext}.AppendTo(nil)
 		target.lastKinds[source], f.keySize = kind, f.keySize+len(record)
+		if kind == keyrecord.Enrolment {
+			target.enrolments[source] = record
+		}
 		target.heldGenerations[source] = max(target.heldGenerations[source], bundle.Index.GetGeneration())
 		isAddressed[target.home.index] = true
 		if target.ring == nil || !source.isAttached() || (f.isKeyLost != nil && f.isKeyLost(source, target)) {

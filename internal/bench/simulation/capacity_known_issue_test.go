@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
@@ -56,23 +55,8 @@ func TestRestoreAndKeysOvertakeARefillAt16Kilobits(t *testing.T) {
 	requireRestoreBesideARefill(t, 16_000)
 }
 
-// P5: the receiver is attached, and answers in time, but its link needs 12 s for the keys of one rotation.
-func TestSlowReceiverMissesNoFrameInTheRotationOfALargeCall(t *testing.T) {
-	simulateRoom(t, 1, func(f *fixture) {
-		var senders []*device
-		for index := range 130 {
-			senders = append(senders, f.startDevice(deviceOptions{id: fmt.Sprint("sender", index)}))
-		}
-		slow := f.startDevice(deviceOptions{id: "slow", isListener: true})
-		leaver := f.join(serverA, "leaver")
-		verifyFrames := func() error { return verifyMedia(senders, []*device{slow}) }
-		f.waitUntil(10*time.Second, verifyFrames)
-		time.Sleep(10 * time.Second)
-		f.Network.SetConditions(slow.hostName, f.Servers[serverA].Name, memnet.Conditions{Latency: deviceLatency, BytesPerSecond: 650})
-		leaver.hangUp()
-		f.requireThroughout(20*time.Second, verifyFrames)
-	})
-}
+// P5: the second rotation starts less than 7 s before its deadline.
+func TestSlowReceiverMissesNoFrameAfterRepeatedHangUps(t *testing.T) { simulateSlowReceiver(t, 2) }
 
 // P8: each remaining node can afford one write for each of its devices and second.
 func TestDevicesOfALostNodeSettleInTimeUnderAShortPacketBudget(t *testing.T) {

@@ -3,7 +3,9 @@ package simulation
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/test/slow"
 )
@@ -26,4 +28,30 @@ func TestLargeCallSchedules(t *testing.T) {
 			simulateScenario(t, s)
 		})
 	}
+}
+
+func TestSlowReceiverMissesNoFrameInTheRotationOfALargeCall(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateSlowReceiver(t, 1)
+}
+
+// P5: the receiver is attached, and answers in time, but its link needs about 8 s for the keys of one rotation.
+func simulateSlowReceiver(t *testing.T, leaverCount int) {
+	simulateRoom(t, 1, func(f *fixture) {
+		var senders []*device
+		for index := range 130 {
+			senders = append(senders, f.startDevice(deviceOptions{id: fmt.Sprint("sender", index)}))
+		}
+		receiver := f.startDevice(deviceOptions{id: "slow", isListener: true})
+		leavers := []*device{f.join(serverA, "first"), f.join(serverA, "second")}
+		verifyFrames := func() error { return verifyMedia(senders, []*device{receiver}) }
+		f.waitUntil(10*time.Second, verifyFrames)
+		time.Sleep(10 * time.Second)
+		f.Network.SetConditions(receiver.hostName, f.Servers[serverA].Name, memnet.Conditions{Latency: deviceLatency, BytesPerSecond: 650})
+		for _, leaver := range leavers[:leaverCount] {
+			leaver.hangUp()
+			f.requireThroughout(time.Second, verifyFrames)
+		}
+		f.requireThroughout(20*time.Second, verifyFrames)
+	})
 }
