@@ -7,14 +7,17 @@ import { Emitter } from "./events.js";
 import { type ExportedKey, type ExportedSenderKey, exportKey, reservedCounterCount } from "./exported-key.js";
 import { type Receipt, ReceiptSchema } from "./generated/rollcall/v1/common_pb.js";
 import type { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
-import { computeSafetyCode, type MembershipId } from "./identity.js";
+import { HeldFrames } from "./held-frames.js";
+import { computeSafetyCode, computeSenderCode, type MembershipId } from "./identity.js";
 import { getTrack } from "./keyring/media-key.js";
 import type { Lobby } from "./lobby.js";
 import { MemberHistory } from "./member-history.js";
 import type { Membership } from "./membership.js";
 import type { Member, RosterChange } from "./roster.js";
+import type { RosterPage, RosterQuery } from "./roster-queries.js";
 import { type Device, type Entry, Session, type SessionListener } from "./session.js";
 import { decodeHeader } from "./sframe.js";
+import { Speaker } from "./speaker.js";
 
 const maxApplicationDataSize = 256;
 /** Frames that lack their keys within this time share one key request. */
@@ -28,8 +31,23 @@ export interface EntryOptions {
   readonly applicationData?: Uint8Array;
 }
 
+export interface JoinOptions extends EntryOptions {
+  /**
+   * Limits a listener's roster to the senders, the moderators and itself; see `getRosterSize` and `queryRoster`. The
+   * roster is whole from the moment the device is a sender, and on a server of release 0.3.
+   */
+  readonly prefersSummary?: boolean;
+}
+
+export interface RosterSize {
+  /** That of the whole roster. With a summary it is up to 4 s old. */
+  readonly memberCount: number;
+  /** Whether `getRoster` has only the senders, the moderators and the device itself. */
+  readonly isSummary: boolean;
+}
+
 /** @internal */
-export interface RejoinOptions extends EntryOptions {
+export interface RejoinOptions extends JoinOptions {
   /** From `Call.leaveForRejoin`. The join ends if a moderator has removed that membership, or ended its call. */
   readonly previousPublicKey?: Bytes | undefined;
   /** From `Call.getRejoinContext`. */
@@ -57,6 +75,7 @@ export interface CallEvents {
   state: CallState;
   /** The changes of one server message, in order. The end of the call produces none. */
   roster: readonly RosterChange[];
+  rosterSize: RosterSize;
   /** The own key or its validity has changed, so it must be exported again. Adding a listener emits it too. */
   senderKey: undefined;
   /** The keys of this sender must be exported again: one has arrived, a pin has taken effect, or the call is closed. */
@@ -68,11 +87,16 @@ export class Call {
   readonly #events = new Emitter<CallEvents>();
   readonly #device: Device;
   readonly #session: Session;
+  readonly #speaker: Speaker;
+  readonly #heldFrames: HeldFrames<MembershipId, Bytes>;
   readonly #history = new MemberHistory();
   /** The last result of `getState`. */
   #state: CallState | undefined;
   /** The last result of `getRoster`. */
   #roster: Member[] = [];
+  /** The last result of `getRosterSize`. */
+  #rosterSize: RosterSize = { memberCount: 0, isSummary: false };
+  #publishedSize = this.#rosterSize;
   #publishedState: CallState | undefined;
   #publishedKey = "";
 
@@ -83,7 +107,10 @@ export class Call {
     const entry = { isSender: false, applicationData: new Uint8Array(), ...copyEntryFields(options) };
     const listener: SessionListener = {
       handleChange: () => this.#publishChanges(),
-      handleKey: (sender) => this.#events.emit("receiverKey", sender),
+      handleKey: (sender) => {
+        this.#heldFrames.retryFrames(sender);
+        this.#events.emit("receiverKey", sender);
+      },
       handleExpiry: (membership) => {
         membership.roster.retainMembers(new Set());
         this.#publishChanges(membership);
@@ -94,6 +121,9 @@ export class Call {
     );
     const transport = lobby?.takeTransport();
     this.#session = new Session(device, roomId, entry, transport, listener, previousPublicKey, rejoinContext);
+    this.#session.prefersSummary = options.prefersSummary ?? false;
+    this.#speaker = new Speaker(this.#session, device.clock);
+    this.#heldFrames = new HeldFrames(device.clock);
     lobby?.followJoin(this.waitJoined());
   }
 
@@ -138,7 +168,7 @@ export class Call {
 
   /**
    * Returns the members, the device's own included, in the same array until they change. It is empty while joining and
-   * once the call has ended.
+   * once the call has ended, and may be a summary; see `JoinOptions.prefersSummary`.
    */
   getRoster(): Member[] {
     const records = this.#getActiveMembership()?.roster.listRecords() ?? [];
@@ -152,10 +182,33 @@ export class Call {
     return this.#getActiveMembership()?.roster.getMember(id);
   }
 
-  /** Returns 30 digits that are equal on two devices only if their rosters are. It is empty without a roster. */
+  /** Returns 30 digits that are equal on two devices only if their rosters are. It is empty without a whole roster. */
   async getSafetyCode(): Promise<string> {
-    const ids = this.getRoster().map((member) => member.id);
-    return ids.length > 0 ? computeSafetyCode(ids) : "";
+    return computeSafetyCode(this.getRosterSize().isSummary ? [] : this.getRoster().map((member) => member.id));
+  }
+
+  /**
+   * Like `getSafetyCode`, but covers only the senders, so a summary gives the same code as the whole roster. It shows
+   * who can be heard, and not who can listen. It is empty without a sender.
+   */
+  async getSenderCode(): Promise<string> {
+    return computeSenderCode(this.getRoster().flatMap(({ id, isSender }) => (isSender ? id : [])));
+  }
+
+  /** Returns the same object until the size changes. */
+  getRosterSize(): RosterSize {
+    const { summaryCount = 0, ring } = this.#getActiveMembership() ?? {};
+    const [memberCount, isSummary] = [summaryCount || (ring?.memberCount ?? 0), summaryCount > 0];
+    const isSame = this.#rosterSize.memberCount === memberCount && this.#rosterSize.isSummary === isSummary;
+    return isSame ? this.#rosterSize : (this.#rosterSize = { memberCount, isSummary });
+  }
+
+  /**
+   * Returns one page of the whole roster. With a summary it asks the home server, and retries until `signal` aborts.
+   * The result is for display: it is not kept current, and the safety code does not cover it.
+   */
+  queryRoster(query: RosterQuery = {}, signal?: AbortSignal): Promise<RosterPage> {
+    return this.#session.queries.queryRoster(query, signal);
   }
 
   /** Returns the identity key that signed a member's entry, for display or for `Client.pinIdentity`. */
@@ -174,10 +227,34 @@ export class Call {
 
   /**
    * Changes the given fields of the device's entry. If `signal` aborts first, the update may still take effect.
-   * A listener becomes a sender once the members have its key, or after 5 s.
+   * A listener becomes a sender once the members have its key, or after 5 s. `startSpeaking` does not wait for that.
    */
   async update(options: EntryOptions, signal?: AbortSignal): Promise<Receipt> {
     return clone(ReceiptSchema, await this.#session.update(copyEntryFields(options)).wait(signal));
+  }
+
+  /**
+   * Makes a listener a sender that does not encrypt yet, so that `startSpeaking` then needs no wait. It resolves once the
+   * members have the device's key, or 5 s after its entry has changed. A prepared device costs the call as much as a
+   * speaking one, until `stopSpeaking`. It has no effect on a device that is speaking.
+   */
+  async prepareToSpeak(signal?: AbortSignal): Promise<void> {
+    return this.#speaker.prepare().wait(signal);
+  }
+
+  /**
+   * Resolves once the device may encrypt, and waits for no other member. After `prepareToSpeak`, or within a minute of
+   * `stopSpeaking`, that is at once. Otherwise it takes one round trip to the home server, and the first frames can
+   * overtake their key: a receiver then needs `decryptOrHold` or `attachReceiver`.
+   */
+  async startSpeaking(signal?: AbortSignal): Promise<void> {
+    return this.#speaker.start().wait(signal);
+  }
+
+  /** Makes encryption fail with "not-speaking" until `startSpeaking`. The device becomes a listener a minute later. */
+  stopSpeaking(): void {
+    this.#speaker.stop();
+    this.#publishChanges();
   }
 
   /**
@@ -221,6 +298,16 @@ export class Call {
   }
 
   /**
+   * Like `decrypt`, but waits for up to 5 s while the frame's key or its sender is unknown, so that the first frames of a
+   * new speaker are not lost. A call holds at most 4 MiB, and then gives up the oldest frames. Do not await one result
+   * before passing the next frame: those under one key settle in order, and a held frame delays no other.
+   */
+  async decryptOrHold({ sender, data }: Frame): Promise<Bytes> {
+    const frame = { sender, data: copyBytes(data) };
+    return this.#heldFrames.addFrame(sender, data.byteLength, () => this.decrypt(frame));
+  }
+
+  /**
    * Returns the current key for a FrameEncryptor or another SFrame engine. Export again after each "senderKey".
    * Engines that encrypt at the same time need a `track` each.
    */
@@ -236,9 +323,13 @@ export class Call {
     const now = this.#device.clock.getTime();
     const peers = this.#session.membership?.ring.receiver.listSenders(sender) ?? [];
     return Promise.all(
-      peers.flatMap(({ id, keys, keptUntil }) =>
-        keys.generations.map(({ key, expiresAt }) => exportKey(id, key, Math.min(expiresAt, keptUntil) - now)),
-      ),
+      peers.flatMap((peer) => {
+        const until = peer.checkDecryption(now);
+        if (typeof until !== "number") return [];
+        return peer.keys.generations.map(({ key, expiresAt }) =>
+          exportKey(peer.id, key, Math.min(expiresAt, until) - now),
+        );
+      }),
     );
   }
 
@@ -296,6 +387,7 @@ export class Call {
   #getSendingMembership(): Membership {
     const membership = this.#getActiveMembership();
     if (!membership?.hasHadSnapshot) throw new FrameError("muted");
+    if (this.#speaker.isPaused && (membership.canSend || this.#session.isSender)) throw new FrameError("not-speaking");
     if (!membership.canSend) throw new FrameError("not-sender");
     return membership;
   }
@@ -304,13 +396,20 @@ export class Call {
     const changes = rosterOwner?.roster.takeChanges() ?? [];
     this.#history.applyChanges(changes);
     if (changes.length > 0) this.#events.emit("roster", changes);
+    for (const { member } of changes) this.#heldFrames.retryFrames(member.id);
+    if (this.#session.stage === "ended") this.#heldFrames.close();
+    this.#speaker.handleChange();
+
+    const size = this.getRosterSize();
+    if (size !== this.#publishedSize) this.#events.emit("rosterSize", size);
+    this.#publishedSize = size;
 
     const state = this.getState();
     if (state !== this.#publishedState) this.#events.emit("state", state);
     this.#publishedState = state;
 
     const membership = this.#getActiveMembership();
-    const current = membership?.canSend ? membership.ring.sender.current : undefined;
+    const current = membership?.canSend && !this.#speaker.isPaused ? membership.ring.sender.current : undefined;
     const key = current ? `${current.key.index.toString()} ${current.validUntil}` : "";
     if (key !== this.#publishedKey) this.#events.emit("senderKey", undefined);
     this.#publishedKey = key;

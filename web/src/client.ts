@@ -1,6 +1,6 @@
 import { bindMethods } from "./bind.js";
 import { type Bytes, encodeText } from "./bytes.js";
-import { Call, type EntryOptions } from "./call.js";
+import { Call, type JoinOptions } from "./call.js";
 import { type Clock, SystemClock } from "./clock.js";
 import type { SocketConstructor } from "./connection.js";
 import { exportPublicKey, generateIdentityKey } from "./identity.js";
@@ -104,7 +104,7 @@ export class Client {
    * Joins the call of a room, and the room itself if the user may. It retries until the join is
    * acknowledged or refused, or `signal` aborts. After an abort the call hangs up in the background.
    */
-  async join(roomId: string, options: EntryOptions = {}, signal?: AbortSignal): Promise<Call> {
+  async join(roomId: string, options: JoinOptions = {}, signal?: AbortSignal): Promise<Call> {
     const call = this.startJoin(roomId, options);
     try {
       await call.waitJoined(signal);
@@ -117,7 +117,7 @@ export class Client {
   }
 
   /** Like `join`, but returns without waiting, so listeners that are added at once see every event. */
-  startJoin(roomId: string, options: EntryOptions = {}): Call {
+  startJoin(roomId: string, options: JoinOptions = {}): Call {
     const call = new Call(this.#device, roomId, options, this.#lobby);
     this.#lobby = undefined;
     this.#calls.add(call);

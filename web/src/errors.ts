@@ -3,7 +3,8 @@ import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 
 const frameErrorMessages = {
   muted: "the device is muted: no key is confirmed to be held by current members only",
-  "not-sender": "the device is a listener: update the call with isSender",
+  "not-sender": "the device is a listener: call startSpeaking, or update the call with isSender",
+  "not-speaking": "the device is not speaking: call startSpeaking",
   "unknown-sender": "the frame's sender is not in the roster",
   "rejected-sender": "the frame's sender has not proved its pinned identity",
   "missing-key": "the frame's key is not held",

@@ -11,6 +11,7 @@ export const encodeMembershipId: (id: MembershipId) => Bytes = decodeHex;
 const membershipIdLabel = encodeText("rollcall.v1 membership id");
 const signatureLabel = encodeText("rollcall.v1 membership");
 const safetyCodeLabel = encodeText("rollcall.v1 safety code");
+const senderCodeLabel = encodeText("rollcall.v1 sender code");
 const scratch = new ScratchBuffer();
 
 /** Returns an Ed25519 key pair. A browser can store it in IndexedDB without `isExtractable`. */
@@ -47,8 +48,13 @@ export async function verifyMembership(
   }
 }
 
-export async function computeSafetyCode(ids: MembershipId[]): Promise<string> {
-  const digest = await computeDigest(concatBytes(safetyCodeLabel, decodeHex(ids.toSorted().join(""))));
+export const computeSafetyCode = (ids: MembershipId[]): Promise<string> => computeCode(safetyCodeLabel, ids);
+export const computeSenderCode = (ids: MembershipId[]): Promise<string> => computeCode(senderCodeLabel, ids);
+
+/** It is empty without `ids`. */
+async function computeCode(label: Bytes, ids: MembershipId[]): Promise<string> {
+  if (ids.length === 0) return "";
+  const digest = await computeDigest(concatBytes(label, decodeHex(ids.toSorted().join(""))));
   const groups = Array.from({ length: 6 }, (_, index) => decodeInteger(digest.subarray(5 * index, 5 * index + 5)));
   return groups.map((group) => String(group % 100_000n).padStart(5, "0")).join(" ");
 }

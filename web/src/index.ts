@@ -2,7 +2,7 @@
 // their rosters, and encrypts and decrypts their frames; the application carries the frames.
 
 export type { Bytes } from "./bytes.js";
-export type { Call, CallEvents, CallState, EntryOptions, Frame } from "./call.js";
+export type { Call, CallEvents, CallState, EntryOptions, Frame, JoinOptions, RosterSize } from "./call.js";
 export { Client, type ClientOptions } from "./client.js";
 export { type Clock, SystemClock } from "./clock.js";
 export type { Socket, SocketConstructor } from "./connection.js";
@@ -29,6 +29,7 @@ export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type Membe
 export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";
 export type { Lobby } from "./lobby.js";
 export type { Member, RosterChange } from "./roster.js";
+export type { RosterPage, RosterQuery } from "./roster-queries.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";
 export {
   type AttachOptions,

@@ -38,6 +38,8 @@ export interface MembershipOptions {
   readonly findPin: FindPin;
   readonly leftIds: Set<MembershipId>;
   readonly sendKeepAlive: () => void;
+  /** Whether a new sender may encrypt before the members have its key. */
+  readonly skipsFirstKeyWait: () => boolean;
   /** Runs after each poll, when the roster or the own key may have changed. */
   readonly onChange: () => void;
   /** Runs when a key of the member `id` has arrived, or a pin has blocked or unblocked it. */
@@ -62,6 +64,8 @@ export class Membership {
   readonly roster: Roster;
   readonly ring: KeyRing;
   hasHadSnapshot = false;
+  /** The size of the whole roster while `roster` is a summary of it, and otherwise zero. */
+  summaryCount = 0;
   /** The version of the roster. It is zero if a resume needs a snapshot. */
   rosterVersion = { replicaId: 0n, counter: 0n };
   /** The connection on which the ring's handles are valid. Each snapshot makes a new object. */
@@ -160,6 +164,8 @@ export class Membership {
     const ids = new Set(members.map((member) => member.id));
     if (this.#isStopped) return;
     if (!ids.has(this.id)) throw new Error(`the server's snapshot lacks the own membership ${this.id}`);
+    if (snapshot.isSummary) this.#checkSummary(members);
+    this.summaryCount = snapshot.isSummary ? Math.max(snapshot.memberCount, 1) : 0;
     this.roster.retainMembers(ids);
     this.#held.clear();
     const selected = this.#selectMembers(members, snapshot, dates);
@@ -188,12 +194,23 @@ export class Membership {
   async applyDelta(delta: RosterDelta, dates: FrameDates): Promise<void> {
     const members = await this.#identifyMembers(delta.members);
     if (this.#isStopped) return;
+    if (this.summaryCount > 0) {
+      this.#checkSummary(members);
+      this.summaryCount = delta.memberCount || this.summaryCount;
+      this.roster.addDepartures(delta.departedPrefixes, delta.departureProofs);
+    }
     for (const { handle } of delta.removals) this.#held.delete(handle);
     const selected = this.#selectMembers(members, delta, dates);
     this.ring.applyDelta(this.#applyToRoster(delta, selected.members, dates));
     if (selected.keys.length > 0) void this.receiveKeys(selected.keys);
     this.rosterVersion.counter = delta.counter || this.rosterVersion.counter;
     this.requestIdentities();
+  }
+
+  /** A sender's keys would miss the members outside a summary, and it would miss their leaves. */
+  #checkSummary(members: IdentifiedMember[]): void {
+    if (members.some(({ id, isSender }) => isSender && id === this.id))
+      throw new Error("the server makes the device a sender, which needs the whole roster, but sends a summary");
   }
 
   /** Resolves once `records` are installed, or held with their senders. */
@@ -295,7 +312,8 @@ export class Membership {
     if (this.#isListener && this.ring.isSender) this.#firstKeyDeadline = now + firstKeyTimeout;
     this.#isListener = this.hasHadSnapshot && !this.ring.isSender;
     const isReported = this.ring.sender.current?.reportIds.size === 0;
-    if (this.#isListener || isReported || now >= this.#firstKeyDeadline) this.#firstKeyDeadline = Infinity;
+    if (this.#isListener || isReported || this.options.skipsFirstKeyWait() || now >= this.#firstKeyDeadline)
+      this.#firstKeyDeadline = Infinity;
   }
 
   /** Drops the bundle if its handles become invalid. The next resume makes the ring plan it again. */

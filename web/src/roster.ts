@@ -18,7 +18,10 @@ export interface Member {
 
 export type RosterChange =
   | { readonly kind: "added" | "updated"; readonly member: Member }
-  /** `reason` is UNSPECIFIED if the member left while the device was disconnected, or if the device is rejoining. */
+  /**
+   * `reason` is UNSPECIFIED if the member left while the device was disconnected, or if the device is rejoining. It is
+   * OUT_OF_VIEW if the member has left only a summary.
+   */
   | { readonly kind: "removed"; readonly member: Member; readonly reason: LeaveReason };
 
 export type FindPin = (userId: string, deviceId: string) => Bytes | undefined;
@@ -75,6 +78,13 @@ export class Roster {
   /** The server's proof of each of `departedPrefixes`. */
   get departureProofs(): bigint[] {
     return [...this.#departedIds.values()];
+  }
+
+  /** Records the departures on the home server that a summary reports in place of removals. */
+  addDepartures(prefixes: readonly bigint[], proofs: readonly bigint[]): void {
+    prefixes.forEach((prefix, index) =>
+      trimDepartures(this.#departedIds.set(prefix.toString(16).padStart(16, "0"), proofs[index] ?? 0n)),
+    );
   }
 
   /** A server that lost a leave with its disk may list the member again, and the device ignores that. */
@@ -183,14 +193,15 @@ export class Roster {
     // member.
     const own = this.getMember(this.ownId);
     const isLocal = own && getServerName(own) === getServerName(record.member);
-    if (isLocal) trimDepartures(this.#departedIds.set(record.member.id, departureProof));
+    if (isLocal && reason !== LeaveReason.OUT_OF_VIEW)
+      trimDepartures(this.#departedIds.set(record.member.id, departureProof));
     if (homeServerReasons.includes(reason) || (isLocal && moderatorReasons.includes(reason))) {
       trimDepartures(this.leftIds.add(record.member.id));
     }
   }
 }
 
-function createMember({
+export function createMember({
   applicationData,
   ...fields
 }: Omit<Member, "applicationData"> & Pick<MemberMessage, "applicationData">): Member {

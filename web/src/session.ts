@@ -14,6 +14,7 @@ import { decodeKeyRecords } from "./keyring/key-records.js";
 import { encodeAge, Membership } from "./membership.js";
 import type { AbandonedWrite } from "./pending-writes.js";
 import type { FindPin, Member } from "./roster.js";
+import { RosterQueries } from "./roster-queries.js";
 import { getAuthorization } from "./services.js";
 import { Transport, type TransportListener, type TransportOptions } from "./transport.js";
 import { getJoinEpoch, type JoinEpoch } from "./write-epoch.js";
@@ -80,6 +81,11 @@ export class Session implements TransportListener {
   joined = new Deferred<Receipt>();
   /** The last one that the server has sent, or that of the call which this one continues. */
   rejoinContext: Uint8Array;
+  /** Lets a listener that becomes a sender encrypt before the members have its key. */
+  skipsFirstKeyWait = false;
+  /** Must be set before the first Join. */
+  prefersSummary = false;
+  readonly queries: RosterQueries;
   readonly transport: Transport;
   readonly #left = new Deferred<Receipt | undefined>();
   readonly #leaveTimer: Timer;
@@ -121,6 +127,7 @@ export class Session implements TransportListener {
     previousPublicKey?: Bytes,
     rejoinContext?: Uint8Array,
   ) {
+    this.queries = new RosterQueries(this, roomId, device.clock);
     this.rejoinContext = rejoinContext ?? new Uint8Array();
     this.#previousPublicKey = previousPublicKey;
     this.#leaveTimer = new Timer(device.clock, () =>
@@ -143,6 +150,15 @@ export class Session implements TransportListener {
   /** What the options or the last acknowledged update have stated. */
   get isSender(): boolean {
     return this.entry.isSender;
+  }
+
+  /** What the entry will state once the queued updates are acknowledged. */
+  get willBeSender(): boolean {
+    return this.#updates.reduce((isSender, { changes }) => changes.isSender ?? isSender, this.entry.isSender);
+  }
+
+  get hasQueuedListenerUpdate(): boolean {
+    return this.#updates.some(({ changes }) => changes.isSender === false);
   }
 
   update(changes: Partial<Entry>): Deferred<Receipt> {
@@ -223,6 +239,10 @@ export class Session implements TransportListener {
         break;
       case "reply":
         connection.handleReply(body.value);
+        this.queries.handleReply(body.value);
+        break;
+      case "rosterPage":
+        await this.queries.handlePage(body.value, dates);
         break;
       case "snapshot":
         await this.membership?.applySnapshot(connection, body.value, dates);
@@ -376,6 +396,7 @@ export class Session implements TransportListener {
       leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.requestKeepAlive(),
+      skipsFirstKeyWait: () => this.skipsFirstKeyWait,
       onChange: () => {
         this.#restoreEntry();
         this.#finishJoin();
@@ -394,6 +415,7 @@ export class Session implements TransportListener {
       const { departedPrefixes, departureProofs } = membership.roster;
       const history = {
         acceptsBuckets: true,
+        prefersSummary: this.prefersSummary && (!membership.hasHadSnapshot || membership.summaryCount > 0),
         isResume: membership.hasHadSnapshot,
         isRejoin: this.#previousPublicKey !== undefined,
         previousPublicKey: this.#previousPublicKey ?? new Uint8Array(),
@@ -529,6 +551,7 @@ export class Session implements TransportListener {
     this.membership?.stop();
     const error = cause ?? new Error("the device left the call");
     this.joined.reject(error);
+    this.queries.rejectAll(error);
     for (const { result } of [...this.#unfinishedUpdates.splice(0), ...this.#updates.splice(0)]) result.reject(error);
     for (const record of this.membership?.roster.listRecords() ?? []) record.identityFetch?.reject(error);
     this.listener.handleChange();

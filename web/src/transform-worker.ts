@@ -1,5 +1,8 @@
 // Encrypts and decrypts the encoded frames of a page's RTP senders and receivers. A frame that fails is dropped.
 
+import type { Bytes } from "./bytes.js";
+import { millisecond } from "./clock.js";
+import { HeldFrames } from "./held-frames.js";
 import { CallWindows } from "./webrtc/call-windows.js";
 import { FrameTransform } from "./webrtc/frame-transform.js";
 import type { CallEndMessage, TransformOptions, WorkerMessage } from "./webrtc/messages.js";
@@ -15,7 +18,20 @@ interface Transformer {
   sendKeyFrameRequest?(): Promise<unknown>;
 }
 
-const windowsByCall = new Map<number, CallWindows>();
+/** What the transforms of one call share. */
+interface CallState {
+  readonly windows: CallWindows;
+  readonly heldFrames: HeldFrames<FrameTransform, Bytes | undefined>;
+}
+
+const statesByCall = new Map<number, CallState>();
+const clock = {
+  getTime: () => performance.now() * millisecond,
+  startTimer(delay: number, callback: () => void) {
+    const timer = setTimeout(callback, delay / millisecond);
+    return () => clearTimeout(timer);
+  },
+};
 
 function requestKeyFrame(transformer: Transformer): void {
   const { direction, port } = transformer.options;
@@ -24,25 +40,31 @@ function requestKeyFrame(transformer: Transformer): void {
   else port.postMessage({ type: "keyFrameRequest" } satisfies WorkerMessage);
 }
 
-addEventListener("message", ({ data }: MessageEvent<CallEndMessage>) => windowsByCall.delete(data.callId));
+addEventListener("message", ({ data }: MessageEvent<CallEndMessage>) => statesByCall.delete(data.callId));
 
 addEventListener("rtctransform", (event) => {
   const { transformer } = event as Event & { transformer: Transformer };
-  const windows = windowsByCall.get(transformer.options.callId) ?? new CallWindows();
-  windowsByCall.set(transformer.options.callId, windows);
-  const transform = new FrameTransform(transformer.options, windows);
-  let hasDroppedFrame = false;
+  const { options } = transformer;
+  const state = statesByCall.get(options.callId) ?? { windows: new CallWindows(), heldFrames: new HeldFrames(clock) };
+  statesByCall.set(options.callId, state);
+  const transform = new FrameTransform(options, state.windows, state.heldFrames);
+  let [frameCount, lastPassedNumber] = [0, 0];
+  async function passFrame(frame: EncodedFrame, controller: TransformStreamDefaultController<EncodedFrame>) {
+    const number = ++frameCount;
+    const data = await transform.transformFrame(new Uint8Array(frame.data), frame.getMetadata().payloadType);
+    // A decoder cannot use a held frame that a later one has overtaken.
+    if (!data || number < lastPassedNumber) return;
+    // The decoder lacks a reference frame, and would ask for a key frame only after a timeout.
+    if (number > lastPassedNumber + 1 && "type" in frame && frame.type !== "key") requestKeyFrame(transformer);
+    lastPassedNumber = number;
+    frame.data = data.buffer;
+    controller.enqueue(frame);
+  }
   const stream = new TransformStream<EncodedFrame, EncodedFrame>({
     async transform(frame, controller) {
-      const data = await transform.transformFrame(new Uint8Array(frame.data), frame.getMetadata().payloadType);
-      // The decoder lacks a reference frame, and would ask for a key frame only after a timeout.
-      if (data && hasDroppedFrame && "type" in frame && frame.type !== "key") {
-        requestKeyFrame(transformer);
-      }
-      hasDroppedFrame = !data;
-      if (!data) return;
-      frame.data = data.buffer;
-      controller.enqueue(frame);
+      const passage = passFrame(frame, controller);
+      if (options.direction === "encrypt") await passage;
+      else passage.catch((error: unknown) => controller.error(error));
     },
   });
   // The streams also end with an error when their peer connection closes.

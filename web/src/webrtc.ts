@@ -139,15 +139,16 @@ export function attachSender(
   if (track === 0) throw new RangeError(`the call has ${tracks.size} attached senders, which is the limit`);
   const attachment = new Attachment(call, connection, rtpSender, "encrypt", options);
   usedTracks.set(call.getTarget(), tracks.add(track));
-  const exportKey = () =>
-    call.exportSenderKey(track).catch((error: unknown) => {
+  const exportKey = async (): Promise<PageMessage> => {
+    try {
+      return { type: "senderKey", key: await call.exportSenderKey(track) };
+    } catch (error) {
       if (!(error instanceof FrameError)) throw error;
-      return undefined;
-    });
+      return { type: "senderKey", key: undefined, isPaused: error.code === "not-speaking" };
+    }
+  };
   // The event also occurs for a key that exists already.
-  const removeListener = call.on("senderKey", () =>
-    attachment.sendKeys(async () => ({ type: "senderKey", key: await exportKey() })),
-  );
+  const removeListener = call.on("senderKey", () => attachment.sendKeys(exportKey));
   attachment.cleanups.push(removeListener, () => tracks.delete(track));
   return { close: () => attachment.close({ type: "senderKey", key: undefined }) };
 }

@@ -96,6 +96,11 @@ export class KeyRing {
     channel.prepareKeys();
   }
 
+  /** Starts the key agreements with all members, so that a listener's first key need not wait for them. */
+  agreeWithMembers(): void {
+    for (const peer of this.#table.peersById.values()) if (peer !== this.#table.self) peer.channel.prepareKeys();
+  }
+
   applySnapshot(snapshot: RosterUpdate): void {
     const now = this.options.getTime();
     const table = this.#table;
@@ -279,6 +284,7 @@ export class KeyRing {
     const peer = table.peersById.get(entry.id) ?? this.#addPeer(now, entry);
     table.senderCount += Number(entry.isSender) - Number(peer.isSender);
     peer.isSender = entry.isSender;
+    this.receiver.setSending(now, peer, entry.isSender);
     peer.acceptsBuckets = entry.acceptsBuckets ?? false;
     if (peer !== table.self) {
       this.setBlocked(peer.handle, entry.isBlocked);
@@ -294,6 +300,7 @@ export class KeyRing {
     const restoredPeer = this.receiver.restorePeer(now, entry.id);
     const peer = restoredPeer ?? new Peer(entry.id, this.#takeChannel(entry), table.getOrigin(entry.origin));
     this.receiver.handleAddition(peer);
+    this.receiver.setSending(now, peer, entry.isSender);
     peer.isSender = entry.isSender;
     table.senderCount += Number(peer.isSender);
     table.peersById.set(peer.id, peer);

@@ -12,7 +12,7 @@ import type { Peer, PeerTable } from "./state.js";
 /** How long the frames of a member that left still decrypt, since they may be in flight. */
 const departedRetention = 10 * second;
 /** Bounds the memory for departed members. It is the size of the largest call. */
-const maxReplayStateCount = 20_000;
+const maxReplayStateCount = 24_000;
 
 export interface ReceivedKey {
   readonly sender: MembershipId;
@@ -40,10 +40,16 @@ export class Receiver {
     const peers = [this.table.peersById, this.#departedPeers].flatMap((map) =>
       id ? (map.get(id) ?? []) : [...map.values()],
     );
-    return peers.filter((peer) => !peer.isBlocked && !peer.isAbsent && now < peer.keptUntil);
+    return peers.filter((peer) => typeof peer.checkDecryption(now) === "number");
+  }
+
+  setSending(now: number, peer: Peer, isSender: boolean): void {
+    if (isSender && peer.sendingUntil !== Infinity) this.requester.awaitNextKey(now, peer);
+    peer.sendingUntil = isSender ? Infinity : Math.min(peer.sendingUntil, now + departedRetention);
   }
 
   handleRemoval(now: number, peer: Peer, isModerated: boolean): void {
+    this.setSending(now, peer, false);
     peer.keptUntil = isModerated ? now : now + departedRetention;
     if (!isModerated) this.#departedPeers.set(peer.id, peer);
     this.#keepReplayState(peer.id, peer.keys.replayState);
@@ -132,8 +138,9 @@ export class Receiver {
 
   #getSender(now: number, id: MembershipId): Peer {
     const peer = this.table.peersById.get(id) ?? this.#departedPeers.get(id);
-    if (!peer || peer.isAbsent || now >= peer.keptUntil) throw new FrameError("unknown-sender");
-    if (peer.isBlocked) throw new FrameError("rejected-sender");
+    if (!peer) throw new FrameError("unknown-sender");
+    const verdict = peer.checkDecryption(now);
+    if (typeof verdict !== "number") throw new FrameError(verdict);
     peer.keys.prune(now);
     return peer;
   }

@@ -44,6 +44,12 @@ export class Requester {
     if (needsFirstKey(peer) && !this.#awaitedPeers.has(peer)) this.#awaitedPeers.set(peer, now);
   }
 
+  /** The first frames of a returning speaker can overtake its key. All members would ask for it at once. */
+  awaitNextKey(now: number, peer: Peer): void {
+    if (peer.keys.generations.length === 0) return;
+    peer.requestableAt = Math.max(peer.requestableAt, now + this.#getKeyArrivalTimeout(now));
+  }
+
   /**
    * Requests a key that a frame needs. A sender's first frames often arrive before its first key, so only `poll`
    * requests that one, after a timeout.

@@ -2,6 +2,7 @@
 
 import { type Bytes, decodeHex } from "../bytes.js";
 import { second } from "../clock.js";
+import type { FrameErrorCode } from "../errors.js";
 import type { MembershipId } from "../identity.js";
 import type { MediaKey } from "./media-key.js";
 import type { PairwiseChannel } from "./pairwise.js";
@@ -49,6 +50,8 @@ export class Peer {
   requestCount = 0;
   /** When its keys stop decrypting. Finite exactly when it has left the roster. */
   keptUntil = Infinity;
+  /** Infinite for a sender, and 10 s after it has stopped being one. */
+  sendingUntil = 0;
   /** Resolves once every key record received so far from this member has been processed. */
   keysProcessed: Promise<void> | undefined;
   #idBytes: Bytes | undefined;
@@ -58,6 +61,18 @@ export class Peer {
     readonly channel: PairwiseChannel,
     public origin: Origin,
   ) {}
+
+  /**
+   * The one decision whether its frames may be decrypted at `now`. It returns until when, or else the reason.
+   *
+   * Only a sender is decrypted, so the sender code covers every source of media. A listener's keys are kept all the
+   * same: if it has missed the change of its own entry, it returns with the same generation.
+   */
+  checkDecryption(now: number): number | FrameErrorCode {
+    if (this.isAbsent || now >= this.keptUntil) return "unknown-sender";
+    if (this.isBlocked) return "rejected-sender";
+    return now < this.sendingUntil ? Math.min(this.keptUntil, this.sendingUntil) : "missing-key";
+  }
 
   get idBytes(): Bytes {
     return (this.#idBytes ??= decodeHex(this.id));

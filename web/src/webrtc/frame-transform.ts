@@ -4,13 +4,14 @@ import { type Bytes, concatBytes } from "../bytes.js";
 import { FrameError } from "../errors.js";
 import { Deferred } from "../events.js";
 import { type ExportedKey, FrameDecryptor, FrameEncryptor, parseFrameHeader } from "../exported-key.js";
+import type { HeldFrames } from "../held-frames.js";
 import { getGeneration, getTrack } from "../keyring/media-key.js";
 import { decodeHeader } from "../sframe.js";
 import type { CallWindows } from "./call-windows.js";
 import { findLayout, type FrameLayout } from "./codecs.js";
 import type { PageMessage, TransformOptions, WorkerMessage } from "./messages.js";
 
-/** A frame waits this long for its key, since losing a key frame costs more. The frames behind it wait too. */
+/** An outgoing frame waits this long for its key, since losing a key frame costs more. The frames behind it wait too. */
 const keyTimeoutMs = 500;
 /** The least time between two reports of a missing key. */
 const reportIntervalMs = 200;
@@ -22,7 +23,7 @@ export class FrameTransform {
   #trackAnswer = new Deferred<boolean>();
   /** The tracks of `#sender` that the page has granted. */
   #grantedTracks = new Set<number>();
-  /** Resumes the frame that waits for a key, if one does. */
+  /** Resumes the outgoing frame that waits for a key, if one does. */
   #wakeFrame: (() => void) | undefined;
   /** Whether a wait for a key has timed out, and no frame has passed since. */
   #hasTimedOut = false;
@@ -35,30 +36,39 @@ export class FrameTransform {
   constructor(
     private readonly options: TransformOptions,
     private readonly windows: CallWindows,
+    private readonly heldFrames: HeldFrames<FrameTransform, Bytes | undefined>,
   ) {
     options.port.onmessage = ({ data }: MessageEvent<PageMessage>) => this.#handleMessage(data);
   }
 
-  /** Returns the frame to pass on, or undefined to drop it. Each call must wait for the previous one. */
+  /**
+   * Returns the frame to pass on, or undefined to drop it. A call for an outgoing frame must wait for the previous one.
+   * One for an incoming frame must not, because that may be held until its key arrives.
+   */
   async transformFrame(data: Bytes, payloadType: number | undefined): Promise<Bytes | undefined> {
-    const layout = await this.#fetchLayout(payloadType);
-    if (!layout) return undefined;
     try {
-      const { header, payload } = layout.splitFrame(data);
-      const result =
-        this.options.direction === "encrypt"
-          ? layout.encodeCiphertext(await this.#encryptPayload(payload, header))
-          : await this.#decryptPayload(layout.decodeCiphertext(payload), header);
-      this.#hasTimedOut = false;
-      return concatBytes(header, result);
+      if (this.options.direction === "encrypt") return await this.#convertFrame(data, payloadType);
+      return await this.heldFrames.addFrame(this, data.length, () => this.#convertFrame(data, payloadType));
     } catch (error) {
       if (error instanceof FrameError) return undefined;
       throw error;
     }
   }
 
+  async #convertFrame(data: Bytes, payloadType: number | undefined): Promise<Bytes | undefined> {
+    const layout = await this.#fetchLayout(payloadType);
+    if (!layout) return undefined;
+    const { header, payload } = layout.splitFrame(data);
+    const result =
+      this.options.direction === "encrypt"
+        ? layout.encodeCiphertext(await this.#encryptPayload(payload, header))
+        : await this.#decryptPayload(layout.decodeCiphertext(payload), header);
+    this.#hasTimedOut = false;
+    return concatBytes(header, result);
+  }
+
   async #encryptPayload(payload: Bytes, header: Bytes): Promise<Bytes> {
-    const encryptor = await this.#waitForKey(() => this.#encryptor);
+    const encryptor = await this.#waitForEncryptor();
     const ciphertext = await encryptor?.encrypt(payload, header);
     if (!ciphertext || encryptor !== this.#encryptor) throw new FrameError("muted");
     return ciphertext;
@@ -66,12 +76,11 @@ export class FrameTransform {
 
   async #decryptPayload(ciphertext: Bytes, header: Bytes): Promise<Bytes> {
     const generation = getGeneration(parseFrameHeader(ciphertext).keyIndex);
-    const findDecryptor = () => this.#decryptors.get(generation);
-    if (!findDecryptor() && performance.now() >= this.#reportedAtMs + reportIntervalMs) {
+    const decryptor = this.#decryptors.get(generation);
+    if (!decryptor && performance.now() >= this.#reportedAtMs + reportIntervalMs) {
       this.#reportedAtMs = performance.now();
       this.#postMessage({ type: "missingKey", data: ciphertext.slice(0, maxSframeHeaderSize) });
     }
-    const decryptor = await this.#waitForKey(findDecryptor);
     const [sender, grantedTracks] = [this.#sender, this.#grantedTracks];
     if (!decryptor || !sender) throw new FrameError("missing-key");
     const plaintext = await decryptor.decrypt(ciphertext, header);
@@ -84,19 +93,16 @@ export class FrameTransform {
     return plaintext;
   }
 
-  async #waitForKey<Cipher>(findCipher: () => Cipher | undefined): Promise<Cipher | undefined> {
-    if (!this.#mustWait(findCipher)) return findCipher();
+  async #waitForEncryptor(): Promise<FrameEncryptor | undefined> {
+    const mustWait = () => !this.#hasTimedOut && !this.#encryptor;
+    if (!mustWait()) return this.#encryptor;
     const timer = setTimeout(() => {
       this.#hasTimedOut = true;
       this.#wakeFrame?.();
     }, keyTimeoutMs);
-    while (this.#mustWait(findCipher)) await new Promise<void>((resolve) => (this.#wakeFrame = resolve));
+    while (mustWait()) await new Promise<void>((resolve) => (this.#wakeFrame = resolve));
     clearTimeout(timer);
-    return findCipher();
-  }
-
-  #mustWait(findCipher: () => unknown): boolean {
-    return !this.#hasTimedOut && findCipher() === undefined;
+    return this.#encryptor;
   }
 
   /** Only the page can read the negotiated codecs with their parameters. */
@@ -119,6 +125,7 @@ export class FrameTransform {
     else if (message.type === "receiverKeys") this.#setReceiverKeys(message.keys);
     else if (message.key && this.#encryptor) this.#encryptor.updateKey(message.key);
     else this.#encryptor = message.key && new FrameEncryptor(message.key);
+    if (message.type === "senderKey" && message.isPaused) this.#hasTimedOut = true;
     this.#wakeFrame?.();
   }
 
@@ -137,6 +144,7 @@ export class FrameTransform {
       this.#decryptors.set(generation, decryptor);
     }
     if (sender) this.windows.pruneGenerations(sender, Math.min(...this.#decryptors.keys()));
+    this.heldFrames.retryFrames(this);
   }
 
   #postMessage(message: WorkerMessage): void {

@@ -18,8 +18,8 @@ export interface CallEndMessage {
 }
 
 export type PageMessage =
-  /** Without a key, the device must not send. */
-  | { readonly type: "senderKey"; readonly key: ExportedSenderKey | undefined }
+  /** Without a key, the device must not send. With `isPaused`, no frame may wait for the next key either. */
+  | { readonly type: "senderKey"; readonly key: ExportedSenderKey | undefined; readonly isPaused?: boolean }
   /** All the keys that may decrypt, which are of one sender. */
   | { readonly type: "receiverKeys"; readonly keys: readonly ExportedKey[] }
   /** Answers "codecRequest". It has no codec if the payload type has none that is supported. */

@@ -7,11 +7,13 @@ import fc from "fast-check";
 import { type Bytes, concatBytes, decodeHex, encodeHex } from "../../src/bytes.js";
 import { FrameError } from "../../src/errors.js";
 import type { ExportedSenderKey } from "../../src/exported-key.js";
+import { HeldFrames } from "../../src/held-frames.js";
 import { CallWindows } from "../../src/webrtc/call-windows.js";
 import { type Codec, isCodecSupported } from "../../src/webrtc/codecs.js";
 import { FrameTransform } from "../../src/webrtc/frame-transform.js";
 import { escapePayload, splitAccessUnit, unescapePayload } from "../../src/webrtc/h264.js";
 import type { PageMessage, WorkerMessage } from "../../src/webrtc/messages.js";
+import { VirtualClock } from "../support/scripted-server.js";
 
 const h264 = { mimeType: "video/H264", sdpFmtpLine: "packetization-mode=1;profile-level-id=42e01f" };
 const [sps, pps] = ["6742c01f8c8d40", "68ce3c80"];
@@ -44,13 +46,16 @@ function createTransform(
       else reports.push(message);
     },
   };
-  const transform = new FrameTransform({ direction, callId: 0, port: port as unknown as MessagePort }, windows);
+  const options = { direction, callId: 0, port: port as unknown as MessagePort };
+  const heldFrames = new HeldFrames<FrameTransform, Bytes | undefined>(new VirtualClock());
+  const transform = new FrameTransform(options, windows, heldFrames);
   sendMessage(
     direction === "encrypt" ? { type: "senderKey", key: createKey() } : { type: "receiverKeys", keys: [createKey()] },
   );
   return {
     sendMessage,
     reports,
+    heldFrames,
     transformFrame: (data: Bytes | undefined) => data && transform.transformFrame(data, 96),
   };
 }
@@ -72,6 +77,8 @@ for (const [name, codec, header] of [
     assert.ok(encodeHex(encrypted).startsWith(`${header}a0010000`), encodeHex(encrypted));
     assert.ok(!encodeHex(encrypted).includes("c0ffee"));
     const receiver = createTransform("decrypt", codec);
+    // A changed key index would be held until its timeout.
+    receiver.heldFrames.close();
     // The first byte of a start code is not part of any NAL unit.
     for (let index = Number(codec === h264); index < encrypted.length; index++) {
       const changed = encrypted.with(index, (encrypted[index] ?? 0) ^ 0x10);

@@ -26,6 +26,7 @@ async function createFixture() {
     leftIds: new Set(),
     findPin: () => undefined,
     sendKeepAlive: () => undefined,
+    skipsFirstKeyWait: () => false,
     onChange: () => undefined,
     onKeyChange: () => undefined,
     onError: assert.ifError,
@@ -37,6 +38,7 @@ async function createFixture() {
       deviceId: "phone",
       handle: 2,
       origin: 2,
+      isSender: true,
       publicKey: new Uint8Array(32),
     }),
   ];

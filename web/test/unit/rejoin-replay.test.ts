@@ -47,7 +47,7 @@ test("a rejoin keeps the replay windows", async (context) => {
     const header = new DataView(new ArrayBuffer(12));
     header.setUint32(0, peer.handle);
     header.setBigUint64(4, bundle.keyIndex);
-    socket.deliver({ case: "snapshot", value: { members: [own, peer] } });
+    socket.deliver({ case: "snapshot", value: { members: [own, { ...peer, isSender: true }] } });
     socket.deliverFrame({
       keys: concatBytes(new Uint8Array(header.buffer), bundle.ciphertexts),
       acknowledgeKeys: true,
