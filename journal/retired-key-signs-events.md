@@ -1,10 +1,12 @@
 # A stolen key signs room events after its rotation
 
+[The retirement of stolen keys](key-retirement.md) supersedes this entry.
+
 **Found** in a review of the threat model, and shown by a test of three engines. A thief has a moderator's server's retired key, and a listed server passes on an unban under it. Every server lifts the ban.
 
 **Cause.** Every listed key verifies events, because no trusted clock says when one was signed.
 
-**Not fixed.** It is [a known issue](../test/known-issues/retired-key-signs-events/README.md). Commit 7a9e8a1 has an attempt, which was withdrawn.
+Commit 7a9e8a1 has an attempt, which was withdrawn.
 
 ## The attempt
 

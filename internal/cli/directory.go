@@ -20,6 +20,7 @@ type directoryCommand struct {
 	Add                   directoryAddCommand                   `cmd:"" help:"Add a server."`
 	SetAddress            directorySetAddressCommand            `cmd:"" help:"Change a server's federation address."`
 	RotateKey             directoryRotateKeyCommand             `cmd:"" help:"Make a new key current for a server, after 'rollcall key rotate' there."`
+	ReportTheft           directoryReportTheftCommand           `cmd:"" help:"Have a server retire its earlier signing keys in each of its rooms, after a rotation."`
 	Revoke                directoryRevokeCommand                `cmd:"" help:"Exclude a server for good."`
 	SetMinimumRoomVersion directorySetMinimumRoomVersionCommand `cmd:"" help:"Require a room version of every server, once all are upgraded. New rooms then have it, and others can be upgraded."`
 	ReplaceAuthority      directoryReplaceAuthorityCommand      `cmd:"" help:"Sign the directory with a new authority key, after the old one was lost or stolen."`
@@ -156,6 +157,14 @@ func (c *directoryRotateKeyCommand) Run(console *Console) error {
 	})
 }
 
+type directoryReportTheftCommand struct{ directoryEntryArguments }
+
+func (c *directoryReportTheftCommand) Run(console *Console) error {
+	return c.editDirectory(console, func(current *directory.Directory, authority ed25519.PrivateKey) (*directory.Directory, error) {
+		return current.ReportStolenKeys(authority, c.Name)
+	})
+}
+
 type directoryRevokeCommand struct{ directoryEntryArguments }
 
 func (c *directoryRevokeCommand) Run(console *Console) error {
@@ -231,6 +240,8 @@ func (c *directoryShowCommand) Run(console *Console) error {
 		state := "active"
 		if server.IsRevoked {
 			state = "revoked"
+		} else if server.LastStolenKey != nil {
+			state += ", stolen key " + directory.FormatPublicKey(server.LastStolenKey)
 		}
 		table.AddRow(server.Name, strings.Join(server.ListAddresses(), " "), directory.FormatPublicKey(server.CurrentKey), len(server.RetiredKeys), state)
 	}

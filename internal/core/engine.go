@@ -188,7 +188,8 @@ func New(options Options) (*Engine, error) {
 	e.rooms = rooms.New(rooms.Options{
 		State: e.loop, ServerName: options.ServerName, Incarnation: options.Incarnation, GetSigningKey: options.GetSigningKey, Directory: options.Directory,
 		Mirror: options.Mirror, GetPublishedRoom: options.GetPublishedRoom, CheckQuarantine: options.CheckQuarantine, KeepsVersion2: options.KeepsVersion2,
-		Logger: options.Logger, Metrics: rooms.Metrics{StoredEvents: options.Metrics.storedEvents, ShedJoins: options.Metrics.shedJoins, RefusedEvents: options.Metrics.refusedEvents},
+		CheckResync: func(r *replication.Room) error { return e.resync.CheckRoom(r) },
+		Logger:      options.Logger, Metrics: rooms.Metrics{StoredEvents: options.Metrics.storedEvents, ShedJoins: options.Metrics.shedJoins, RefusedEvents: options.Metrics.refusedEvents},
 		Graphs: e.graphs, Recovery: e.recovery, Replication: e.replication, Outages: e.outages, Accounts: e.accounts, Erasures: e.erasures,
 	}, call.Options{
 		ServerName: options.ServerName, StartedAt: options.StartedAt, Limits: options.Limits, InheritedLeases: options.InheritedLeases, LeaseReplica: options.LeaseReplica,
@@ -301,7 +302,7 @@ func (e *Engine) runTimers() error {
 
 func (e *Engine) newGraphPool() *graph.Pool {
 	options := graph.Options{
-		ServerName: e.options.ServerName, Store: e.options.Store, Clock: e.options.Clock, Tuning: e.options.GraphTuning,
+		ServerName: e.options.ServerName, Store: e.options.Store, Clock: e.options.Clock, KeyOrder: e.options.Directory, Tuning: e.options.GraphTuning,
 		Observe: func(control *graph.Graph) { e.rooms.ObserveGraph(control) }, FlushWrites: e.loop.ApplyWrites, Fail: e.loop.CheckStore,
 		RunIteration: func(change func()) {
 			_ = e.update(func() error { change(); return nil }) // A stopped engine needs no result.

@@ -19,6 +19,7 @@ func (e *Engine) finalizeBatch() {
 	isRenewing := e.recovery.IsRenewing()
 	if isRenewing {
 		e.visitDirtyRooms((*rooms.Room).Migrate)
+		e.visitDirtyRooms(e.rooms.KeyRetirer.RetireKeys)
 		e.commitDueLeaves()
 		e.renewOwnEntries()
 	}

@@ -46,7 +46,7 @@ func (e *Engine) advanceSilences() {
 		// On a slow disk these writes would delay every renewal. The stored value expires meanwhile.
 		e.nextSilencesWriteAt = e.loop.Now.Add(maxSilencesAge)
 	}
-	if !e.recovery.HasReplayed() || !e.recovery.HasCaughtUp() && e.loop.ElapsedClock.MayLearnDowntime() {
+	if !e.recovery.HasReplayed() {
 		return // A reading would fix the elapsed clock too early.
 	}
 	silences, now := e.outages.ListSilences(silenceResolution, e.loop.Now), e.loop.GetElapsedTime()

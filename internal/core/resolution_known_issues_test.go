@@ -3,13 +3,9 @@
 package core
 
 import (
-	"context"
-	"crypto/ed25519"
 	"testing"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/requests"
-	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -34,21 +30,11 @@ func TestTwoColludersCannotSplitARoom(t *testing.T) {
 	})
 }
 
-// A thief has the retired key of server c, and server m passes its event on.
-func TestRetiredKeyCannotLiftABan(t *testing.T) {
-	runFederation(t, []string{"a", "c", "m"}, func(f *testFederation) {
-		a := f.servers["a"]
-		roomID, _ := f.startCall([]string{"a", "c", "m"})
-		must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@u:c", 50))
-		a.applyMemberAction("owner", roomID, "@troll:m", requests.ActionBan)
-		time.Sleep(time.Second)
-		f.muteServer("m")
-		f.servers["c"].crash()
-		nextKey, _, _ := ed25519.GenerateKey(nil)
-		must(0, f.holder.Install(must(f.holder.Get().RotateKey(f.authority, "c", nextKey)).Encode()))
-		unban := event.NewMemberBody("@u:c", "@troll:m", pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, "")
-		unban.Intent = pb.Intent_INTENT_UNBAN
-		_ = f.injectEvents("m", "a", roomID, f.servers["c"].newForger(roomID).signEvent(unban, a.listHeads(roomID)...)) // A refusal is right too.
+func TestStolenKeyOfAServerThatIsDownCannotLiftABan(t *testing.T) {
+	runFederation(t, acm, func(f *testFederation) {
+		a, c, roomID := f.servers["a"], f.servers["c"], f.startRoomWithABan()
+		c.crash()
+		f.forgeUnban(c.rotateKey(), roomID, a.listHeads(roomID))
 		a.expectMembership(roomID, "@troll:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
 	})
 }

@@ -57,7 +57,9 @@ type Server struct {
 	CurrentKey     ed25519.PublicKey
 	// RetiredKeys are the earlier keys, oldest first. They verify events and nothing else.
 	RetiredKeys []ed25519.PublicKey
-	IsRevoked   bool
+	// LastStolenKey is nil, or the one of RetiredKeys up to which the server must retire its keys in each room.
+	LastStolenKey ed25519.PublicKey
+	IsRevoked     bool
 }
 
 // ListAddresses returns Address and OtherAddresses.
@@ -217,6 +219,9 @@ func newUnsigned(version uint64, minimumRoomVersion uint32, authority ed25519.Pu
 func validateKeys(server Server, keyOwners map[string]string) error {
 	if count := len(server.RetiredKeys); count > MaxRetiredKeyCount {
 		return fmt.Errorf("it has %d retired keys, limit is %d", count, MaxRetiredKeyCount)
+	}
+	if stolen := server.LastStolenKey; stolen != nil && (!server.hasKey(stolen) || stolen.Equal(server.CurrentKey)) {
+		return fmt.Errorf("last_stolen_key %s is not one of its retired keys", FormatPublicKey(stolen))
 	}
 	keyIDs := map[uint32]bool{}
 	for _, key := range server.listKeys() {

@@ -23,7 +23,7 @@ const (
 // The fields of fileContent and fileServer.
 var (
 	topLevelFields = []string{"format", "version", "minimum_room_version", "authority", "archive_digest", "signature"}
-	serverFields   = []string{"name", "address", "other_addresses", "current_key", "retired_keys", "revoked"}
+	serverFields   = []string{"name", "address", "other_addresses", "current_key", "retired_keys", "last_stolen_key", "revoked"}
 )
 
 type fileContent struct {
@@ -42,6 +42,7 @@ type fileServer struct {
 	OtherAddresses []string `toml:"other_addresses,omitempty"`
 	CurrentKey     string   `toml:"current_key"`
 	RetiredKeys    []string `toml:"retired_keys,omitempty"`
+	LastStolenKey  string   `toml:"last_stolen_key,omitempty"`
 	IsRevoked      bool     `toml:"revoked,omitempty"`
 }
 
@@ -180,6 +181,11 @@ func decodeServer(entry fileServer) (Server, error) {
 		server.RetiredKeys = append(server.RetiredKeys, key)
 	}
 	var err error
+	if entry.LastStolenKey != "" {
+		if server.LastStolenKey, err = ParsePublicKey(entry.LastStolenKey); err != nil {
+			return Server{}, fmt.Errorf("last_stolen_key: %w", err)
+		}
+	}
 	server.CurrentKey, err = ParsePublicKey(entry.CurrentKey)
 	if err != nil {
 		return Server{}, fmt.Errorf("current_key: %w", err)
@@ -200,6 +206,9 @@ func (d *Directory) encodeStatement() []byte {
 			statement = fmt.Appendf(statement, " %s", address)
 		}
 		statement = append(statement, '\n')
+		if server.LastStolenKey != nil {
+			statement = fmt.Appendf(statement, "last_stolen_key %s\n", FormatPublicKey(server.LastStolenKey))
+		}
 	}
 	if d.archiveDigest != "" { // The line of a server has at least four fields.
 		statement = fmt.Appendf(statement, "archive %s\n", d.archiveDigest)
@@ -222,6 +231,7 @@ func (d *Directory) attachSignature(signature []byte) (*Directory, error) {
 	}
 	for _, server := range d.servers {
 		entry := fileServer{Name: server.Name, Address: server.Address, OtherAddresses: server.OtherAddresses, CurrentKey: FormatPublicKey(server.CurrentKey), IsRevoked: server.IsRevoked}
+		entry.LastStolenKey = FormatPublicKey(server.LastStolenKey)
 		for _, key := range server.RetiredKeys {
 			entry.RetiredKeys = append(entry.RetiredKeys, FormatPublicKey(key))
 		}

@@ -41,6 +41,8 @@ func (d *Directory) checkSuccession(earlier *Directory) error {
 			omitted = "the key " + FormatPublicKey(missingKeys[0])
 		case previous.IsRevoked && !server.IsRevoked && d.authority.Equal(earlier.authority):
 			omitted = "the revocation"
+		case previous.LastStolenKey != nil && server.LastStolenKey == nil && d.authority.Equal(earlier.authority):
+			omitted = "the stolen key"
 		default:
 			continue
 		}
@@ -87,6 +89,9 @@ func (d *Directory) retainOmitted(earlier *Directory) *Directory {
 		}
 		server.RetiredKeys = slices.Concat(server.RetiredKeys, server.listMissingKeys(other))
 		server.IsRevoked = server.IsRevoked || previous.IsRevoked
+		if server.LastStolenKey == nil {
+			server.LastStolenKey = previous.LastStolenKey
+		}
 		merged.servers[index] = server
 	}
 	return &merged

@@ -71,6 +71,8 @@ func ValidateContent(body *pb.Event) error {
 		return validatePowerLevels(content.PowerLevels)
 	case *pb.Event_JoinRules:
 		return cmp.Or(checkRange("join_rule", content.JoinRules.JoinRule, pb.JoinRule_JOIN_RULE_INVITE), validateKeptAttendees(content.JoinRules))
+	case *pb.Event_KeyRetirement:
+		return nil
 	case *pb.Event_RoomSetting:
 		return validateSetting(content.RoomSetting)
 	case *pb.Event_Member:

@@ -24,7 +24,7 @@ type dag struct {
 
 func newDAG(owner *Graph) *dag {
 	d := &dag{Graph: room.NewGraph(owner.roomID), owner: owner, suspendedCount: owner.Usage.suspendedCount, hasTime: hasUnlimitedTime}
-	d.LocalServer, d.findStored = owner.pool.options.ServerName, owner.findStored
+	d.LocalServer, d.KeyOrder, d.findStored = owner.pool.options.ServerName, owner.pool.options.KeyOrder, owner.findStored
 	return d
 }
 

@@ -196,7 +196,7 @@ func (d *dag) isWithinReplayBudget() bool {
 func (d *dag) restoreSnapshot(stored []byte) {
 	d.suspendedCount = d.owner.Usage.suspendedCount
 	if snapshot, isCurrent := bytes.CutPrefix(stored, d.encodeSnapshotPrefix()); isCurrent {
-		if restored, err := room.RestoreGraph(d.GetRoomID(), snapshot, d.findStored, d.owner.pages); err == nil {
+		if restored, err := room.RestoreGraph(d.GetRoomID(), snapshot, d.findStored, d.owner.pages, d.KeyOrder); err == nil {
 			restored.LocalServer, d.Graph = d.LocalServer, restored
 		}
 	}
@@ -226,8 +226,9 @@ func (d *dag) loadEvents(events iter.Seq[*event.Event]) {
 	d.releaseEmptyWaitingSet()
 }
 
-// needsEvent is false for a known event, and for one of a suspended origin that no other event waits for.
+// needsEvent is false for a known event, and for one of a suspended origin that no other event waits for. A retirement
+// stays, since the thief of the retired key can cause the suspension.
 func (d *dag) needsEvent(stored *event.Event) bool {
-	isOmitted := d.owner.Usage.IsRefused(stored.Stream) && stored.Body.GetCreate() == nil && !d.waiting.isMissing(stored.ID)
+	isOmitted := d.owner.Usage.IsRefused(stored.Stream) && stored.Body.GetCreate() == nil && stored.Body.GetKeyRetirement() == nil && !d.waiting.isMissing(stored.ID)
 	return !isOmitted && !d.isKnown(stored.ID)
 }

@@ -79,7 +79,7 @@ func TestSnapshotOfALargeGraphIsWrittenOverSeveralTicks(t *testing.T) {
 			t.Errorf("%d bytes were written at once, expected about %d", len(snapshot)-previousSize, snapshotChunkSize)
 		}
 	}
-	restored := must(room.RestoreGraph(h.roomID, snapshot[1:], g.findStored, nil))
+	restored := must(room.RestoreGraph(h.roomID, snapshot[1:], g.findStored, nil, nil))
 	if !restored.Has(h.events[len(h.events)-1].ID) || len(snapshot) < 3*snapshotChunkSize/2 {
 		t.Errorf("the snapshot has %d bytes, expected every event in more than one chunk", len(snapshot))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/paged"
+	"github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
@@ -53,11 +54,18 @@ func NewTuning() *Tuning {
 	}
 }
 
+// KeyOrder is a room.KeyOrder that is safe for concurrent use. A snapshot is valid only under the same GetKeyOrderID.
+type KeyOrder interface {
+	room.KeyOrder
+	GetKeyOrderID() []byte
+}
+
 // Options are the dependencies of a Pool.
 type Options struct {
 	ServerName string
 	Store      *store.Store
 	Clock      clock.Clock
+	KeyOrder   KeyOrder
 	// Tuning is nil for NewTuning.
 	Tuning *Tuning
 	// RunIteration has the owner run change in an iteration. Jobs call it, and it may block.

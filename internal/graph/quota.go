@@ -153,6 +153,8 @@ func (q Quota) selectLimits(body *pb.Event, creator string) (serverLimit, userLi
 	isSetting := body.GetPowerLevels() != nil || body.GetJoinRules() != nil
 	isModeration := isLeaveOrBan || isSetting || (removal != nil && removal.UserId != body.Sender)
 	switch {
+	case body.GetKeyRetirement() != nil: // The thief of the key may have used up the rest.
+		return int(q), int(q)
 	case !isModeration && body.GetRoomUpgrade() == nil:
 		return q.getOrdinaryLimit(), q.getUserLimit()
 	case member.GetUserId() == body.Sender: // A user cannot repeat a leave without a join or an invite.

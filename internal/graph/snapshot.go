@@ -50,5 +50,9 @@ func (g *Graph) writeSnapshotChunk(chunk []byte, isLast bool) {
 
 // encodeSnapshotPrefix makes a snapshot valid only until the next suspension, which removes events.
 func (d *dag) encodeSnapshotPrefix() []byte {
-	return binary.AppendUvarint(nil, uint64(d.suspendedCount))
+	prefix := binary.AppendUvarint(nil, uint64(d.suspendedCount))
+	if order := d.owner.pool.options.KeyOrder; order != nil {
+		return append(prefix, order.GetKeyOrderID()...)
+	}
+	return prefix
 }

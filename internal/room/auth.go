@@ -34,6 +34,9 @@ func (g *Graph) CheckVersion() error {
 func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet) (authEvents, error) {
 	checked.followsCreate = isCreateOnly(parents)
 	auth := g.findAuthEvents(checked, state)
+	if hasOtherRules, err := (Retirements{g}).authorizeByKey(checked, auth, state); !hasOtherRules {
+		return auth, err
+	}
 	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth, g.isVersion3(state)), checkVersion4(g, checked, auth, state)); err != nil {
 		return auth, err
 	}

@@ -137,6 +137,6 @@ func TestRoomOfVersion1AcceptsNoEvent(t *testing.T) {
 	findEvent := func(id event.ID) *event.Event {
 		return earlier.events[slices.IndexFunc(earlier.events, func(stored *event.Event) bool { return stored.ID == id })]
 	}
-	_, err := RestoreGraph(earlier.roomID, snapshot, findEvent, nil)
+	_, err := RestoreGraph(earlier.roomID, snapshot, findEvent, nil, nil)
 	expectError(t, err, "inconsistent")
 }

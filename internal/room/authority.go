@@ -71,7 +71,7 @@ func needsRank(body *pb.Event) bool {
 // by authority. It ignores an element of authority that does not state the effect of its role.
 func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
 	checked := describeBody(body)
-	if g.nodes.Len() == 0 || checked.kind == kindCreate || g.CheckVersion() != nil || checked.lacksLeaveIntent() {
+	if g.nodes.Len() == 0 || checked.kind == kindCreate || g.CheckVersion() != nil || checked.lacksLeaveIntent() || (Retirements{g}).checkSigningKey(&checked, g.current) != nil {
 		return false
 	}
 	state := g.overlayState(&checked, authority)
@@ -90,7 +90,7 @@ func (g *Graph) PermitsEvent(body *pb.Event, authority Authority) bool {
 // target from the call.
 func (g *Graph) PermitsExclusion(body *pb.Event, authority Authority) bool {
 	checked := describeBody(body)
-	if g.nodes.Len() == 0 || g.CheckVersion() != nil || checked.lacksLeaveIntent() {
+	if g.nodes.Len() == 0 || g.CheckVersion() != nil || checked.lacksLeaveIntent() || (Retirements{g}).checkSigningKey(&checked, g.current) != nil {
 		return false
 	}
 	state := g.overlayState(&checked, authority)
@@ -108,6 +108,11 @@ func (g *Graph) readCurrentLevels(checked *action) powerLevels {
 }
 
 func (g *Graph) overlayState(checked *action, authority Authority) *authState {
+	for role, granted := range authority {
+		if granted != nil && (Retirements{g}).IsRetired(event.GetServerName(granted.Sender), granted.KeyId) {
+			authority[role] = nil
+		}
+	}
 	sender, subject := checked.sender, checked.getSubject()
 	state := &authState{
 		powerLevels: g.readCurrentLevels(checked),

@@ -3,7 +3,7 @@
 // conflicted set and mainline. Rooms of version 2 use state resolution v2.1, and those of versions 3 and 4 revocation.go. A head is an accepted event without an accepted
 // descendant, which Matrix calls a forward extremity.
 //
-// Every answer of a Graph is a pure function of the events added to it. An event is authorised against the
+// Every answer of a Graph is a pure function of the events added to it, and of Graph.KeyOrder. An event is authorised against the
 // resolved state of its control parents, from which its auth events are also computed. The room's state is the
 // resolution of the states at the heads that heads.go selects.
 //
@@ -55,6 +55,8 @@ type Change struct {
 type Graph struct {
 	// LocalServer affects only Result.Changes and the events that migration.go builds.
 	LocalServer string
+	// KeyOrder must be set before the first event. If it is nil, a retirement revokes nothing.
+	KeyOrder KeyOrder
 	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph, so that the
 	// owner can serve other requests. During the callback the owner may trim the cache and read the graph, in
 	// which each state key has either its previous or its next value. It must set Yield to nil while it does so.
@@ -82,7 +84,9 @@ type Graph struct {
 	// upgradeKey is noKey until an upgrade to version 3 is accepted.
 	upgradeKey keyIndex
 	version4   version4Index
-	migration  migration
+	// retirements has the accepted events of kindKeyRetirement.
+	retirements []nodeIndex
+	migration   migration
 
 	keys       paged.Array[keyIndex, stateKey]
 	keyNames   paged.Strings
@@ -309,7 +313,7 @@ func (g *Graph) findReplacedEvent(added *action, auth authEvents, state stateSet
 // pages.
 func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, parents []nodeIndex, result outcome) {
 	g.cache.Trim()
-	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership)}
+	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership), signingKeyID: added.signingKeyID}
 	if added.kind == kindCreate {
 		appended.sender, g.creator, g.roomVersion = g.internKey(added.sender), added.sender, added.roomVersion
 		g.heads = append(g.heads, g.appendNode(appended))
@@ -342,6 +346,9 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 	}
 	index := g.appendNode(appended)
 	g.linkNode(index)
+	if added.kind == kindKeyRetirement {
+		g.retirements = append(g.retirements, index)
+	}
 	g.version4.addEvent(g.nodes.At(index), added)
 	if added.kind == kindCallRemoval && !slices.Contains(g.removalSenders, appended.sender) {
 		g.removalSenders = append(g.removalSenders, appended.sender)

@@ -160,6 +160,9 @@ func (g *Graph) listHiddenHeads() (hiddenHeads []nodeIndex) {
 	isResolved := make([]bool, g.nodes.Len())
 	isResolved[noNode] = true
 	g.markAncestors(isResolved, g.heads...)
+	// The thief of a key can give its origin a surplus.
+	hiddenHeads = slices.DeleteFunc(Retirements{g}.selectDistinctRetirements(), func(index nodeIndex) bool { return isResolved[index] })
+	g.markAncestors(isResolved, hiddenHeads...)
 	var hidden []rankedEvent
 	for index := range g.nodes.Len() {
 		g.countStep()

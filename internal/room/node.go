@@ -10,15 +10,16 @@ import (
 
 // The event types, as named in Change.Type and in the `events` map of the power levels.
 const (
-	TypeCreate      = "m.room.create"
-	TypePowerLevels = "m.room.power_levels"
-	TypeJoinRules   = "m.room.join_rules"
-	TypeMember      = "m.room.member"
-	TypeName        = "m.room.name"
-	TypeCallRemoval = "m.rtc.removal"
-	TypeUpgrade     = "m.room.upgrade"
-	TypeVersion4    = "m.room.upgrade 4"
-	TypeSetting     = "m.room.setting"
+	TypeCreate        = "m.room.create"
+	TypePowerLevels   = "m.room.power_levels"
+	TypeJoinRules     = "m.room.join_rules"
+	TypeMember        = "m.room.member"
+	TypeName          = "m.room.name"
+	TypeCallRemoval   = "m.rtc.removal"
+	TypeUpgrade       = "m.room.upgrade"
+	TypeVersion4      = "m.room.upgrade 4"
+	TypeKeyRetirement = "m.room.key_retirement"
+	TypeSetting       = "m.room.setting"
 )
 
 const (
@@ -64,16 +65,17 @@ type stateKey struct {
 type eventKind uint8
 
 const (
-	kindCreate      eventKind = iota // no content
-	kindPowerLevels                  // *pb.PowerLevels
-	kindJoinRules                    // *pb.JoinRules
-	kindMember                       // the reason as a string, or no content
-	kindCallRemoval                  // *callRemoval
-	kindGeneric                      // a string: the room name
-	kindUpgrade                      // no content: the upgrade to version 3
-	kindVersion4                     // no content: the upgrade to version 4
-	kindSetting                      // *pb.RoomSetting
-	kindRejected                     // only the ID, the state, the depth and the parents are set
+	kindCreate        eventKind = iota // no content
+	kindPowerLevels                    // *pb.PowerLevels
+	kindJoinRules                      // *pb.JoinRules
+	kindMember                         // the reason as a string, or no content
+	kindCallRemoval                    // *callRemoval
+	kindGeneric                        // a string: the room name
+	kindUpgrade                        // no content: the upgrade to version 3
+	kindVersion4                       // no content: the upgrade to version 4
+	kindSetting                        // *pb.RoomSetting
+	kindKeyRetirement                  // no content
+	kindRejected                       // only the ID, the state, the depth and the parents are set
 )
 
 // authEvents holds an event's auth events by role. An unused role is noNode.
@@ -89,7 +91,7 @@ const (
 	authTargetLevel = authJoinRules
 )
 
-// node is what the graph retains of an event: 96 bytes with no pointer.
+// node is what the graph retains of an event: 104 bytes with no pointer.
 type node struct {
 	id          event.ID
 	createdAtMs int64
@@ -115,6 +117,7 @@ type node struct {
 	isIsolatedJoin bool
 	// lastLevelChange is set for power levels.
 	lastLevelChange levelChangeIndex
+	signingKeyID    uint32
 }
 
 func (n *node) getMembership() pb.RoomMembership { return pb.RoomMembership(n.membership) }
@@ -154,13 +157,14 @@ type action struct {
 	intent       pb.Intent
 	intentUserID string
 	roomVersion  uint32
+	signingKeyID uint32
 	isBaseline   bool
 	repeatedID   []byte
 }
 
 // describeBody returns the action of a control event. Its content shares memory with body.
 func describeBody(body *pb.Event) action {
-	described := action{sender: body.Sender, intent: body.Intent, isBaseline: body.IsBaseline, repeatedID: body.RepeatedEvent, roomVersion: event.GetRequiredVersion(body)}
+	described := action{sender: body.Sender, signingKeyID: body.KeyId, intent: body.Intent, isBaseline: body.IsBaseline, repeatedID: body.RepeatedEvent, roomVersion: event.GetRequiredVersion(body)}
 	switch content := body.Content.(type) {
 	case *pb.Event_Create:
 		described.roomVersion = content.Create.GetRoomVersion()
@@ -174,6 +178,8 @@ func describeBody(body *pb.Event) action {
 		if described.roomVersion == event.RoomVersion4 {
 			described.kind, described.keyName = kindVersion4, TypeVersion4
 		}
+	case *pb.Event_KeyRetirement:
+		described.kind, described.keyName = kindKeyRetirement, formatRetirementKey(event.GetServerName(body.Sender))
 	case *pb.Event_RoomSetting:
 		described.kind, described.keyName, described.content = kindSetting, formatSettingKey(content.RoomSetting.GetName()), content.RoomSetting
 	case *pb.Event_Name:

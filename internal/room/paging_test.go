@@ -81,7 +81,7 @@ func TestGraphIsRestoredWhileEachTrimEvictsAllPages(t *testing.T) {
 			g.addEvent(g.generateEvent())
 		}
 		cache := paged.NewCache(&memoryPageFile{pages: map[uint32]*paged.Page{}}, 1, 0)
-		restored, err := RestoreGraph(g.roomID, g.takeSnapshot(), newEventFinder(g.events), cache)
+		restored, err := RestoreGraph(g.roomID, g.takeSnapshot(), newEventFinder(g.events), cache, nil)
 		expectError(t, err, "")
 		expectEqualGraphs(t, restored, g.Graph)
 	})
@@ -90,7 +90,7 @@ func TestGraphIsRestoredWhileEachTrimEvictsAllPages(t *testing.T) {
 func TestRefusedSnapshotReleasesItsPages(t *testing.T) {
 	f, file := newFixture(t), &memoryPageFile{pages: map[uint32]*paged.Page{}}
 	cache := paged.NewCache(file, 1, 1<<20)
-	_, err := RestoreGraph(f.roomID, f.takeSnapshot(), newEventFinder(f.events[:3]), cache)
+	_, err := RestoreGraph(f.roomID, f.takeSnapshot(), newEventFinder(f.events[:3]), cache, nil)
 	expectError(t, err, errMalformedSnapshot.Error())
 	for range 3 {
 		cache.Sweep(2048)

@@ -29,6 +29,7 @@ type resolution struct {
 	*Graph
 	ancestors stateSet
 	upgrades  upgradeSet
+	retired   retirementSet
 	// base has the outcome at that resolved event, and baseState its state. Both are zero if all events are decided again.
 	base      lineage
 	baseState stateSet
@@ -54,7 +55,9 @@ func (g *Graph) resolveRevocations(events []nodeIndex) (state, dropped stateSet)
 	r.ancestors, r.revokers = g.mergeAncestors(events), make(map[keyIndex][]nodeIndex)
 	defer g.sets.release(r.ancestors)
 	r.upgrades = upgradeSet{graph: g, events: g.listKeyEvents(g.upgradeKey, r.ancestors)}
-	if slices.ContainsFunc(r.upgrades.events, func(upgrade nodeIndex) bool { return !g.descendsFrom(deepest, upgrade) }) {
+	r.retired = newRetirementSet(g, r.ancestors)
+	defer r.retired.release()
+	if slices.ContainsFunc(slices.Concat(r.upgrades.events, r.retired.events), func(index nodeIndex) bool { return !g.descendsFrom(deepest, index) }) {
 		r.base, r.baseState = lineage{}, 0
 	}
 	decided := r.selectEvents()
@@ -136,8 +139,11 @@ func (r *resolution) decideEvent(index nodeIndex, awaited *dependencies) eventSt
 	if kind := r.nodes.At(index).kind; kind == kindUpgrade || kind == kindVersion4 {
 		return statusKept
 	}
-	if r.upgrades.hasLost(index) {
+	if r.upgrades.hasLost(index) || r.retired.isRevoked(index) {
 		return statusDropped
+	}
+	if r.nodes.At(index).kind == kindKeyRetirement {
+		return statusKept
 	}
 	// Most events are first joins, which depend on nothing but the join rule.
 	if source := r.nodes.At(index); source.isIsolatedJoin && source.auth[authJoinRules] == r.finalJoinRule && r.getStatus(r.finalJoinRule) == statusKept {

@@ -12,7 +12,7 @@ import (
 
 // An event that merges a long fork costs time in proportion to the fork, and a graph can consist of
 // such events. A snapshot records what those resolutions gave, so that a load need not repeat them. It
-// never becomes wrong, because the outcome of an event depends only on the event's ancestors.
+// never becomes wrong, because the outcome of an event depends only on the event's ancestors, and on Graph.KeyOrder.
 //
 // The encoding has little-endian words of 32 bits:
 //
@@ -90,7 +90,7 @@ func (s *SnapshotEncoder) EncodeChunk(sizeLimit int) (chunk []byte, isLast bool)
 
 // RestoreGraph returns the graph that snapshot was taken of. findEvent returns nil for an unknown ID.
 // cache is passed to EnablePaging.
-func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *event.Event, cache *paged.Cache) (*Graph, error) {
+func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *event.Event, cache *paged.Cache, keyOrder KeyOrder) (*Graph, error) {
 	if len(snapshot) < snapshotHeaderSize {
 		return nil, errMalformedSnapshot
 	}
@@ -102,6 +102,7 @@ func RestoreGraph(roomID string, snapshot []byte, findEvent func(event.ID) *even
 	}
 
 	g := NewGraph(roomID)
+	g.KeyOrder = keyOrder
 	g.EnablePaging(cache)
 	for encoded := range slices.Chunk(body[nodesSize:], snapshotBlockSize) {
 		readWords(encoded, g.sets.blocks.At(g.sets.blocks.Append(block{}))[:])

@@ -56,7 +56,7 @@ func TestRestoredGraphEqualsTheOriginalAndGrowsAlike(t *testing.T) {
 				expectError(t, err, "")
 			}
 			var err error
-			restored, err = RestoreGraph(g.roomID, restored.takeSnapshot(), newEventFinder(g.events), nil)
+			restored, err = RestoreGraph(g.roomID, restored.takeSnapshot(), newEventFinder(g.events), nil, nil)
 			expectError(t, err, "")
 			expectEqualGraphs(t, restored, g.Graph)
 		}
@@ -72,7 +72,7 @@ func TestShortForksNeedNoSnapshot(t *testing.T) {
 
 func TestSnapshotOfAnAbsentEventIsRefused(t *testing.T) {
 	f := newFixture(t)
-	if _, err := RestoreGraph(f.roomID, f.takeSnapshot(), newEventFinder(f.events[:3]), nil); !errors.Is(err, errMalformedSnapshot) {
+	if _, err := RestoreGraph(f.roomID, f.takeSnapshot(), newEventFinder(f.events[:3]), nil, nil); !errors.Is(err, errMalformedSnapshot) {
 		t.Errorf("RestoreGraph = %v, expected %v", err, errMalformedSnapshot)
 	}
 }
@@ -84,7 +84,7 @@ func FuzzRestoreGraph(f *testing.F) {
 	}
 	f.Add(g.takeSnapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events), nil)
+		restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events), nil, nil)
 		if err != nil {
 			return
 		}
@@ -121,7 +121,7 @@ func TestSnapshotIgnoresTheEventsAddedBetweenItsChunks(t *testing.T) {
 			chunk, isLast = encoder.EncodeChunk(rapid.IntRange(9, 500).Draw(t, "sizeLimit"))
 			snapshot = append(snapshot, chunk...)
 			// A crash can leave the first chunks only.
-			if restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events), nil); err == nil || isLast {
+			if restored, err := RestoreGraph(g.roomID, snapshot, newEventFinder(g.events), nil, nil); err == nil || isLast {
 				expectError(t, err, "")
 				expectEqualGraphs(t, restored, expected)
 			}

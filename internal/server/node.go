@@ -160,7 +160,7 @@ func (s *server) listNodeAddresses() (addresses []string) {
 // serveTerms runs the core while this node leads, and follows the leader otherwise.
 func (s *server) serveTerms(ctx context.Context, local *node.Node, opened *store.Store) error {
 	for {
-		loader := preload.Start(graph.Options{ServerName: s.Config.ServerName, Store: opened, Clock: s.Clock, Tuning: s.GraphTuning})
+		loader := preload.Start(graph.Options{ServerName: s.Config.ServerName, Store: opened, Clock: s.Clock, KeyOrder: s.Directory, Tuning: s.GraphTuning})
 		leader := s.followLeaders(ctx, local)
 		startedAt, preloaded := s.Clock.Now(), loader.Stop()
 		if leader == nil {

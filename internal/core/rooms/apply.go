@@ -37,6 +37,8 @@ func (t *Table) dateEvent(r *Room, body *pb.Event) {
 // SignAsNextEvent is SignEvent for a body that has its dates.
 func (t *Table) SignAsNextEvent(r *Room, body *pb.Event, sign func(*pb.Event, ed25519.PrivateKey) (*event.Event, error)) (*event.Event, error) {
 	body.Origin, body.Incarnation, body.Sequence = t.ServerName, t.Incarnation[:], 1
+	key := t.GetSigningKey()
+	body.KeyId = event.ComputeKeyID(ed25519.PublicKey(key[ed25519.SeedSize:])) // The auth rules read it.
 	if r != nil {
 		own := r.Own.Streams.SelectStream(event.Stream{Origin: t.ServerName, Incarnation: t.Incarnation, Class: event.GetClass(body)})
 		body.RoomId, body.Incarnation = r.ID, own.Incarnation[:]
@@ -46,7 +48,7 @@ func (t *Table) SignAsNextEvent(r *Room, body *pb.Event, sign func(*pb.Event, ed
 			return nil, err
 		}
 	}
-	signed, err := sign(body, t.GetSigningKey())
+	signed, err := sign(body, key)
 	if err != nil {
 		return nil, apierror.WrapInvalidArgument(err)
 	}

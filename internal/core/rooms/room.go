@@ -38,6 +38,8 @@ type Room struct {
 	lacksInheritedRoster bool
 	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
 	hasFailedMigration bool
+	// hasFailedRetirement is the same for a key retirement. mayLackOwnEvents makes that wait for the peers' events.
+	hasFailedRetirement, mayLackOwnEvents bool
 	// nextPrefetchAt is when a lobby may bootstrap the room again.
 	nextPrefetchAt clock.Time
 	usedAt         clock.Time

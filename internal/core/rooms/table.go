@@ -51,15 +51,17 @@ type Options struct {
 	Mirror           LossRecorder
 	GetPublishedRoom func(roomID string) *pb.RoomUpdate
 	CheckQuarantine  func(roomID, userID string) error
-	KeepsVersion2    bool
-	Logger           *slog.Logger
-	Metrics          Metrics
-	Graphs           *graph.Pool
-	Recovery         *recovery.Machine
-	Replication      *replication.Machine
-	Outages          *roomsync.Outages
-	Accounts         *account.Table
-	Erasures         *account.Erasures
+	// CheckResync fails while a peer may have events of the room that this server has lost.
+	CheckResync   func(*replication.Room) error
+	KeepsVersion2 bool
+	Logger        *slog.Logger
+	Metrics       Metrics
+	Graphs        *graph.Pool
+	Recovery      *recovery.Machine
+	Replication   *replication.Machine
+	Outages       *roomsync.Outages
+	Accounts      *account.Table
+	Erasures      *account.Erasures
 }
 
 // Metrics are the counters that a Table increments.
@@ -71,7 +73,8 @@ type Metrics struct {
 // Table is the rooms of one run of a server.
 type Table struct {
 	Options
-	Calls *call.Machine
+	Calls      *call.Machine
+	KeyRetirer KeyRetirer
 	// unloadedFetchMarkers has the stored fetch markers of the rooms that are not loaded. It is nil until the first load.
 	unloadedFetchMarkers map[string][]*pb.FetchMarker
 	// ReadinessChanged is closed and replaced when CheckReady or Room.RequireRoster may have stopped failing.
@@ -111,7 +114,7 @@ func New(options Options, callOptions call.Options) *Table {
 	}
 	t.Deferred.table = t
 	callOptions.Host, callOptions.Recovery, callOptions.Deferred = CallHost{t}, options.Recovery, &t.Deferred
-	t.Calls = call.New(callOptions)
+	t.Calls, t.KeyRetirer.table = call.New(callOptions), t
 	return t
 }
 
@@ -120,6 +123,7 @@ const retryDelay = 500 * time.Millisecond
 
 // RunTimedRooms runs the timers of each room that has any.
 func (t *Table) RunTimedRooms() {
+	t.KeyRetirer.Tick()
 	for _, timed := range slices.Collect(maps.Keys(t.timedRooms)) {
 		// The deletion comes first, because a request that one timer resumes can start another with markTimed.
 		delete(t.timedRooms, timed)
@@ -127,6 +131,7 @@ func (t *Table) RunTimedRooms() {
 			timed.markTimed()
 		}
 		timed.Migrate()
+		t.KeyRetirer.RetireKeys(timed)
 	}
 }
 

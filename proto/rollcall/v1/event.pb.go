@@ -387,6 +387,7 @@ type Event struct {
 	//	*Event_CallLeave
 	//	*Event_RoomUpgrade
 	//	*Event_RoomSetting
+	//	*Event_KeyRetirement
 	Content       isEvent_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -638,6 +639,15 @@ func (x *Event) GetRoomSetting() *RoomSetting {
 	return nil
 }
 
+func (x *Event) GetKeyRetirement() *KeyRetirement {
+	if x != nil {
+		if x, ok := x.Content.(*Event_KeyRetirement); ok {
+			return x.KeyRetirement
+		}
+	}
+	return nil
+}
+
 type isEvent_Content interface {
 	isEvent_Content()
 }
@@ -682,6 +692,10 @@ type Event_RoomSetting struct {
 	RoomSetting *RoomSetting `protobuf:"bytes,26,opt,name=room_setting,json=roomSetting,proto3,oneof"`
 }
 
+type Event_KeyRetirement struct {
+	KeyRetirement *KeyRetirement `protobuf:"bytes,40,opt,name=key_retirement,json=keyRetirement,proto3,oneof"`
+}
+
 func (*Event_Create) isEvent_Content() {}
 
 func (*Event_PowerLevels) isEvent_Content() {}
@@ -701,6 +715,8 @@ func (*Event_CallLeave) isEvent_Content() {}
 func (*Event_RoomUpgrade) isEvent_Content() {}
 
 func (*Event_RoomSetting) isEvent_Content() {}
+
+func (*Event_KeyRetirement) isEvent_Content() {}
 
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
@@ -926,6 +942,44 @@ func (*RoomSetting_Number) isRoomSetting_Value() {}
 
 func (*RoomSetting_Text) isRoomSetting_Value() {}
 
+// KeyRetirement revokes the control events that its origin has signed with an earlier key than this event's, other than its own
+// ancestors. Only servers that support room version 4 decode it. Its sender is a user of that server with any membership.
+type KeyRetirement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRetirement) Reset() {
+	*x = KeyRetirement{}
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRetirement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRetirement) ProtoMessage() {}
+
+func (x *KeyRetirement) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRetirement.ProtoReflect.Descriptor instead.
+func (*KeyRetirement) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
+}
+
 // PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
 // only `users` may be set.
 type PowerLevels struct {
@@ -944,7 +998,7 @@ type PowerLevels struct {
 
 func (x *PowerLevels) Reset() {
 	*x = PowerLevels{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1010,7 @@ func (x *PowerLevels) String() string {
 func (*PowerLevels) ProtoMessage() {}
 
 func (x *PowerLevels) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[5]
+	mi := &file_rollcall_v1_event_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1023,7 @@ func (x *PowerLevels) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PowerLevels.ProtoReflect.Descriptor instead.
 func (*PowerLevels) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PowerLevels) GetUsers() map[string]int64 {
@@ -1034,7 +1088,7 @@ type JoinRules struct {
 
 func (x *JoinRules) Reset() {
 	*x = JoinRules{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1100,7 @@ func (x *JoinRules) String() string {
 func (*JoinRules) ProtoMessage() {}
 
 func (x *JoinRules) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[6]
+	mi := &file_rollcall_v1_event_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1113,7 @@ func (x *JoinRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRules.ProtoReflect.Descriptor instead.
 func (*JoinRules) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JoinRules) GetJoinRule() JoinRule {
@@ -1095,7 +1149,7 @@ type KeptAttendees struct {
 
 func (x *KeptAttendees) Reset() {
 	*x = KeptAttendees{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1161,7 @@ func (x *KeptAttendees) String() string {
 func (*KeptAttendees) ProtoMessage() {}
 
 func (x *KeptAttendees) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[7]
+	mi := &file_rollcall_v1_event_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1174,7 @@ func (x *KeptAttendees) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptAttendees.ProtoReflect.Descriptor instead.
 func (*KeptAttendees) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeptAttendees) GetServerName() string {
@@ -1149,7 +1203,7 @@ type RoomMember struct {
 
 func (x *RoomMember) Reset() {
 	*x = RoomMember{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1215,7 @@ func (x *RoomMember) String() string {
 func (*RoomMember) ProtoMessage() {}
 
 func (x *RoomMember) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[8]
+	mi := &file_rollcall_v1_event_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1228,7 @@ func (x *RoomMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomMember.ProtoReflect.Descriptor instead.
 func (*RoomMember) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{8}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoomMember) GetUserId() string {
@@ -1208,7 +1262,7 @@ type RoomName struct {
 
 func (x *RoomName) Reset() {
 	*x = RoomName{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1274,7 @@ func (x *RoomName) String() string {
 func (*RoomName) ProtoMessage() {}
 
 func (x *RoomName) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[9]
+	mi := &file_rollcall_v1_event_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1287,7 @@ func (x *RoomName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomName.ProtoReflect.Descriptor instead.
 func (*RoomName) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{9}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RoomName) GetName() string {
@@ -1260,7 +1314,7 @@ type CallRemoval struct {
 
 func (x *CallRemoval) Reset() {
 	*x = CallRemoval{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
+	mi := &file_rollcall_v1_event_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1326,7 @@ func (x *CallRemoval) String() string {
 func (*CallRemoval) ProtoMessage() {}
 
 func (x *CallRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[10]
+	mi := &file_rollcall_v1_event_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1339,7 @@ func (x *CallRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallRemoval.ProtoReflect.Descriptor instead.
 func (*CallRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{10}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallRemoval) GetUserId() string {
@@ -1327,7 +1381,7 @@ type CallEntry struct {
 
 func (x *CallEntry) Reset() {
 	*x = CallEntry{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[11]
+	mi := &file_rollcall_v1_event_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1393,7 @@ func (x *CallEntry) String() string {
 func (*CallEntry) ProtoMessage() {}
 
 func (x *CallEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[11]
+	mi := &file_rollcall_v1_event_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1406,7 @@ func (x *CallEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallEntry.ProtoReflect.Descriptor instead.
 func (*CallEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CallEntry) GetDeviceId() string {
@@ -1438,7 +1492,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[12]
+	mi := &file_rollcall_v1_event_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1504,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[12]
+	mi := &file_rollcall_v1_event_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1517,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -1495,7 +1549,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
-	"\x12removal_elapsed_us\x18\x03 \x01(\x03R\x10removalElapsedUs\"\xa7\t\n" +
+	"\x12removal_elapsed_us\x18\x03 \x01(\x03R\x10removalElapsedUs\"\xec\t\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1528,7 +1582,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\n" +
 	"call_leave\x18\x17 \x01(\v2\x16.rollcall.v1.CallLeaveH\x00R\tcallLeave\x12=\n" +
 	"\froom_upgrade\x18\x18 \x01(\v2\x18.rollcall.v1.RoomUpgradeH\x00R\vroomUpgrade\x12=\n" +
-	"\froom_setting\x18\x1a \x01(\v2\x18.rollcall.v1.RoomSettingH\x00R\vroomSettingB\t\n" +
+	"\froom_setting\x18\x1a \x01(\v2\x18.rollcall.v1.RoomSettingH\x00R\vroomSetting\x12C\n" +
+	"\x0ekey_retirement\x18( \x01(\v2\x1a.rollcall.v1.KeyRetirementH\x00R\rkeyRetirementB\t\n" +
 	"\acontent\"E\n" +
 	"\n" +
 	"RoomCreate\x12!\n" +
@@ -1543,7 +1598,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x12\x1f\n" +
 	"\vis_critical\x18\x05 \x01(\bR\n" +
 	"isCriticalB\a\n" +
-	"\x05value\"\xdc\x03\n" +
+	"\x05value\"\x0f\n" +
+	"\rKeyRetirement\"\xdc\x03\n" +
 	"\vPowerLevels\x129\n" +
 	"\x05users\x18\x01 \x03(\v2#.rollcall.v1.PowerLevels.UsersEntryR\x05users\x12(\n" +
 	"\rusers_default\x18\x02 \x01(\x03H\x00R\fusersDefault\x88\x01\x01\x12<\n" +
@@ -1646,7 +1702,7 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_rollcall_v1_event_proto_goTypes = []any{
 	(Intent)(0),           // 0: rollcall.v1.Intent
 	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
@@ -1657,40 +1713,42 @@ var file_rollcall_v1_event_proto_goTypes = []any{
 	(*RoomCreate)(nil),    // 6: rollcall.v1.RoomCreate
 	(*RoomUpgrade)(nil),   // 7: rollcall.v1.RoomUpgrade
 	(*RoomSetting)(nil),   // 8: rollcall.v1.RoomSetting
-	(*PowerLevels)(nil),   // 9: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),     // 10: rollcall.v1.JoinRules
-	(*KeptAttendees)(nil), // 11: rollcall.v1.KeptAttendees
-	(*RoomMember)(nil),    // 12: rollcall.v1.RoomMember
-	(*RoomName)(nil),      // 13: rollcall.v1.RoomName
-	(*CallRemoval)(nil),   // 14: rollcall.v1.CallRemoval
-	(*CallEntry)(nil),     // 15: rollcall.v1.CallEntry
-	(*CallLeave)(nil),     // 16: rollcall.v1.CallLeave
-	nil,                   // 17: rollcall.v1.PowerLevels.UsersEntry
-	nil,                   // 18: rollcall.v1.PowerLevels.EventsEntry
+	(*KeyRetirement)(nil), // 9: rollcall.v1.KeyRetirement
+	(*PowerLevels)(nil),   // 10: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),     // 11: rollcall.v1.JoinRules
+	(*KeptAttendees)(nil), // 12: rollcall.v1.KeptAttendees
+	(*RoomMember)(nil),    // 13: rollcall.v1.RoomMember
+	(*RoomName)(nil),      // 14: rollcall.v1.RoomName
+	(*CallRemoval)(nil),   // 15: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),     // 16: rollcall.v1.CallEntry
+	(*CallLeave)(nil),     // 17: rollcall.v1.CallLeave
+	nil,                   // 18: rollcall.v1.PowerLevels.UsersEntry
+	nil,                   // 19: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
 	6,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
-	9,  // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
-	10, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
-	12, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
-	13, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
-	14, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	15, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	16, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	10, // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
+	11, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
+	13, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
+	14, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
+	15, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
+	16, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	17, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
 	7,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
 	8,  // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
-	17, // 11: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	18, // 12: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
-	1,  // 13: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
-	11, // 14: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
-	2,  // 15: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	3,  // 16: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 11: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
+	18, // 12: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	19, // 13: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	1,  // 14: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
+	12, // 15: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
+	2,  // 16: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
+	3,  // 17: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1709,20 +1767,21 @@ func file_rollcall_v1_event_proto_init() {
 		(*Event_CallLeave)(nil),
 		(*Event_RoomUpgrade)(nil),
 		(*Event_RoomSetting)(nil),
+		(*Event_KeyRetirement)(nil),
 	}
 	file_rollcall_v1_event_proto_msgTypes[4].OneofWrappers = []any{
 		(*RoomSetting_Level)(nil),
 		(*RoomSetting_Number)(nil),
 		(*RoomSetting_Text)(nil),
 	}
-	file_rollcall_v1_event_proto_msgTypes[5].OneofWrappers = []any{}
+	file_rollcall_v1_event_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/event.proto.
  */
 export const file_rollcall_v1_event: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiSgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSGgoScmVtb3ZhbF9lbGFwc2VkX3VzGAMgASgDIuYGCgVFdmVudBIPCgdyb29tX2lkGAEgASgJEg4KBm9yaWdpbhgCIAEoCRIOCgZrZXlfaWQYAyABKAcSEwoLaW5jYXJuYXRpb24YBCABKAwSEAoIc2VxdWVuY2UYBSABKAQSFgoOcHJldmlvdXNfZXZlbnQYBiABKAwSFwoPY29udHJvbF9wYXJlbnRzGAcgAygMEg4KBnNlbmRlchgIIAEoCRIVCg1jcmVhdGVkX2F0X21zGAkgASgDEiMKBmludGVudBgKIAEoDjITLnJvbGxjYWxsLnYxLkludGVudBIWCg5pbnRlbnRfdXNlcl9pZBgLIAEoDBIYChBlcmFzZWRfYmVmb3JlX21zGA8gASgDEhcKD2NvbmZpcm1lZF9hdF9tcxgOIAEoAxIbChNpc19kYXRlX3VuY29uZmlybWVkGB4gASgIEhkKEWlzX2RhdGVfY29uZmlybWVkGB8gASgIEhMKC2lzX2Jhc2VsaW5lGA0gASgIEhYKDnJlcGVhdGVkX2V2ZW50GBkgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSAASMAoMcm9vbV9zZXR0aW5nGBogASgLMhgucm9sbGNhbGwudjEuUm9vbVNldHRpbmdIAEIJCgdjb250ZW50IjEKClJvb21DcmVhdGUSFAoMcm9vbV92ZXJzaW9uGAEgASgNEg0KBW5vbmNlGAIgASgMIiMKC1Jvb21VcGdyYWRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDSJsCgtSb29tU2V0dGluZxIMCgRuYW1lGAEgASgJEg8KBWxldmVsGAIgASgSSAASEAoGbnVtYmVyGAMgASgSSAASDgoEdGV4dBgEIAEoCUgAEhMKC2lzX2NyaXRpY2FsGAUgASgIQgcKBXZhbHVlIoYDCgtQb3dlckxldmVscxIyCgV1c2VycxgBIAMoCzIjLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzLlVzZXJzRW50cnkSGgoNdXNlcnNfZGVmYXVsdBgCIAEoA0gAiAEBEjQKBmV2ZW50cxgDIAMoCzIkLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzLkV2ZW50c0VudHJ5EhoKDXN0YXRlX2RlZmF1bHQYBCABKANIAYgBARITCgZpbnZpdGUYBSABKANIAogBARIRCgRraWNrGAYgASgDSAOIAQESEAoDYmFuGAcgASgDSASIAQEaLAoKVXNlcnNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBGi0KC0V2ZW50c0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAFCEAoOX3VzZXJzX2RlZmF1bHRCEAoOX3N0YXRlX2RlZmF1bHRCCQoHX2ludml0ZUIHCgVfa2lja0IGCgRfYmFuIncKCUpvaW5SdWxlcxIoCglqb2luX3J1bGUYASABKA4yFS5yb2xsY2FsbC52MS5Kb2luUnVsZRIyCg5rZXB0X2F0dGVuZGVlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLktlcHRBdHRlbmRlZXMSDAoEc2FsdBgDIAEoBiI5Cg1LZXB0QXR0ZW5kZWVzEhMKC3NlcnZlcl9uYW1lGAEgASgJEhMKC3VzZXJfaGFzaGVzGAIgAygGIl4KClJvb21NZW1iZXISDwoHdXNlcl9pZBgBIAEoCRIvCgptZW1iZXJzaGlwGAIgASgOMhsucm9sbGNhbGwudjEuUm9vbU1lbWJlcnNoaXASDgoGcmVhc29uGAMgASgJIhgKCFJvb21OYW1lEgwKBG5hbWUYASABKAkiQQoLQ2FsbFJlbW92YWwSDwoHdXNlcl9pZBgBIAEoCRIbChNtZW1iZXJzaGlwX3ByZWZpeGVzGAIgAygGSgQIAxAEIuQBCglDYWxsRW50cnkSEQoJZGV2aWNlX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIQCghyZXZpc2lvbhgHIAEoBBIWCg5sZWFzZV9kZWxheV9tcxgIIAEoDRIOCgZ0dGxfbXMYCSABKA0SFwoPYWNjZXB0c19idWNrZXRzGAogASgIIlwKCUNhbGxMZWF2ZRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIoCgZyZWFzb24YAyABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbipqCgZJbnRlbnQSFgoSSU5URU5UX1VOU1BFQ0lGSUVEEAASEgoOSU5URU5UX1BST01PVEUQARIRCg1JTlRFTlRfREVNT1RFEAISEAoMSU5URU5UX1VOQkFOEAMSDwoLSU5URU5UX0tJQ0sQBCpRCghKb2luUnVsZRIZChVKT0lOX1JVTEVfVU5TUEVDSUZJRUQQABIUChBKT0lOX1JVTEVfUFVCTElDEAESFAoQSk9JTl9SVUxFX0lOVklURRACKpsBCg5Sb29tTWVtYmVyc2hpcBIfChtST09NX01FTUJFUlNISVBfVU5TUEVDSUZJRUQQABIaChZST09NX01FTUJFUlNISVBfSU5WSVRFEAESGAoUUk9PTV9NRU1CRVJTSElQX0pPSU4QAhIZChVST09NX01FTUJFUlNISVBfTEVBVkUQAxIXChNST09NX01FTUJFUlNISVBfQkFOEAQqxAIKC0xlYXZlUmVhc29uEhwKGExFQVZFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhgKFExFQVZFX1JFQVNPTl9IQU5HX1VQEAESHgoaTEVBVkVfUkVBU09OX0xFQVNFX0VYUElSRUQQAhIZChVMRUFWRV9SRUFTT05fUkVQTEFDRUQQAxIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX1JPT00QBBIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX0NBTEwQBRIbChdMRUFWRV9SRUFTT05fQ0FMTF9FTkRFRBAGEh8KG0xFQVZFX1JFQVNPTl9BQ0NFU1NfUkVWT0tFRBAHEh4KGkxFQVZFX1JFQVNPTl9FTlRSWV9FWFBJUkVEEAgSHAoYTEVBVkVfUkVBU09OX09VVF9PRl9WSUVXEAliBnByb3RvMw");
+  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiSgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSGgoScmVtb3ZhbF9lbGFwc2VkX3VzGAMgASgDIpwHCgVFdmVudBIPCgdyb29tX2lkGAEgASgJEg4KBm9yaWdpbhgCIAEoCRIOCgZrZXlfaWQYAyABKAcSEwoLaW5jYXJuYXRpb24YBCABKAwSEAoIc2VxdWVuY2UYBSABKAQSFgoOcHJldmlvdXNfZXZlbnQYBiABKAwSFwoPY29udHJvbF9wYXJlbnRzGAcgAygMEg4KBnNlbmRlchgIIAEoCRIVCg1jcmVhdGVkX2F0X21zGAkgASgDEiMKBmludGVudBgKIAEoDjITLnJvbGxjYWxsLnYxLkludGVudBIWCg5pbnRlbnRfdXNlcl9pZBgLIAEoDBIYChBlcmFzZWRfYmVmb3JlX21zGA8gASgDEhcKD2NvbmZpcm1lZF9hdF9tcxgOIAEoAxIbChNpc19kYXRlX3VuY29uZmlybWVkGB4gASgIEhkKEWlzX2RhdGVfY29uZmlybWVkGB8gASgIEhMKC2lzX2Jhc2VsaW5lGA0gASgIEhYKDnJlcGVhdGVkX2V2ZW50GBkgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSAASMAoMcm9vbV9zZXR0aW5nGBogASgLMhgucm9sbGNhbGwudjEuUm9vbVNldHRpbmdIABI0Cg5rZXlfcmV0aXJlbWVudBgoIAEoCzIaLnJvbGxjYWxsLnYxLktleVJldGlyZW1lbnRIAEIJCgdjb250ZW50IjEKClJvb21DcmVhdGUSFAoMcm9vbV92ZXJzaW9uGAEgASgNEg0KBW5vbmNlGAIgASgMIiMKC1Jvb21VcGdyYWRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDSJsCgtSb29tU2V0dGluZxIMCgRuYW1lGAEgASgJEg8KBWxldmVsGAIgASgSSAASEAoGbnVtYmVyGAMgASgSSAASDgoEdGV4dBgEIAEoCUgAEhMKC2lzX2NyaXRpY2FsGAUgASgIQgcKBXZhbHVlIg8KDUtleVJldGlyZW1lbnQihgMKC1Bvd2VyTGV2ZWxzEjIKBXVzZXJzGAEgAygLMiMucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuVXNlcnNFbnRyeRIaCg11c2Vyc19kZWZhdWx0GAIgASgDSACIAQESNAoGZXZlbnRzGAMgAygLMiQucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuRXZlbnRzRW50cnkSGgoNc3RhdGVfZGVmYXVsdBgEIAEoA0gBiAEBEhMKBmludml0ZRgFIAEoA0gCiAEBEhEKBGtpY2sYBiABKANIA4gBARIQCgNiYW4YByABKANIBIgBARosCgpVc2Vyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEaLQoLRXZlbnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIQCg5fdXNlcnNfZGVmYXVsdEIQCg5fc3RhdGVfZGVmYXVsdEIJCgdfaW52aXRlQgcKBV9raWNrQgYKBF9iYW4idwoJSm9pblJ1bGVzEigKCWpvaW5fcnVsZRgBIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEjIKDmtlcHRfYXR0ZW5kZWVzGAIgAygLMhoucm9sbGNhbGwudjEuS2VwdEF0dGVuZGVlcxIMCgRzYWx0GAMgASgGIjkKDUtlcHRBdHRlbmRlZXMSEwoLc2VydmVyX25hbWUYASABKAkSEwoLdXNlcl9oYXNoZXMYAiADKAYiXgoKUm9vbU1lbWJlchIPCgd1c2VyX2lkGAEgASgJEi8KCm1lbWJlcnNoaXAYAiABKA4yGy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyc2hpcBIOCgZyZWFzb24YAyABKAkiGAoIUm9vbU5hbWUSDAoEbmFtZRgBIAEoCSJBCgtDYWxsUmVtb3ZhbBIPCgd1c2VyX2lkGAEgASgJEhsKE21lbWJlcnNoaXBfcHJlZml4ZXMYAiADKAZKBAgDEAQi5AEKCUNhbGxFbnRyeRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhAKCHJldmlzaW9uGAcgASgEEhYKDmxlYXNlX2RlbGF5X21zGAggASgNEg4KBnR0bF9tcxgJIAEoDRIXCg9hY2NlcHRzX2J1Y2tldHMYCiABKAgiXAoJQ2FsbExlYXZlEhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEigKBnJlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uKmoKBkludGVudBIWChJJTlRFTlRfVU5TUEVDSUZJRUQQABISCg5JTlRFTlRfUFJPTU9URRABEhEKDUlOVEVOVF9ERU1PVEUQAhIQCgxJTlRFTlRfVU5CQU4QAxIPCgtJTlRFTlRfS0lDSxAEKlEKCEpvaW5SdWxlEhkKFUpPSU5fUlVMRV9VTlNQRUNJRklFRBAAEhQKEEpPSU5fUlVMRV9QVUJMSUMQARIUChBKT0lOX1JVTEVfSU5WSVRFEAIqmwEKDlJvb21NZW1iZXJzaGlwEh8KG1JPT01fTUVNQkVSU0hJUF9VTlNQRUNJRklFRBAAEhoKFlJPT01fTUVNQkVSU0hJUF9JTlZJVEUQARIYChRST09NX01FTUJFUlNISVBfSk9JThACEhkKFVJPT01fTUVNQkVSU0hJUF9MRUFWRRADEhcKE1JPT01fTUVNQkVSU0hJUF9CQU4QBCrEAgoLTGVhdmVSZWFzb24SHAoYTEVBVkVfUkVBU09OX1VOU1BFQ0lGSUVEEAASGAoUTEVBVkVfUkVBU09OX0hBTkdfVVAQARIeChpMRUFWRV9SRUFTT05fTEVBU0VfRVhQSVJFRBACEhkKFUxFQVZFX1JFQVNPTl9SRVBMQUNFRBADEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fUk9PTRAEEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fQ0FMTBAFEhsKF0xFQVZFX1JFQVNPTl9DQUxMX0VOREVEEAYSHwobTEVBVkVfUkVBU09OX0FDQ0VTU19SRVZPS0VEEAcSHgoaTEVBVkVfUkVBU09OX0VOVFJZX0VYUElSRUQQCBIcChhMRUFWRV9SRUFTT05fT1VUX09GX1ZJRVcQCWIGcHJvdG8z");
 
 /**
  * SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -244,6 +244,12 @@ export type Event = Message<"rollcall.v1.Event"> & {
      */
     value: RoomSetting;
     case: "roomSetting";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.KeyRetirement key_retirement = 40;
+     */
+    value: KeyRetirement;
+    case: "keyRetirement";
   } | { case: undefined; value?: undefined };
 };
 
@@ -363,6 +369,22 @@ export const RoomSettingSchema: GenMessage<RoomSetting> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 4);
 
 /**
+ * KeyRetirement revokes the control events that its origin has signed with an earlier key than this event's, other than its own
+ * ancestors. Only servers that support room version 4 decode it. Its sender is a user of that server with any membership.
+ *
+ * @generated from message rollcall.v1.KeyRetirement
+ */
+export type KeyRetirement = Message<"rollcall.v1.KeyRetirement"> & {
+};
+
+/**
+ * Describes the message rollcall.v1.KeyRetirement.
+ * Use `create(KeyRetirementSchema)` to create a new message.
+ */
+export const KeyRetirementSchema: GenMessage<KeyRetirement> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 5);
+
+/**
  * PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
  * only `users` may be set.
  *
@@ -412,7 +434,7 @@ export type PowerLevels = Message<"rollcall.v1.PowerLevels"> & {
  * Use `create(PowerLevelsSchema)` to create a new message.
  */
 export const PowerLevelsSchema: GenMessage<PowerLevels> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 5);
+  messageDesc(file_rollcall_v1_event, 6);
 
 /**
  * JoinRules is m.room.join_rules.
@@ -443,7 +465,7 @@ export type JoinRules = Message<"rollcall.v1.JoinRules"> & {
  * Use `create(JoinRulesSchema)` to create a new message.
  */
 export const JoinRulesSchema: GenMessage<JoinRules> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 6);
+  messageDesc(file_rollcall_v1_event, 7);
 
 /**
  * KeptAttendees is the users of one server who stay in a locked room without a member event.
@@ -469,7 +491,7 @@ export type KeptAttendees = Message<"rollcall.v1.KeptAttendees"> & {
  * Use `create(KeptAttendeesSchema)` to create a new message.
  */
 export const KeptAttendeesSchema: GenMessage<KeptAttendees> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 7);
+  messageDesc(file_rollcall_v1_event, 8);
 
 /**
  * RoomMember is m.room.member. A kick or an unban is a LEAVE sent by another user.
@@ -498,7 +520,7 @@ export type RoomMember = Message<"rollcall.v1.RoomMember"> & {
  * Use `create(RoomMemberSchema)` to create a new message.
  */
 export const RoomMemberSchema: GenMessage<RoomMember> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 8);
+  messageDesc(file_rollcall_v1_event, 9);
 
 /**
  * RoomName is m.room.name.
@@ -517,7 +539,7 @@ export type RoomName = Message<"rollcall.v1.RoomName"> & {
  * Use `create(RoomNameSchema)` to create a new message.
  */
 export const RoomNameSchema: GenMessage<RoomName> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 9);
+  messageDesc(file_rollcall_v1_event, 10);
 
 /**
  * CallRemoval is m.rtc.removal, a control event by which a moderator ends memberships on any
@@ -549,7 +571,7 @@ export type CallRemoval = Message<"rollcall.v1.CallRemoval"> & {
  * Use `create(CallRemovalSchema)` to create a new message.
  */
 export const CallRemovalSchema: GenMessage<CallRemoval> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 10);
+  messageDesc(file_rollcall_v1_event, 11);
 
 /**
  * CallEntry is an m.rtc.member join (revision 0) or update. The sender is the device's user.
@@ -625,7 +647,7 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
  * Use `create(CallEntrySchema)` to create a new message.
  */
 export const CallEntrySchema: GenMessage<CallEntry> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 11);
+  messageDesc(file_rollcall_v1_event, 12);
 
 /**
  * CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -655,7 +677,7 @@ export type CallLeave = Message<"rollcall.v1.CallLeave"> & {
  * Use `create(CallLeaveSchema)` to create a new message.
  */
 export const CallLeaveSchema: GenMessage<CallLeave> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 12);
+  messageDesc(file_rollcall_v1_event, 13);
 
 /**
  * Intent states a change that an event's content does not show without the state that it replaces.

@@ -1,0 +1,182 @@
+package room
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// ascendingKeyOrder gives each server the keys 0, 1, 2 and so on, in that order.
+type ascendingKeyOrder struct{}
+
+func (ascendingKeyOrder) IsEarlierKey(_ string, earlierID, laterID uint32) bool {
+	return earlierID < laterID
+}
+
+func setSigningKey(body *pb.Event, keyID uint32) *pb.Event {
+	body.KeyId = keyID
+	return body
+}
+
+func retireKeys(sender string, signingID uint32) *pb.Event {
+	return &pb.Event{Sender: sender, KeyId: signingID, Content: &pb.Event_KeyRetirement{KeyRetirement: &pb.KeyRetirement{}}}
+}
+
+// newRetirementFixture returns an upgraded room in which the moderator has banned the member, and that ban.
+func newRetirementFixture(t failer) (*fixture, event.ID) {
+	f := newFixture(t)
+	f.KeyOrder = ascendingKeyOrder{}
+	f.send(NewUpgradeBody(creator, event.RoomVersion3))
+	return f, f.send(ban(moderator, member))
+}
+
+func unbanMember() *pb.Event { return setIntent(kick(moderator, member), intentUnban, "") }
+
+func TestRetirementKeepsItsAncestorsAndRevokesOtherEvents(t *testing.T) {
+	f, banned := newRetirementFixture(t)
+	rejoined := f.sendAt(join(member), f.sendAt(unbanMember(), banned))
+	f.expectMembership(member, membershipJoin)
+	retirement := f.sendAt(retireKeys(moderator, 1), banned)
+	f.expectMembership(member, membershipBan)
+	f.sendAt(setName(creator, "merged"), retirement, rejoined)
+	f.expectMembership(member, membershipBan)
+
+	expectError(t, f.addEvent(f.buildEvent(unbanMember(), retirement)).Rejection, "has retired its signing key 00000000")
+	if f.PermitsExclusion(ban(moderator, outsider), Authority{}) || f.PermitsEvent(invite(moderator, outsider), Authority{}) {
+		t.Error("an unattached event under the retired key is permitted")
+	}
+	f.send(setSigningKey(unbanMember(), 1))
+	f.expectMembership(member, membershipLeave)
+}
+
+func TestRetirementIsAuthorized(t *testing.T) {
+	f, _ := newRetirementFixture(t)
+	expectError(t, f.Authorize(retireKeys(outsider, 1)), "has no membership")
+	retirements := Retirements{f.Graph}
+	f.send(setSigningKey(retirements.BuildRetirement("c"), 1)) // Its only user is banned.
+	expectError(t, f.Authorize(retireKeys(member, 1)), "are retired already")
+	expectError(t, f.Authorize(retireKeys(member, 0)), "has retired its signing key")
+	if retirements.IsRetired("b", 0) || !retirements.IsRetired("c", 0) || retirements.IsRetired("c", 1) {
+		t.Error("the retirement must apply to the key of its own origin alone")
+	}
+	earlier := newFixture(t)
+	earlier.KeyOrder = ascendingKeyOrder{}
+	expectError(t, earlier.Authorize(retireKeys(moderator, 1)), "needs room version 3")
+}
+
+func TestRetirementAtOldParentsRevokesNoHistory(t *testing.T) {
+	for name, isThief := range map[string]bool{"after a rollback": false, "by the thief of the second key": true} {
+		t.Run(name, func(t *testing.T) {
+			f, banned := newRetirementFixture(t)
+			upgrade := f.events[len(f.events)-2].ID
+			if isThief {
+				f.sendAt(retireKeys(moderator, 2), banned)
+			} else {
+				f.sendAt(retireKeys(moderator, 1), banned)
+			}
+			f.sendAt(retireKeys(moderator, 1), upgrade)
+			f.expectMembership(member, membershipBan)
+		})
+	}
+}
+
+func TestSurplusHeadsHideNoRetirement(t *testing.T) {
+	f, banned := newRetirementFixture(t)
+	f.maxOriginHeadCount = 1
+	retirement := f.sendAt(retireKeys(moderator, 1), banned)
+	for createdAtMs := int64(0); slices.Contains(f.listIDs(f.heads), retirement); createdAtMs++ {
+		f.sendAt(setTimestamp(unbanMember(), createdAtMs), banned)
+	}
+	f.expectMembership(member, membershipBan)
+}
+
+// listRevokedEvents is the rule of docs/rooms.md for the accepted events, written apart from the resolver.
+func listRevokedEvents(events []*event.Event, isAccepted map[event.ID]bool) map[event.ID]bool {
+	ancestors := map[event.ID]map[event.ID]bool{}
+	for _, child := range events {
+		ancestors[child.ID] = map[event.ID]bool{}
+		for _, parent := range child.Body.ControlParents {
+			ancestors[child.ID][event.ID(parent)] = true
+			for id := range ancestors[event.ID(parent)] {
+				ancestors[child.ID][id] = true
+			}
+		}
+	}
+	isRevoked := map[event.ID]bool{}
+	for _, checked := range slices.SortedFunc(slices.Values(events), func(a, b *event.Event) int { return int(b.Body.KeyId) - int(a.Body.KeyId) }) {
+		// isAncestorByKey has an element for each later key with a kept retirement.
+		isAncestorByKey := map[uint32]bool{}
+		for _, other := range events {
+			if keyID := other.Body.KeyId; other.Body.GetKeyRetirement() != nil && isAccepted[other.ID] && !isRevoked[other.ID] &&
+				other.Body.Origin == checked.Body.Origin && keyID > checked.Body.KeyId {
+				isAncestorByKey[keyID] = isAncestorByKey[keyID] || ancestors[other.ID][checked.ID]
+			}
+		}
+		isRevoked[checked.ID] = slices.Contains(slices.Collect(maps.Values(isAncestorByKey)), false) && checked.Body.GetRoomUpgrade() == nil
+	}
+	return isRevoked
+}
+
+// generateRetirements adds random events under three keys of each server, and returns which events are accepted.
+func (f *fixture) generateRetirements(random *rand.Rand) map[event.ID]bool {
+	isAccepted, users := map[event.ID]bool{}, []string{creator, moderator, member, outsider}
+	for index := range 60 {
+		sender, target := pick(random, users...), pick(random, users...)
+		body := pick(random, join(sender), join(sender), leave(sender), ban(sender, target), invite(sender, target), NewUpgradeBody(sender, event.RoomVersion3),
+			setIntent(kick(sender, target), pick(random, intentKick, intentUnban), ""), setJoinRule(sender, pick(random, public, inviteOnly)),
+			f.BuildLevelChange(target, pick[int64](random, 0, 50)), retireKeys(sender, 0))
+		body.Sender, body.KeyId, body.CreatedAtMs = sender, random.Uint32N(3), int64(index)
+		var parents []event.ID
+		for range 1 + random.IntN(3) {
+			parents = append(parents, f.events[len(f.events)-1-random.IntN(min(len(f.events), pick(random, 3, 6, 60)))].ID)
+		}
+		built := f.buildEvent(body, parents...)
+		isAccepted[built.ID] = f.addEvent(built).Rejection == nil
+	}
+	return isAccepted
+}
+
+func TestRetirementsResolveAlikeInEveryOrder(t *testing.T) {
+	revokedCount := 0
+	for seed := range uint64(1000) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
+		f.KeyOrder = ascendingKeyOrder{}
+		f.send(NewUpgradeBody(creator, event.RoomVersion3))
+		isAccepted := f.generateRetirements(random)
+		expected, isRevoked := listStateIDs(f.Graph, f.current), listRevokedEvents(f.events, isAccepted)
+		for id := range isAccepted {
+			if isAccepted[id] && isRevoked[id] {
+				revokedCount++
+			}
+		}
+		if index := slices.IndexFunc(expected, func(id event.ID) bool { return isRevoked[id] }); index >= 0 {
+			t.Fatalf("seed %d: the state has the revoked event %s", seed, expected[index])
+		}
+		snapshot, _ := f.StartSnapshot().EncodeChunk(maxSnapshotSize)
+		findEvent := func(id event.ID) *event.Event {
+			return f.events[slices.IndexFunc(f.events, func(candidate *event.Event) bool { return candidate.ID == id })]
+		}
+		shuffled := NewGraph(f.roomID)
+		shuffled.KeyOrder = f.KeyOrder
+		for pending := slices.Clone(f.events); len(pending) > 0; {
+			index := random.IntN(len(pending))
+			if _, isMissing := shuffled.FindMissingParent(pending[index]); !isMissing {
+				must(shuffled.Add(pending[index]))
+				pending = slices.Delete(pending, index, index+1)
+			}
+		}
+		for name, other := range map[string]*Graph{"another order": shuffled, "the snapshot": must(RestoreGraph(f.roomID, snapshot, findEvent, nil, f.KeyOrder))} {
+			if actual := listStateIDs(other, other.current); !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d: %s gives the state %s, expected %s", seed, name, fmt.Sprint(actual), fmt.Sprint(expected))
+			}
+		}
+	}
+	if revokedCount < 500 {
+		t.Errorf("the graphs have %d accepted events that a retirement revokes, expected at least 500", revokedCount)
+	}
+}
