@@ -30,6 +30,7 @@ type Link struct {
 	core Core
 	// isSynchronized is set once the rooms of the first complete batch are applied.
 	isSynchronized atomic.Bool
+	dormant        dormantSessions
 	// applyMutex serialises the core's batches.
 	applyMutex sync.Mutex
 	takeover   takeover
@@ -48,10 +49,13 @@ type Link struct {
 func (e *Edge) Connect(core Core) *Link {
 	link := &Link{edge: e, core: core}
 	link.taken.L = &link.mutex
-	link.takeover.link = link
-	link.takeover.defersSessions.Store(e.options.HasOtherEdges && e.GetLeaseReplicaAge() < maxDeferralAge)
+	link.takeover = takeover{link: link, hasRecentLeases: e.options.HasOtherEdges && e.GetLeaseReplicaAge() < maxDormantLeaseAge}
+	link.dormant.link = link
+	link.dormant.isAllowed.Store(link.takeover.hasRecentLeases)
+	e.leases.beginListing()
 	e.link.Store(link)
-	link.takeover.start()
+	link.sendPendingResumes()
+	link.dormant.start()
 	return link
 }
 
@@ -189,11 +193,8 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 	if batch.DeviceCount > 0 {
 		e.options.Budget.SetDeviceCount(int(batch.DeviceCount), int(batch.AbsentCount))
 	}
-	isCoreBatch := batch.DeviceCount > 0 || batch.IsComplete // A receipt comes in a batch of its own.
-	if isCoreBatch && !batch.HasDeferredRooms {
-		l.takeover.resumeAllSessions()
-	}
-	e.applyLeases(batch.Leases, !batch.HasDeferredRooms, convertTime)
+	l.dormant.observeBatch(batch)
+	e.applyLeases(batch.Leases, l.takeover.hasRecentLeases || !batch.HasDeferredRooms, convertTime)
 	l.takeover.applyRooms(batch, convertTime)
 	if batch.Leases != nil {
 		// An earlier store would release the writes that wait for the removals of this batch.

@@ -236,6 +236,13 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	if !own.isServing(s) {
 		return
 	}
+	if s.isReattaching && r.byID[own.id] == nil {
+		// The answer to the edge's resume says whether the membership has ended. A device never sees its own removal.
+		if own.dueAt = never; s.needsConfirmations {
+			frame.appendBody(deltaField, nil)
+		}
+		return
+	}
 	if s.needsConfirmations {
 		own.activeAt = now
 		r.trimChanges(now)

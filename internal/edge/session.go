@@ -205,10 +205,7 @@ func (s *session) handleKeepAlive(writtenAt clock.Time) {
 	defer s.mutex.Unlock()
 	s.keepAliveAt, s.needsConfirmations = max(s.keepAliveAt, writtenAt), true
 	s.recordKeepAlive(writtenAt)
-	link := s.ensureLinkUnlessDeferred()
-	if link != nil {
-		link.sendKeepAlive(s.number, writtenAt)
-	}
+	s.sendKeepAlive(writtenAt)
 }
 
 // FinishFrame implements gateway.Session. A keep-alive is answered at once, whatever the budget: that write carries
@@ -299,6 +296,7 @@ func (s *session) applyOutput(output *pb.SessionOutput) {
 		s.closeConnection(apierror.Decode(body.Close))
 	case *pb.SessionOutput_Message:
 		if ended := body.Message.GetMembershipEnded(); ended != nil {
+			s.detachOutbox() // A core that has refused the edge's resume sends no Detachment.
 			s.recordMembershipEnd(ended.Reason)
 		}
 		if reply := body.Message.GetReply(); reply != nil {
@@ -401,8 +399,7 @@ func (s *session) Close() {
 	if len(s.messages) > 0 {
 		s.connection.Write(gateway.Frame{Messages: s.messages, CreatedAt: s.lastCreatedAt})
 	}
-	// P6: the core gets the keep-alives of a deferred session only with its resume.
-	isJoinUnsent := s.ensureLink() == nil && s.hasTransferableJoin()
+	isJoinUnsent := s.hasTransferableJoin() && s.ensureLink() == nil
 	if isJoinUnsent {
 		s.rememberResume(s.join.GetJoin(), s.joinedAt)
 	}

@@ -4,66 +4,21 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxDeferralAge is the age of the lease replica from which no session waits for its room. P6: it is below limits.MaxHandoverAge.
-const maxDeferralAge = limits.MaxHandoverAge - time.Second
-
-// takeover passes the edge's rooms and sessions to a new core, one room at a time. A room is pending until that core's first
-// update of it, which lists the whole roster. The sessions of a pending room are deferred: the core does not know them, and
-// gets their last keep-alives with their resumes. Link.applyMutex guards all fields but defersSessions.
+// takeover brings the edge's rooms up to date with a new core, one room at a time. A room is pending until that core's first
+// update of it, which lists the whole roster. Link.applyMutex guards the fields.
 type takeover struct {
 	link *Link
-	// defersSessions is set until the core has no deferred room, or the lease replica is maxDeferralAge old.
-	defersSessions atomic.Bool
 	// pendingRooms is nil before the first complete batch and after the takeover. staleRooms is the part of it in which
 	// this server's confirmation stands still.
 	pendingRooms, staleRooms map[*room]struct{}
-}
-
-// start resumes the sessions that cannot wait for their rooms.
-func (t *takeover) start() {
-	e := t.link.edge
-	e.leases.beginListing()
-	if remaining := maxDeferralAge - e.GetLeaseReplicaAge(); t.defersSessions.Load() {
-		clock.AfterFunc(e.options.Clock, max(remaining, 0), t.resumeAllSessions)
-	}
-	t.link.sendPendingResumes()
-	for _, open := range e.listSessions() {
-		open.mutex.Lock()
-		open.ensureLinkUnlessDeferred()
-		open.mutex.Unlock()
-	}
-}
-
-// ensureLinkUnlessDeferred is ensureLink, but returns nil for a deferred session.
-func (s *session) ensureLinkUnlessDeferred() *Link {
-	if link := s.edge.link.Load(); link != nil && link != s.link && s.outbox != nil && link.takeover.defersSessions.Load() {
-		return nil
-	}
-	return s.ensureLink()
-}
-
-// resumeAllSessions needs no applyMutex. Only its first call has an effect.
-func (t *takeover) resumeAllSessions() {
-	if e := t.link.edge; t.defersSessions.Swap(false) && e.link.Load() == t.link {
-		resumeSessions(e.listSessions())
-		e.options.Logger.Info("all sessions have been passed to the new core")
-	}
-}
-
-func resumeSessions(sessions []*session) {
-	for _, open := range sessions {
-		open.mutex.Lock()
-		open.ensureLink()
-		open.mutex.Unlock()
-	}
+	// hasRecentLeases is set if the lease replica was current when the link began. Otherwise it is so only once the core has listed every lease.
+	hasRecentLeases bool
 }
 
 // applyRooms applies the rooms of batch.
@@ -76,21 +31,18 @@ func (t *takeover) applyRooms(batch *pb.CoreBatch, convertTime func(clock.Time) 
 		r := e.findRoom(update.RoomId)
 		_, isPending := t.pendingRooms[r]
 		switch {
-		case update.IsStale && !isPending:
-			continue
-		case update.IsStale:
+		case update.IsStale && isPending:
 			r.stopFollowing(true)
 			t.staleRooms[r] = struct{}{}
+		case update.IsStale:
 		case update.IsUnloaded:
 			t.finishRoom(r)
 			e.removeRoom(update.RoomId)
-			continue
 		default:
 			t.finishRoom(r)
-			e.ensureRoom(update.RoomId).applyUpdate(update, isPending, convertTime)
-		}
-		if isPending {
-			resumeSessions(r.listSessions())
+			r = e.ensureRoom(update.RoomId)
+			t.link.dormant.resumeRemovedMembers(r, update, isPending)
+			r.applyUpdate(update, isPending, convertTime)
 		}
 	}
 	if batch.IsComplete && !batch.KeepsOmittedRooms {
@@ -99,9 +51,10 @@ func (t *takeover) applyRooms(batch *pb.CoreBatch, convertTime func(clock.Time) 
 			e.removeRoom(omitted.id)
 		}
 	}
-	if t.pendingRooms != nil && len(t.pendingRooms) == 0 && !t.defersSessions.Load() && batch.Leases != nil && !batch.HasDeferredRooms {
+	if t.pendingRooms != nil && len(t.pendingRooms) == 0 && batch.Leases != nil && !batch.HasDeferredRooms {
 		t.pendingRooms, t.staleRooms = nil, nil
 		e.leases.deleteUnlisted()
+		e.options.Logger.Debug("the core has updated every room")
 	}
 }
 
@@ -145,17 +98,6 @@ func (r *room) stopFollowing(includesOwn bool) {
 
 func (o *origin) stopFollowing() {
 	o.confirmedAt, o.expiryDates, o.isFollowing = o.getConfirmedAt(), o.getExpiryDates(), false
-}
-
-func (r *room) listSessions() (sessions []*session) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, own := range r.outboxes {
-		if own.session != nil {
-			sessions = append(sessions, own.session)
-		}
-	}
-	return sessions
 }
 
 func (e *Edge) listRooms() []*room {

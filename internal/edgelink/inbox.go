@@ -42,9 +42,12 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 	for index := range batch.KeepAliveTimesUs {
 		convert(&batch.KeepAliveTimesUs[index])
 	}
+	for _, keepAlive := range batch.DormantKeepAlives {
+		convert(&keepAlive.KeepAliveAtUs)
+	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for len(i.merged.GetInputs())+len(i.merged.GetKeepAliveSessions()) >= maxInboxSize {
+	for len(i.merged.GetInputs())+len(i.merged.GetKeepAliveSessions())+len(i.merged.GetDormantKeepAlives()) >= maxInboxSize {
 		i.changed.Wait()
 	}
 	if merged := i.merged; merged == nil {
@@ -57,6 +60,7 @@ func (i *inbox) addBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock
 		} else {
 			maps.Copy(merged.ResumeProbes, batch.ResumeProbes)
 		}
+		merged.DormantKeepAlives = append(merged.DormantKeepAlives, batch.DormantKeepAlives...)
 		merged.KeepAliveSessions = append(merged.KeepAliveSessions, batch.KeepAliveSessions...)
 		merged.KeepAliveTimesUs = append(merged.KeepAliveTimesUs, batch.KeepAliveTimesUs...)
 	}

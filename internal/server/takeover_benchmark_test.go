@@ -323,7 +323,7 @@ func (f *takeoverFixture) measureTakeover() {
 		reportDuration(latencies[len(latencies)-1], "join-max")
 	}
 	observers.Wait()
-	for name, message := range map[string]string{"elected": "this node leads", "gap": "confirmations have resumed", "sessions-resumed": "all sessions have been passed to the new core"} {
+	for name, message := range map[string]string{"elected": "this node leads", "gap": "confirmations have resumed", "adopted": "all rooms have been adopted"} {
 		var duration time.Duration
 		for _, n := range f.followers {
 			if loggedAt, isLogged := n.loggedAt.Load(message); isLogged {

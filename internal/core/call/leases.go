@@ -1,6 +1,7 @@
 package call
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -26,9 +27,11 @@ type leaseReplication struct {
 	// changedLeases has the memberships, ended ones included, of which the edges have yet to be told.
 	changedLeases []*membership
 	// inheritedKeepAlives has the previous leader's leases that no membership has taken yet. It was complete at inheritedAsOf,
-	// which is zero without a failover.
+	// which is zero without a failover. With Options.LeaseReplica it has only those that have been extended since.
 	inheritedKeepAlives map[event.MembershipID]clock.Time
 	inheritedAsOf       clock.Time
+	// extendedLeases has the changes of inheritedKeepAlives of which the edges have yet to be told.
+	extendedLeases []*pb.Lease
 	// nodeLostAt is the last loss of a node. The leases that were running then get limits.LossCredit.
 	nodeLostAt clock.Time
 	// edgesSettleAt is edgeSettleDelay after the first FireLeases, or after the last resume by an edge.
@@ -71,7 +74,7 @@ func (m *Machine) hasInterruptedLease(member *membership) bool {
 // if there is none, and the device must then resume.
 func (m *Machine) takeInheritedKeepAlive(id event.MembershipID) clock.Time {
 	keepAliveAt, isInherited := m.inheritedKeepAlives[id]
-	if m.options.LeaseReplica != nil && id != m.committedID {
+	if !isInherited && m.options.LeaseReplica != nil && id != m.committedID {
 		keepAliveAt, isInherited = m.options.LeaseReplica.FindKeepAlive(id)
 	}
 	if !isInherited && !m.recovery.HasLostEvents() {
@@ -82,6 +85,22 @@ func (m *Machine) takeInheritedKeepAlive(id event.MembershipID) clock.Time {
 		m.inheritedKeepAlives = nil // An emptied map keeps its capacity.
 	}
 	return keepAliveAt
+}
+
+// extendInheritedLease records a keep-alive of a membership whose room is deferred or loading. replica may be nil.
+func (r *leaseReplication) extendInheritedLease(id event.MembershipID, writtenAt clock.Time, replica LeaseReplica) {
+	keepAliveAt, isKnown := r.inheritedKeepAlives[id]
+	if !isKnown && replica != nil {
+		keepAliveAt, _ = replica.FindKeepAlive(id)
+	}
+	if keepAliveAt == 0 || writtenAt <= keepAliveAt {
+		return
+	}
+	if r.inheritedKeepAlives == nil {
+		r.inheritedKeepAlives = make(map[event.MembershipID]clock.Time)
+	}
+	r.inheritedKeepAlives[id] = writtenAt
+	r.extendedLeases = append(r.extendedLeases, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: int64(writtenAt)})
 }
 
 // extendLease records a keep-alive. It has no effect on the lease while the membership is unresumed (resume.go).
@@ -117,11 +136,11 @@ func (m *Machine) markLeaseChanged(member *membership) {
 }
 
 func (m *Machine) takeChangedLeases() []*pb.Lease {
-	leases := make([]*pb.Lease, len(m.changedLeases))
-	for index, member := range m.changedLeases {
-		member.isLeaseChanged, leases[index] = false, m.describeLease(member)
+	leases := slices.Grow(m.extendedLeases, len(m.changedLeases))
+	for _, member := range m.changedLeases {
+		member.isLeaseChanged, leases = false, append(leases, m.describeLease(member))
 	}
-	m.changedLeases = nil
+	m.changedLeases, m.extendedLeases = nil, nil
 	return leases
 }
 

@@ -114,6 +114,7 @@ func (m *Machine) TakeBatches(position *pb.BatchPosition, listRenewals func(isCo
 		// It is rounded up, because a single absent device may dial any edge.
 		absentCount := (m.CountAbsentMemberships() + len(m.edges) - 1) / len(m.edges)
 		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(m.CountMemberships()/len(m.edges) + 1), AbsentCount: uint32(absentCount), HasDeferredRooms: m.options.Deferred.Count() > 0}
+		batch.AcceptsDormantSessions = m.options.LeaseReplica != nil && m.now >= m.recovery.GetGraceEndTime()
 		switch {
 		case edge.isSynchronized:
 			batch.Rooms, batch.Renewals, batch.Leases = edge.selectUpdates(m.roomUpdates, cache), renewals, leases

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/admission"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -107,6 +108,14 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 	for index, number := range batch.KeepAliveSessions {
 		if s := edge.sessions[number]; s != nil {
 			m.recordKeepAlive(s, convertTime(clock.Time(batch.KeepAliveTimesUs[index])))
+		}
+	}
+	for _, keepAlive := range batch.DormantKeepAlives {
+		id, writtenAt := event.MembershipID(keepAlive.MembershipId), convertTime(clock.Time(keepAlive.KeepAliveAtUs))
+		if member := m.memberships[id]; member != nil {
+			m.extendLease(member, writtenAt)
+		} else {
+			m.extendInheritedLease(id, writtenAt, m.options.LeaseReplica)
 		}
 	}
 	// Sessions close after their keep-alives are applied, so that a connection's last keep-alive counts (P6).

@@ -35,9 +35,11 @@ type EdgeBatch struct {
 	// Connections wait for their handshakes, and may be devices that want to resume.
 	HasWaitingHandshakes bool `protobuf:"varint,6,opt,name=has_waiting_handshakes,json=hasWaitingHandshakes,proto3" json:"has_waiting_handshakes,omitempty"`
 	// The set of the digests in the resume marks of devices that are about to resume, as a browser is after its health check.
-	ResumeProbes  map[uint32]bool `protobuf:"bytes,9,rep,name=resume_probes,json=resumeProbes,proto3" json:"resume_probes,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResumeProbes map[uint32]bool `protobuf:"bytes,9,rep,name=resume_probes,json=resumeProbes,proto3" json:"resume_probes,omitempty" protobuf_key:"fixed32,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Those of the connections that an earlier core attached, and that have no session at this one.
+	DormantKeepAlives []*Lease `protobuf:"bytes,20,rep,name=dormant_keep_alives,json=dormantKeepAlives,proto3" json:"dormant_keep_alives,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EdgeBatch) Reset() {
@@ -115,6 +117,13 @@ func (x *EdgeBatch) GetHasWaitingHandshakes() bool {
 func (x *EdgeBatch) GetResumeProbes() map[uint32]bool {
 	if x != nil {
 		return x.ResumeProbes
+	}
+	return nil
+}
+
+func (x *EdgeBatch) GetDormantKeepAlives() []*Lease {
+	if x != nil {
+		return x.DormantKeepAlives
 	}
 	return nil
 }
@@ -358,10 +367,12 @@ type CoreBatch struct {
 	// With `is_complete`: an omitted room has every committed leave of this server, whose renewals therefore go on confirming it.
 	// Its first update follows.
 	KeepsOmittedRooms bool `protobuf:"varint,20,opt,name=keeps_omitted_rooms,json=keepsOmittedRooms,proto3" json:"keeps_omitted_rooms,omitempty"`
-	// The core has yet to adopt some rooms. The edge should resume their sessions only with their first updates.
+	// The core has yet to adopt some rooms, and to list their leases.
 	HasDeferredRooms bool `protobuf:"varint,21,opt,name=has_deferred_rooms,json=hasDeferredRooms,proto3" json:"has_deferred_rooms,omitempty"`
 	// With `leases`, on a server of several nodes.
 	Position *BatchPosition `protobuf:"bytes,22,opt,name=position,proto3" json:"position,omitempty"`
+	// The core applies EdgeBatch.dormant_keep_alives, and needs no resume of those connections.
+	AcceptsDormantSessions bool `protobuf:"varint,23,opt,name=accepts_dormant_sessions,json=acceptsDormantSessions,proto3" json:"accepts_dormant_sessions,omitempty"`
 	// This edge's share of the server's memberships, connected or not. Zero means no news.
 	DeviceCount uint32 `protobuf:"varint,6,opt,name=device_count,json=deviceCount,proto3" json:"device_count,omitempty"`
 	// Applied first. Every lease is listed once, no later than with the first update of its room.
@@ -449,6 +460,13 @@ func (x *CoreBatch) GetPosition() *BatchPosition {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *CoreBatch) GetAcceptsDormantSessions() bool {
+	if x != nil {
+		return x.AcceptsDormantSessions
+	}
+	return false
 }
 
 func (x *CoreBatch) GetDeviceCount() uint32 {
@@ -1616,7 +1634,7 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xce\x03\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\x92\x04\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
@@ -1624,7 +1642,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x124\n" +
 	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x12M\n" +
-	"\rresume_probes\x18\t \x03(\v2(.rollcall.v1.EdgeBatch.ResumeProbesEntryR\fresumeProbes\x1a?\n" +
+	"\rresume_probes\x18\t \x03(\v2(.rollcall.v1.EdgeBatch.ResumeProbesEntryR\fresumeProbes\x12B\n" +
+	"\x13dormant_keep_alives\x18\x14 \x03(\v2\x12.rollcall.v1.LeaseR\x11dormantKeepAlives\x1a?\n" +
 	"\x11ResumeProbesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\aR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01J\x04\b\a\x10\bJ\x04\b\b\x10\tR\x14has_marked_handshake\"\xc1\x02\n" +
@@ -1640,7 +1659,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x0e\n" +
-	"\fSessionClose\"\xd7\x03\n" +
+	"\fSessionClose\"\x91\x04\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
 	"\aoutputs\x18\x02 \x03(\v2\x1a.rollcall.v1.SessionOutputR\aoutputs\x126\n" +
@@ -1649,7 +1668,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"isComplete\x12.\n" +
 	"\x13keeps_omitted_rooms\x18\x14 \x01(\bR\x11keepsOmittedRooms\x12,\n" +
 	"\x12has_deferred_rooms\x18\x15 \x01(\bR\x10hasDeferredRooms\x126\n" +
-	"\bposition\x18\x16 \x01(\v2\x1a.rollcall.v1.BatchPositionR\bposition\x12!\n" +
+	"\bposition\x18\x16 \x01(\v2\x1a.rollcall.v1.BatchPositionR\bposition\x128\n" +
+	"\x18accepts_dormant_sessions\x18\x17 \x01(\bR\x16acceptsDormantSessions\x12!\n" +
 	"\fdevice_count\x18\x06 \x01(\rR\vdeviceCount\x120\n" +
 	"\x06leases\x18\a \x01(\v2\x18.rollcall.v1.LeaseUpdateR\x06leases\x12!\n" +
 	"\fabsent_count\x18\b \x01(\rR\vabsentCount\">\n" +
@@ -1809,37 +1829,38 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
 	20, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
-	2,  // 2: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	22, // 3: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
-	3,  // 4: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
-	8,  // 5: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	16, // 6: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	15, // 7: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
-	5,  // 8: rollcall.v1.CoreBatch.position:type_name -> rollcall.v1.BatchPosition
-	6,  // 9: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
-	7,  // 10: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
-	11, // 11: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	12, // 12: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	13, // 13: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	10, // 14: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
-	21, // 15: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	5,  // 16: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
-	23, // 17: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	24, // 18: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	25, // 19: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	14, // 20: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	25, // 21: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	17, // 22: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	18, // 23: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	26, // 24: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	27, // 25: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	19, // 26: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
-	28, // 27: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	7,  // 2: rollcall.v1.EdgeBatch.dormant_keep_alives:type_name -> rollcall.v1.Lease
+	2,  // 3: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
+	22, // 4: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	3,  // 5: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
+	8,  // 6: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
+	16, // 7: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	15, // 8: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	5,  // 9: rollcall.v1.CoreBatch.position:type_name -> rollcall.v1.BatchPosition
+	6,  // 10: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
+	7,  // 11: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
+	11, // 12: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	12, // 13: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	13, // 14: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	10, // 15: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
+	21, // 16: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	5,  // 17: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
+	23, // 18: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	24, // 19: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	25, // 20: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	14, // 21: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	25, // 22: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	17, // 23: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	18, // 24: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	26, // 25: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	27, // 26: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	19, // 27: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
+	28, // 28: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
