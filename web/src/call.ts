@@ -119,8 +119,8 @@ export class Call {
     const [previousPublicKey, rejoinContext] = [options.previousPublicKey, options.rejoinContext].map(
       (bytes) => bytes && copyBytes(bytes),
     );
-    const transport = lobby?.takeTransport();
-    this.#session = new Session(device, roomId, entry, transport, listener, previousPublicKey, rejoinContext);
+    const parts = lobby?.takeParts();
+    this.#session = new Session(device, roomId, entry, parts, listener, previousPublicKey, rejoinContext);
     this.#session.prefersSummary = options.prefersSummary ?? false;
     this.#speaker = new Speaker(this.#session, device.clock);
     this.#heldFrames = new HeldFrames(device.clock);

@@ -101,6 +101,17 @@ export class Client {
   }
 
   /**
+   * Like `connect`, for a device that is about to join `roomId`. Meanwhile the server loads or enters the room, and the
+   * device agrees keys with the members. They see nothing of it, and it gets no media key. `isSender` is the expected
+   * option of the join: a listener's lobby reads only the senders, and a wrong value only costs time.
+   */
+  openLobby(roomId: string, { isSender = false } = {}): Lobby {
+    const lobby = this.connect();
+    lobby.setRoom(roomId, isSender);
+    return lobby;
+  }
+
+  /**
    * Joins the call of a room, and the room itself if the user may. It retries until the join is
    * acknowledged or refused, or `signal` aborts. After an abort the call hangs up in the background.
    */

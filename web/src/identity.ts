@@ -31,6 +31,23 @@ export async function computeMembershipId(
   return encodeHex(await computeDigest(scratch.appendField(publicKey).takeBytes()));
 }
 
+/** The X25519 key pair of one membership. */
+export interface MembershipKey {
+  readonly id: MembershipId;
+  readonly publicKey: Bytes;
+  readonly privateKey: CryptoKey;
+}
+
+export async function createMembershipKey(
+  roomId: string,
+  { userId, deviceId }: { userId: string; deviceId: string },
+): Promise<MembershipKey> {
+  const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey", "deriveBits"])) as CryptoKeyPair;
+  const publicKey = await exportPublicKey(keyPair);
+  const id = await computeMembershipId(roomId, { userId, deviceId, publicKey });
+  return { id, publicKey, privateKey: keyPair.privateKey };
+}
+
 export async function signMembership(identityKey: CryptoKeyPair, id: MembershipId): Promise<Bytes> {
   return new Uint8Array(await crypto.subtle.sign("Ed25519", identityKey.privateKey, createSignedMessage(id)));
 }

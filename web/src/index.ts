@@ -27,6 +27,7 @@ export { JoinRule, LeaveReason, RoomMembership } from "./generated/rollcall/v1/e
 export { RoomView } from "./generated/rollcall/v1/room_service_pb.js";
 export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type MembershipId } from "./identity.js";
 export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";
+export type { Preview } from "./lobby-room.js";
 export type { Lobby } from "./lobby.js";
 export type { Member, RosterChange } from "./roster.js";
 export type { RosterPage, RosterQuery } from "./roster-queries.js";

@@ -1,9 +1,12 @@
 import { bindMethods } from "./bind.js";
 import { millisecond } from "./clock.js";
+import type { Connection } from "./connection.js";
+import type { FrameDates } from "./dating.js";
 import { convertToError, ServerError } from "./errors.js";
-import { Deferred } from "./events.js";
+import { Deferred, Emitter } from "./events.js";
 import type { ServerFrame } from "./generated/rollcall/v1/device_pb.js";
-import { applyWelcome, type Device } from "./session.js";
+import { emptyPreview, LobbyRoom, type Preview } from "./lobby-room.js";
+import { applyWelcome, type Device, type LobbyParts } from "./session.js";
 import { Transport } from "./transport.js";
 
 /** An authenticated connection that has no call yet. Get one from a Client. */
@@ -12,6 +15,10 @@ export class Lobby {
   #transport: Transport | undefined;
   readonly #device: Device;
   readonly #connected = new Deferred<string>();
+  readonly #events = new Emitter<{ preview: Preview }>();
+  #room: LobbyRoom | undefined;
+  /** The connection of the last Welcome. */
+  #welcome: { readonly connection: Connection; readonly hasLobbies: boolean } | undefined;
 
   /** @internal */
   constructor(device: Device) {
@@ -20,7 +27,7 @@ export class Lobby {
     this.#transport = new Transport(device, {
       needsRoster: false,
       handleConnection: () => undefined,
-      handleFrame: (_, frame) => this.#handleFrame(frame),
+      handleFrame: (connection, frame, dates) => this.#handleFrame(connection, frame, dates),
       handleStatus: () => undefined,
       handleSignOut: (error) => this.#end(error),
     });
@@ -38,16 +45,45 @@ export class Lobby {
     return this.#connected.wait(signal);
   }
 
+  /** It is empty before the first answer, without `Client.openLobby`, and after the join. */
+  getPreview(): Preview {
+    return this.#room?.getPreview() ?? emptyPreview;
+  }
+
+  /**
+   * Resolves once the server has answered, and the device has agreed keys with the members in that answer. It rejects
+   * with a refusal that is not retryable.
+   */
+  async waitPrepared(signal?: AbortSignal): Promise<Preview> {
+    const room = this.#room;
+    await this.waitConnected(signal);
+    if (!room) throw new Error("the lobby has no room: call openLobby, and wait before the join");
+    return room.prepared.wait(signal);
+  }
+
+  /** Adds a listener for each answer or refusal, and returns a function that removes it. */
+  on(name: "preview", listener: (preview: Preview) => void): () => void {
+    return this.#events.on(name, listener);
+  }
+
+  /** @internal */
+  setRoom(roomId: string, isSender: boolean): void {
+    this.#room?.stop();
+    this.#room = new LobbyRoom(this.#device, roomId, isSender, () => this.#events.emit("preview", this.getPreview()));
+    if (this.#welcome) this.#room.start(this.#welcome.connection, this.#welcome.hasLobbies);
+  }
+
   /** Drops the connection, unless a join has taken it. */
   close(): void {
     this.#end(new Error("the lobby is closed"));
   }
 
   /** @internal */
-  takeTransport(): Transport | undefined {
-    const transport = this.#transport;
-    this.#transport = undefined;
-    return transport;
+  takeParts(): LobbyParts | undefined {
+    const [transport, room] = [this.#transport, this.#room];
+    this.#transport = this.#room = undefined;
+    room?.stop();
+    return transport && { transport, room };
   }
 
   /**
@@ -58,12 +94,18 @@ export class Lobby {
     joined.then(() => this.#connected.resolve(this.#device.userId), this.#connected.reject);
   }
 
-  #handleFrame({ messages }: ServerFrame): void {
+  #handleFrame(connection: Connection, { messages }: ServerFrame, dates: FrameDates): void {
     try {
       for (const { body } of messages) {
         if (body.case === "welcome") {
           applyWelcome(this.#device, body.value);
           this.#connected.resolve(body.value.userId);
+          this.#welcome = { connection, hasLobbies: body.value.hasLobbies };
+          this.#room?.start(connection, body.value.hasLobbies);
+        } else if (body.case === "lobbyRoster") {
+          this.#room?.handleRoster(body.value, dates);
+        } else if (body.case === "reply") {
+          this.#room?.handleReply(body.value);
         } else if (body.case === "nodeList") {
           this.#device.serverUrls.setNodeUrls(body.value.nodeUrls);
         } else if (body.case === "error") {
@@ -79,7 +121,7 @@ export class Lobby {
 
   #end(cause: Error): void {
     if (!this.#transport) return;
-    this.takeTransport()?.close();
+    this.takeParts()?.transport.close();
     this.#connected.reject(cause);
   }
 }

@@ -5,15 +5,22 @@ import type { Connection } from "./connection.js";
 import type { FrameDates } from "./dating.js";
 import type { IdentityList, Member, RosterDelta, RosterSnapshot } from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
-import { computeMembershipId, exportPublicKey, type MembershipId, signMembership } from "./identity.js";
+import {
+  computeMembershipId,
+  createMembershipKey,
+  exportPublicKey,
+  type MembershipId,
+  signMembership,
+} from "./identity.js";
 import { startKeyWorkers } from "./key-workers.js";
 import { encryptBundle } from "./keyring/bundle.js";
 import type { KeyRecord } from "./keyring/key-records.js";
-import { KeyRing, type RosterUpdate } from "./keyring/key-ring.js";
+import { KeyRing, type KeyRingOptions, type RosterUpdate } from "./keyring/key-ring.js";
 import { smallCallSize } from "./keyring/policy.js";
 import { firstKeyTimeout } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
 import { HeldMembers, maxFrameAge } from "./late-frames.js";
+import type { LobbyRoom } from "./lobby-room.js";
 import { type FindPin, Roster, type RosterRecord } from "./roster.js";
 
 const identityRetryInterval = 2 * second;
@@ -37,6 +44,8 @@ export interface MembershipOptions {
   readonly clock: Clock;
   readonly findPin: FindPin;
   readonly leftIds: Set<MembershipId>;
+  /** The lobby whose key pair the membership takes, if it has one. */
+  readonly lobby?: LobbyRoom | undefined;
   readonly sendKeepAlive: () => void;
   /** Whether a new sender may encrypt before the members have its key. */
   readonly skipsFirstKeyWait: () => boolean;
@@ -94,6 +103,7 @@ export class Membership {
   readonly #identityTimer: Timer;
   /** Keeps bundles in the order in which the ring planned them. */
   readonly #bundleQueue: TaskQueue;
+  readonly #ringOptions: KeyRingOptions;
 
   private constructor(
     private readonly options: MembershipOptions,
@@ -103,7 +113,16 @@ export class Membership {
   ) {
     const { roomId, clock } = options;
     const drawRandomBytes = (size: number) => crypto.getRandomValues(new Uint8Array(size));
-    this.ring = new KeyRing({ roomId, id, privateKey, getTime: () => clock.getTime(), drawRandomBytes });
+    this.#ringOptions = {
+      roomId,
+      id,
+      privateKey,
+      getTime: () => clock.getTime(),
+      drawRandomBytes,
+      queue: options.lobby?.key?.queue,
+      findChannel: (peerId, publicKey) => options.lobby?.findChannel(peerId, publicKey),
+    };
+    this.ring = new KeyRing(this.#ringOptions);
     this.roster = new Roster(id, options.findPin, options.leftIds);
     this.#confirmedAt = clock.getTime();
     this.#wakeTimer = new Timer(clock, () => this.poll());
@@ -112,12 +131,10 @@ export class Membership {
   }
 
   static async create(options: MembershipOptions): Promise<Membership> {
-    const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
-    const publicKey = await exportPublicKey(keyPair);
-    const id = await computeMembershipId(options.roomId, { ...options, publicKey });
+    const { id, publicKey, privateKey } = options.lobby?.key ?? (await createMembershipKey(options.roomId, options));
     const identityKey = await exportPublicKey(options.identityKey);
     const identitySignature = await signMembership(options.identityKey, id);
-    return new Membership(options, id, { publicKey, identityKey, identitySignature }, keyPair.privateKey);
+    return new Membership(options, id, { publicKey, identityKey, identitySignature }, privateKey);
   }
 
   /** Whether the application may use the own key. */
@@ -151,6 +168,16 @@ export class Membership {
     this.#attachment = undefined;
   }
 
+  /** Must be called with each Join. Its work starts after the present task has written that Join. */
+  sendFirstKey(connection: Connection, isSender: boolean): void {
+    const { lobby } = this.options;
+    if (!lobby || this.hasHadSnapshot) return;
+    // Not in `#bundleQueue`, where a repeated Join would be counted only after the first one's encryption.
+    Promise.resolve()
+      .then(() => lobby.sendFirstKey(connection, this.#ringOptions, isSender))
+      .catch(this.options.onError);
+  }
+
   /** Ends all sending. The received keys go on decrypting. */
   stop(): void {
     this.#isStopped = true;
@@ -170,6 +197,7 @@ export class Membership {
     this.#held.clear();
     const selected = this.#selectMembers(members, snapshot, dates);
     this.ring.applySnapshot(this.#applyToRoster({ ...snapshot, removals: [] }, selected.members, dates));
+    this.options.lobby?.finish(this.ring, snapshot.version?.replicaId ?? 0n);
     this.#attachment = { connection };
     this.hasHadSnapshot = true;
     this.rosterVersion = { replicaId: snapshot.version?.replicaId ?? 0n, counter: snapshot.version?.counter ?? 0n };
@@ -331,7 +359,7 @@ export class Membership {
     // In a small call, all key agreements take less time than the start of a worker.
     if (this.ring.memberCount + members.length > smallCallSize) startKeyWorkers();
     return mapInBatches(members, async (member) => {
-      const id = await computeMembershipId(this.options.roomId, member);
+      const id = this.options.lobby?.findId(member) ?? (await computeMembershipId(this.options.roomId, member));
       if (member.isSender) this.ring.prepareSender(id, member.publicKey);
       return Object.assign(member, { id });
     });

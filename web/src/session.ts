@@ -11,6 +11,7 @@ import type { MembershipEnded, ServerFrame, ServerMessage, Welcome } from "./gen
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import type { MembershipId } from "./identity.js";
 import { decodeKeyRecords } from "./keyring/key-records.js";
+import type { LobbyRoom } from "./lobby-room.js";
 import { encodeAge, Membership } from "./membership.js";
 import type { AbandonedWrite } from "./pending-writes.js";
 import type { FindPin, Member } from "./roster.js";
@@ -57,6 +58,12 @@ export function applyWelcome(
   }
   device.userId = userId;
   device.serverUrls.setNodeUrls(nodeUrls);
+}
+
+/** What a call takes over from a lobby. */
+export interface LobbyParts {
+  readonly transport: Transport;
+  readonly room: LobbyRoom | undefined;
 }
 
 export interface SessionListener {
@@ -116,18 +123,21 @@ export class Session implements TransportListener {
   #tokenRefusal: { readonly refusedAt: number; readonly duration: number } | undefined;
   /** Resolves once every key record received so far is installed. */
   #keysInstalled: Promise<unknown> = Promise.resolve();
+  /** Undefined once a membership has taken it, since a key pair serves one ring. */
+  #lobbyRoom: LobbyRoom | undefined;
   readonly #leftIds = new Set<MembershipId>();
 
   constructor(
     private readonly device: Device,
     private readonly roomId: string,
     private entry: Entry,
-    lobbyTransport: Transport | undefined,
+    lobby: LobbyParts | undefined,
     private readonly listener: SessionListener,
     previousPublicKey?: Bytes,
     rejoinContext?: Uint8Array,
   ) {
     this.queries = new RosterQueries(this, roomId, device.clock);
+    this.#lobbyRoom = lobby?.room?.roomId === roomId ? lobby.room : undefined;
     this.rejoinContext = rejoinContext ?? new Uint8Array();
     this.#previousPublicKey = previousPublicKey;
     this.#leaveTimer = new Timer(device.clock, () =>
@@ -138,8 +148,8 @@ export class Session implements TransportListener {
     this.#startedAtActiveTime = device.clock.getActiveTime();
     // The key pair is made while the transport dials.
     if (device.userId) void this.#queue.add(() => this.#ensureMembership());
-    this.transport = lobbyTransport ?? new Transport(device, this);
-    lobbyTransport?.replaceListener(this);
+    this.transport = lobby?.transport ?? new Transport(device, this);
+    lobby?.transport.replaceListener(this);
   }
 
   /** The public key of the last membership that had a snapshot, or else of the one that the call continues. */
@@ -390,8 +400,11 @@ export class Session implements TransportListener {
   }
 
   async #createMembership(): Promise<Membership> {
+    const lobby = this.#lobbyRoom;
+    this.#lobbyRoom = undefined;
     return Membership.create({
       ...this.device,
+      lobby,
       roomId: this.roomId,
       leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
@@ -411,6 +424,7 @@ export class Session implements TransportListener {
   #sendJoin(connection: Connection, membership: Membership, writeEpoch: JoinEpoch["writeEpoch"]): void {
     const createJoin = (): MessageBody => {
       membership.detach();
+      membership.sendFirstKey(connection, this.entry.isSender);
       this.#isRequested = true;
       const { departedPrefixes, departureProofs } = membership.roster;
       const history = {

@@ -15,6 +15,7 @@ import { MessageLog } from "./messages.js";
 import { ModerationDialog } from "./moderation-dialog.js";
 import { NoticeError, showNotice } from "./notice.js";
 import { PinStore } from "./pins.js";
+import { describePreview } from "./preview.js";
 import { type RejoinState, saveInterruptedCall, takeInterruptedCall } from "./reload.js";
 import { ignoreRepeatedClicks } from "./repeated-clicks.js";
 import { Room } from "./room.js";
@@ -86,11 +87,12 @@ async function createContext({ roomId, token, mediaUrl }: CallLink): Promise<Pag
   };
 }
 
-/** Asks for a name. Meanwhile it connects, so that the join takes one round trip, and has the server check the link. */
+/** Asks for a name. Meanwhile the server checks the link and enters the room, and the page agrees keys with the members. */
 async function showLobby({ client, room }: PageContext): Promise<void> {
   setVisible("join-form", true);
   nameInput.focus();
-  const lobby = client.connect();
+  const lobby = client.openLobby(room.roomId, { isSender: true });
+  lobby.on("preview", (preview) => setText("call-preview", describePreview(preview)));
   try {
     setText("room-summary", await lobby.waitConnected());
     await room.refreshSettings();

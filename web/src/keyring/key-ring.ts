@@ -15,7 +15,7 @@ import { type Departure, Sender, type SenderEffects } from "./sender.js";
 import { Peer, PeerTable, silentOriginAge } from "./state.js";
 
 /** A moderator's removal may have taken this long to arrive. */
-const replicationAllowance = 5 * second;
+export const replicationAllowance = 5 * second;
 const entryTtl = 35 * second;
 /**
  * How long after a resume the home server may send its devices confirmations without yet sending renewals to its peers
@@ -30,6 +30,9 @@ export interface KeyRingOptions {
   readonly privateKey: CryptoKey;
   readonly getTime: () => number;
   readonly drawRandomBytes: (size: number) => Bytes;
+  /** The work that a lobby has started with `privateKey`. */
+  readonly queue?: PairwiseQueue | undefined;
+  readonly findChannel?: (id: MembershipId, publicKey: Uint8Array) => PairwiseChannel | undefined;
 }
 
 export interface MemberEntry {
@@ -75,7 +78,8 @@ export class KeyRing {
 
   constructor(private readonly options: KeyRingOptions) {
     this.#idBytes = decodeHex(options.id);
-    this.#pairwiseQueue = new PairwiseQueue({ roomId: options.roomId, id: options.id, privateKey: options.privateKey });
+    this.#pairwiseQueue =
+      options.queue ?? new PairwiseQueue({ roomId: options.roomId, id: options.id, privateKey: options.privateKey });
     this.sender = new Sender(this.#table, options.drawRandomBytes);
     this.receiver = new Receiver(this.#table, this.requester, options.getTime);
   }
@@ -91,7 +95,7 @@ export class KeyRing {
   /** Starts the key agreement with a sender while the rest of its snapshot or delta is still being read. */
   prepareSender(id: MembershipId, publicKey: Uint8Array): void {
     if (id === this.options.id || this.#table.peersById.has(id)) return;
-    const channel = new PairwiseChannel(this.#pairwiseQueue, id, publicKey);
+    const channel = this.#takeChannel({ id, publicKey });
     this.#preparedChannels.set(id, channel);
     channel.prepareKeys();
   }
@@ -311,8 +315,12 @@ export class KeyRing {
     return peer;
   }
 
-  #takeChannel({ id, publicKey }: MemberEntry): PairwiseChannel {
-    return this.#preparedChannels.get(id) ?? new PairwiseChannel(this.#pairwiseQueue, id, publicKey);
+  #takeChannel({ id, publicKey }: Pick<MemberEntry, "id" | "publicKey">): PairwiseChannel {
+    return (
+      this.#preparedChannels.get(id) ??
+      this.options.findChannel?.(id, publicKey) ??
+      new PairwiseChannel(this.#pairwiseQueue, id, publicKey)
+    );
   }
 
   #indexPeer(peer: Peer, entry: MemberEntry): void {

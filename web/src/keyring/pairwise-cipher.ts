@@ -35,8 +35,11 @@ export interface ReceivedBucket {
 
 /** The work for one peer. */
 export interface PairwiseJob {
-  readonly peerId: string;
+  /** Undefined in a lobby without names. The job then has no operation, and computes only `sharedSecret`. */
+  readonly peerId: string | undefined;
   readonly publicKey: Bytes;
+  /** From an earlier result, if any. */
+  readonly sharedSecret?: Bytes | undefined;
   /** The pairwise keys from an earlier result, if any. They save the key agreement. */
   readonly keys: Bytes | undefined;
   readonly bucket: ReceivedBucket | undefined;
@@ -45,7 +48,9 @@ export interface PairwiseJob {
 
 export interface PairwiseResult {
   /** The key for sending and then the one for receiving. Empty if the peer's public key is unusable. */
-  readonly keys: Bytes;
+  readonly keys: Bytes | undefined;
+  /** The result of X25519 for a job without `peerId`, unless the public key is unusable. */
+  readonly sharedSecret?: Bytes | undefined;
   readonly bucket: ReceivedBucket | undefined;
   /** One for each operation. Undefined without keys, or if a ciphertext does not authenticate. */
   readonly outputs: readonly (Bytes | undefined)[];
@@ -60,11 +65,19 @@ export function runPairwiseBatch({ local, jobs }: PairwiseBatch): Promise<Pairwi
   const infoPrefix = scratch.appendBytes(label).appendField(local.roomId).takeBytes().slice();
   const ownId = decodeHex(local.id);
 
-  const deriveKeys = async ({ peerId, publicKey }: PairwiseJob): Promise<Bytes> => {
-    const { subtle } = crypto;
-    const algorithm = { name: "X25519", public: await subtle.importKey("raw", publicKey, "X25519", true, []) };
-    // WebCrypto refuses an all-zero shared secret.
-    const secret = await subtle.deriveKey(algorithm, local.privateKey, "HKDF", false, ["deriveBits"]);
+  const { subtle } = crypto;
+  // WebCrypto refuses an all-zero shared secret.
+  const createAlgorithm = async ({ publicKey }: PairwiseJob) => ({
+    name: "X25519",
+    public: await subtle.importKey("raw", publicKey, "X25519", true, []),
+  });
+  const computeSharedSecret = async (job: PairwiseJob) =>
+    new Uint8Array(await subtle.deriveBits(await createAlgorithm(job), local.privateKey, 256));
+
+  const deriveKeys = async (peerId: string, job: PairwiseJob): Promise<Bytes> => {
+    const secret = job.sharedSecret
+      ? await subtle.importKey("raw", job.sharedSecret, "HKDF", false, ["deriveBits"])
+      : await subtle.deriveKey(await createAlgorithm(job), local.privateKey, "HKDF", false, ["deriveBits"]);
     const expandSecret = async (senderId: Bytes, recipientId: Bytes) => {
       const info = scratch.appendBytes(infoPrefix).appendBytes(senderId).appendBytes(recipientId).takeBytes();
       return new Uint8Array(await subtle.deriveBits(createHkdfParameters("SHA-256", info), secret, 8 * keySize));
@@ -75,14 +88,22 @@ export function runPairwiseBatch({ local, jobs }: PairwiseBatch): Promise<Pairwi
 
   return Promise.all(
     jobs.map(async (job) => {
-      const keys = job.keys ?? (await deriveKeys(job).catch(() => new Uint8Array()));
-      return runOperations(keys, job);
+      if (job.peerId === undefined) {
+        const sharedSecret = await computeSharedSecret(job).catch(() => undefined);
+        return { keys: undefined, sharedSecret, bucket: undefined, outputs: [] };
+      }
+      const keys = job.keys ?? (await deriveKeys(job.peerId, job).catch(() => new Uint8Array()));
+      return runOperations(keys, job.peerId, job);
     }),
   );
 }
 
 /** Runs the operations in their order, since an enrolment has the key of the bucket records that follow it. */
-async function runOperations(keys: Bytes, { peerId, bucket, operations }: PairwiseJob): Promise<PairwiseResult> {
+async function runOperations(
+  keys: Bytes,
+  peerId: string,
+  { bucket, operations }: PairwiseJob,
+): Promise<PairwiseResult> {
   const outputs: (Bytes | undefined)[] = [];
   for (const operation of operations) {
     const { method, kind = "plain", index } = operation;

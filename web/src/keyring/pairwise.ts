@@ -17,21 +17,29 @@ export class PairwiseChannel {
   bucket: ReceivedBucket | undefined;
   readonly #publicKey: Bytes;
   #keys: Bytes | undefined;
+  #sharedSecret: Bytes | undefined;
   readonly #operations: KeyOperation[] = [];
   /** One resolver for each operation of the job in flight, followed by one for each of `#operations`. */
   readonly #resolvers: ((output: Bytes | undefined) => void)[] = [];
 
   constructor(
     private readonly queue: PairwiseQueue,
-    private readonly peerId: MembershipId,
+    /** Undefined in a lobby without names, where the channel can only prepare its keys. */
+    private peerId: MembershipId | undefined,
     publicKey: Uint8Array,
   ) {
     this.#publicKey = new Uint8Array(publicKey);
   }
 
+  /** Returns this channel, which from then on is that of `peerId`, or undefined if it is another member's. */
+  bindPeer(peerId: MembershipId | undefined): this | undefined {
+    this.peerId ??= peerId;
+    return peerId === undefined || this.peerId === peerId ? this : undefined;
+  }
+
   /** Starts the key agreement ahead of its first use. */
   prepareKeys(): void {
-    if (!this.#keys) this.queue.addChannel(this);
+    if (!this.#keys && (this.peerId !== undefined || !this.#sharedSecret)) this.queue.addChannel(this);
   }
 
   /** Moves the peer's work ahead of that of others, now and until its next key has been decrypted. */
@@ -51,11 +59,20 @@ export class PairwiseChannel {
     const operations = this.#operations.splice(0);
     this.isRunning = true;
     this.isUrgent &&= !operations.some(({ method }) => method === "decrypt");
-    return { peerId: this.peerId, publicKey: this.#publicKey, keys: this.#keys, bucket: this.bucket, operations };
+    const { peerId, bucket } = this;
+    return {
+      peerId,
+      publicKey: this.#publicKey,
+      sharedSecret: this.#sharedSecret,
+      keys: this.#keys,
+      bucket,
+      operations,
+    };
   }
 
-  finishJob({ keys, bucket, outputs }: PairwiseResult): void {
+  finishJob({ keys, sharedSecret, bucket, outputs }: PairwiseResult): void {
     this.#keys = keys;
+    this.#sharedSecret = sharedSecret;
     this.bucket = bucket;
     this.isRunning = false;
     for (const output of outputs) this.#resolvers.shift()?.(output);
@@ -69,6 +86,7 @@ export class PairwiseQueue {
   readonly #otherChannels = new Set<PairwiseChannel>();
   #batchCount = 0;
   #isScheduled = false;
+  readonly #idleResolvers: (() => void)[] = [];
 
   constructor(private readonly local: LocalKey) {}
 
@@ -84,12 +102,19 @@ export class PairwiseQueue {
     });
   }
 
+  /** Resolves once no channel has work. */
+  waitUntilIdle(): Promise<void> {
+    if (!this.#isScheduled && this.#batchCount === 0) return Promise.resolve();
+    return new Promise((resolve) => this.#idleResolvers.push(resolve));
+  }
+
   #startBatches(): void {
     while (this.#urgentChannels.size + this.#otherChannels.size > 0 && this.#batchCount < getBatchConcurrency()) {
       const channels = takeItems(this.#urgentChannels, channelsPerBatch);
       // An urgent batch stays small, so that it returns sooner.
       void this.#runChannels(channels.length > 0 ? channels : takeItems(this.#otherChannels, channelsPerBatch));
     }
+    if (this.#batchCount === 0) for (const resolve of this.#idleResolvers.splice(0)) resolve();
   }
 
   async #runChannels(channels: PairwiseChannel[]): Promise<void> {

@@ -71,6 +71,12 @@ export class Sender implements SenderState {
     this.buckets = new BucketTable(drawRandomBytes);
   }
 
+  /** Makes sure that no key index of `draft` is used again under the same pairwise key. */
+  continueNumbering(draft: Sender): void {
+    this.#lastGenerationNumber = draft.#lastGenerationNumber;
+    this.#lastReportId = draft.#lastReportId;
+  }
+
   listGenerations(): Generation[] {
     return [this.current, this.pending].filter((generation) => generation !== undefined);
   }

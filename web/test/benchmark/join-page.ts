@@ -1,4 +1,4 @@
-// The page of join.ts. It uses only what the first release of the SDK has, so it can measure any version.
+// The page of join.ts. Without `lobbyMs` it uses only what the first release of the SDK has, so it can measure any version.
 
 import { fromBinary } from "@bufbuild/protobuf";
 import { Client, type Frame, FrameError } from "@rollcall/client";
@@ -10,6 +10,8 @@ export interface JoinInput {
   readonly serverUrl: string;
   readonly token: string;
   readonly roomId: string;
+  /** How long the device is in a lobby before it joins, or 0 for a cold join. */
+  readonly lobbyMs?: number;
   /** One frame of each sender. The plaintext is its index. */
   readonly frames: readonly { readonly sender: string; readonly hex: string }[];
 }
@@ -53,14 +55,19 @@ function readKeyArrivals(): Map<string, number> {
   return arrivals;
 }
 
-async function measureJoin({ serverUrl, token, roomId, frames }: JoinInput): Promise<JoinResult> {
+async function measureJoin({ serverUrl, token, roomId, lobbyMs = 0, frames }: JoinInput): Promise<JoinResult> {
   const pending = new Map(frames.map(({ sender, hex }, index) => [sender, { sender, data: decodeHex(hex), index }]));
   const waitingIds = frames.slice(-waitingSenderCount).map(({ sender }) => sender);
   const decryptionTimes = new Map<string, number>();
   await new Promise((resolve) => setTimeout(resolve, 100));
 
-  const startMs = performance.mark("join-start").startTime;
   const client = new Client({ serverUrl, token, deviceId: "browser", WebSocket: RecordingSocket });
+  if (lobbyMs > 0) {
+    client.openLobby(roomId, { isSender: true });
+    await new Promise((resolve) => setTimeout(resolve, lobbyMs));
+  }
+
+  const startMs = performance.mark("join-start").startTime;
   const call = client.startJoin(roomId, { isSender: true });
   let rosterAtMs = 0;
   await new Promise<void>((resolve, reject) => {

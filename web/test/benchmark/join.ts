@@ -2,14 +2,15 @@
 // Each run is a new renderer process. It needs Linux and `taskset`.
 //
 // Usage: npm run benchmark:join -- [--senders 50,500,2000] [--throttles 1,4] [--runs 3] [--cpus 0,1]
-//        [--baseline WEB_DIRECTORY_OF_ANOTHER_CHECKOUT]
+//        [--modes cold,lobby,names] [--baseline WEB_DIRECTORY_OF_ANOTHER_CHECKOUT]
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { availableParallelism, loadavg } from "node:os";
+import { loadavg } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 import type { Browser } from "playwright-core";
+import { createServices } from "../../src/index.js";
 import { launchBrowser } from "../support/browser.js";
 import { Cluster } from "../support/cluster.js";
 import { fetchNextFrames } from "../support/frames.js";
@@ -22,12 +23,14 @@ const { values: flags } = parseArgs({
     throttles: { type: "string", default: "1,4" },
     runs: { type: "string", default: "3" },
     cpus: { type: "string", default: "0,1" },
+    modes: { type: "string", default: "cold,lobby,names" },
     baseline: { type: "string" },
   },
 });
 const parseNumbers = (text: string) => text.split(",").map(Number);
 /** The Go devices send no frames of their own. */
 const frameIntervalMs = 3_600_000;
+const lobbyDurationMs = 5_000;
 
 interface TraceEvent {
   name: string;
@@ -41,7 +44,10 @@ interface TraceEvent {
 /** Starts Chromium on `flags.cpus`, which it inherits from this thread. */
 async function launchPinnedBrowser(): Promise<Browser> {
   const setCpus = (cpus: string) => execFileSync("taskset", ["--pid", "--cpu-list", cpus, String(process.pid)]);
-  const allCpus = `0-${availableParallelism() - 1}`;
+  const allCpus = execFileSync("taskset", ["--pid", "--cpu-list", String(process.pid)])
+    .toString()
+    .replace(/.*: /, "")
+    .trim();
   setCpus(flags.cpus);
   return launchBrowser().finally(() => setCpus(allCpus));
 }
@@ -106,6 +112,9 @@ async function measureRun(browser: Browser, site: Site, throttle: number, input:
 const scriptUrl = new URL("join-page.ts", import.meta.url);
 const sites = new Map([["current", await serveScript(scriptUrl)]]);
 if (flags.baseline) sites.set("baseline", await serveScript(scriptUrl, flags.baseline));
+const variants = [...sites].flatMap(([sdk, site]) =>
+  (sdk === "current" ? flags.modes.split(",") : ["cold"]).map((mode) => ({ sdk, site, mode })),
+);
 
 for (const senderCount of parseNumbers(flags.senders)) {
   const cluster = await Cluster.start();
@@ -117,14 +126,22 @@ for (const senderCount of parseNumbers(flags.senders)) {
     let visitorCount = 0;
     for (const throttle of parseNumbers(flags.throttles)) {
       for (let run = 0; run < Number(flags.runs); run++) {
-        for (const [sdk, site] of sites) {
+        for (const { sdk, site, mode } of variants) {
+          const { url: serverUrl, token } = cluster.getServer(0);
+          const setting = {
+            roomId: cluster.description.room_id,
+            name: "lobby_shows_names",
+            value: String(mode === "names"),
+          };
+          await createServices({ serverUrl, token }).rooms.setRoomSetting(setting);
           const figures = await measureRun(browser, site, throttle, {
             serverUrl: cluster.getServer(run % 3).url,
             token: await cluster.issueToken(run % 3, `visitor${visitorCount++}`),
             roomId: cluster.description.room_id,
+            lobbyMs: mode === "cold" ? 0 : lobbyDurationMs,
             frames: await fetchNextFrames(go, senderCount),
           });
-          console.log(JSON.stringify({ sdk, senderCount, throttle, ...figures }));
+          console.log(JSON.stringify({ sdk, mode, senderCount, throttle, ...figures }));
         }
       }
     }

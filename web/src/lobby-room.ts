@@ -1,0 +1,225 @@
+// What a lobby knows of its room, and the key agreements that it has done, until the first snapshot of its call.
+
+import { mapInBatches, TaskQueue } from "./batches.js";
+import { encodeHex } from "./bytes.js";
+import { millisecond, second, Timer } from "./clock.js";
+import type { Connection } from "./connection.js";
+import type { FrameDates } from "./dating.js";
+import { convertToError, ServerError } from "./errors.js";
+import { Deferred } from "./events.js";
+import type { LobbyRoster, Member, Reply } from "./generated/rollcall/v1/device_pb.js";
+import { computeMembershipId, createMembershipKey, type MembershipId, type MembershipKey } from "./identity.js";
+import { startKeyWorkers } from "./key-workers.js";
+import { encryptBundle } from "./keyring/bundle.js";
+import { Draft } from "./keyring/draft.js";
+import type { KeyRing, KeyRingOptions, RosterUpdate } from "./keyring/key-ring.js";
+import { PairwiseChannel, PairwiseQueue } from "./keyring/pairwise.js";
+import { smallCallSize } from "./keyring/policy.js";
+import type { Device } from "./session.js";
+
+const requestInterval = 2 * second;
+/** Exceeds the server's waits for a room. A request gets no answer if the leader is lost. */
+const requestTimeout = 10 * second;
+/** Counts for all lobbies, since one can replace another on a connection. That numbers its other requests from 1. */
+let lastRequestId = 2 ** 31;
+/** Stands for the own membership, which has no handle before its snapshot. */
+const draftHandle = 2 ** 32 - 1;
+const maxCallSize = 20_000;
+
+/** What a lobby may see of its room's call. It is up to 2 s old while `error` is undefined. */
+export interface Preview {
+  /** False while the home server has no roster, because it cannot enter the room without its user. */
+  readonly isKnown: boolean;
+  readonly memberCount: number;
+  /** Whether the user may read the roster. `members` is empty otherwise, and for a listener has only the senders. */
+  readonly hasNames: boolean;
+  readonly members: readonly Pick<Member, "userId" | "deviceId" | "isSender" | "applicationData">[];
+  /** The last refusal. The lobby asks again if it is retryable. A join works in either case, and is decided by itself. */
+  readonly error: Error | undefined;
+}
+
+export const emptyPreview: Preview = { isKnown: false, memberCount: 0, hasNames: false, members: [], error: undefined };
+
+interface ListedMember {
+  readonly member: Member;
+  /** Undefined without names. */
+  readonly id: MembershipId | undefined;
+  readonly channel: PairwiseChannel;
+}
+
+export class LobbyRoom {
+  /** Settles at the first answer, once its key agreements are done. */
+  readonly prepared = new Deferred<Preview>();
+  /** Set once the user ID is known. It serves one membership. */
+  key: (MembershipKey & { readonly queue: PairwiseQueue }) | undefined;
+  #error: Error | undefined;
+  /** The last answer without its members. */
+  #roster: (Omit<LobbyRoster, "members" | "$typeName"> & Pick<FrameDates, "writtenAt" | "convertTime">) | undefined;
+  #membersByHandle = new Map<number, ListedMember>();
+  /** The same members, by their public keys in hexadecimal. */
+  #membersByKey = new Map<string, ListedMember>();
+  #connection: Connection | undefined;
+  #requestId = 0;
+  #isStopped = false;
+  #joinCount = 0;
+  #draft: Draft | undefined;
+  readonly #timer: Timer;
+  readonly #queue = new TaskQueue((error) => this.#fail(convertToError(error)));
+
+  constructor(
+    private readonly device: Device,
+    readonly roomId: string,
+    private readonly isSender: boolean,
+    private readonly onChange: () => void,
+  ) {
+    this.#timer = new Timer(device.clock, () => this.#sendRequest());
+  }
+
+  getPreview(): Preview {
+    const { isKnown, memberCount, hasNames } = this.#roster ?? emptyPreview;
+    const members = (hasNames ? [...this.#membersByHandle.values()] : []).map(
+      ({ member: { userId, deviceId, isSender, applicationData } }) => ({
+        userId,
+        deviceId,
+        isSender,
+        applicationData: applicationData.slice(),
+      }),
+    );
+    return { isKnown, memberCount, hasNames, members, error: this.#error };
+  }
+
+  /** Starts the requests on a connection that has had its Welcome. */
+  start(connection: Connection, hasLobbies: boolean): void {
+    this.#connection = hasLobbies ? connection : undefined;
+    if (hasLobbies) this.#sendRequest();
+    else this.#fail(new Error("the server runs release 0.3, which shows a lobby no room"));
+  }
+
+  /** Ends the requests. The agreements that have started go on. */
+  stop(): void {
+    this.#isStopped = true;
+    this.#timer.stop();
+    this.prepared.reject(new Error("the lobby has ended, or a join has taken it"));
+  }
+
+  handleReply({ requestId, result }: Reply): void {
+    if (requestId !== this.#requestId || result.case !== "error") return;
+    const refusal = new ServerError(result.value);
+    if (!refusal.isRetryable) {
+      this.#fail(refusal);
+      return;
+    }
+    this.#error = refusal;
+    this.#timer.start(Math.max(refusal.retryAfterMs * millisecond, requestInterval / 2));
+    this.onChange();
+  }
+
+  handleRoster(roster: LobbyRoster, dates: FrameDates): void {
+    if (roster.requestId !== this.#requestId) return;
+    this.#timer.stop();
+    void this.#queue.add(() => this.#applyRoster(roster, dates));
+  }
+
+  #sendRequest(): void {
+    if (this.#isStopped) return;
+    const { version, hasNames = false } = this.#roster ?? {};
+    const value = { roomId: this.roomId, omitsListeners: !this.isSender, hasNames, ...(version && { version }) };
+    this.#connection?.send({ case: "lobbyRequest", value }, (this.#requestId = ++lastRequestId));
+    this.#timer.start(requestTimeout);
+  }
+
+  #fail(error: Error): void {
+    this.#timer.stop();
+    this.#discardRoster();
+    this.#error = error;
+    this.prepared.reject(error);
+    this.onChange();
+  }
+
+  #discardRoster(): void {
+    this.#roster = undefined;
+    this.#membersByHandle = new Map();
+    this.#membersByKey = new Map();
+  }
+
+  /** Changes the roster in one step after its last `await`, so that a join never sees a part of an answer. */
+  async #applyRoster({ members, ...roster }: LobbyRoster, { writtenAt, convertTime }: FrameDates): Promise<void> {
+    const { roomId } = this;
+    if (roster.memberCount > smallCallSize) startKeyWorkers();
+    const key = this.key ?? (await createMembershipKey(roomId, this.device));
+    const ids = roster.hasNames ? await mapInBatches(members, (member) => computeMembershipId(roomId, member)) : [];
+    if (this.#isStopped) return;
+    this.key ??= { ...key, queue: new PairwiseQueue({ roomId, id: key.id, privateKey: key.privateKey }) };
+    const { queue } = this.key;
+    const previousByKey = this.#membersByKey;
+    if (roster.isComplete) this.#discardRoster();
+    for (const handle of roster.removedHandles) {
+      const removed = this.#membersByHandle.get(handle);
+      if (removed) this.#membersByKey.delete(encodeHex(removed.member.publicKey));
+      this.#membersByHandle.delete(handle);
+    }
+    members.forEach((member, index) => {
+      const [id, encodedKey] = [ids[index], encodeHex(member.publicKey)];
+      const known = previousByKey.get(encodedKey)?.channel;
+      const channel = known?.bindPeer(id) ?? new PairwiseChannel(queue, id, member.publicKey);
+      channel.prepareKeys();
+      this.#membersByHandle.set(member.handle, { member, id, channel });
+      this.#membersByKey.set(encodedKey, { member, id, channel });
+    });
+    if (this.#membersByHandle.size > maxCallSize || this.#membersByHandle.has(draftHandle))
+      throw new Error(`the lobby's roster has an invalid handle, or over ${maxCallSize} members`);
+    this.#roster = { ...roster, writtenAt, convertTime };
+    this.#error = undefined;
+    if (roster.requestId === this.#requestId) this.#timer.start(requestInterval);
+    void queue.waitUntilIdle().then(() => this.prepared.resolve(this.getPreview()));
+    this.onChange();
+  }
+
+  /** Returns the ID of a member that the lobby has seen with the same names. */
+  findId({ userId, deviceId, publicKey }: Member): MembershipId | undefined {
+    const listed = this.#roster?.hasNames ? this.#membersByKey.get(encodeHex(publicKey)) : undefined;
+    return listed?.member.userId === userId && listed.member.deviceId === deviceId ? listed.id : undefined;
+  }
+
+  /** Returns the channel whose agreement the lobby has started, unless another member has copied its public key. */
+  findChannel(id: MembershipId, publicKey: Uint8Array): PairwiseChannel | undefined {
+    return this.#membersByKey.size > 0 ? this.#membersByKey.get(encodeHex(publicKey))?.channel.bindPeer(id) : undefined;
+  }
+
+  /**
+   * Must follow each Join. After the first, it draws and sends the first key if the lobby has every member's name, from
+   * which the pairwise keys are derived.
+   */
+  async sendFirstKey(connection: Connection, ringOptions: KeyRingOptions, isSender: boolean): Promise<void> {
+    const roster = this.#roster;
+    if (++this.#joinCount > 1 || !roster?.hasNames || !isSender || !this.isSender || connection !== this.#connection)
+      return;
+    const { userId, deviceId, findPin } = this.device;
+    // A pinned member proves its identity only after the snapshot. The own device's earlier membership is about to be
+    // replaced.
+    const members: RosterUpdate["members"][number][] = [...this.#membersByHandle.values()].flatMap(({ member, id }) =>
+      id && !findPin(member.userId, member.deviceId) && (member.userId !== userId || member.deviceId !== deviceId)
+        ? [{ ...member, id, isSender: false, isBlocked: false }]
+        : [],
+    );
+    const own = { id: ringOptions.id, handle: draftHandle, origin: roster.ownOrigin, publicKey: new Uint8Array() };
+    members.push({ ...own, isSender: true, isBlocked: false });
+    const confirmations = roster.confirmations.map(({ origin, confirmedAtUs }) => ({
+      origin,
+      linkEpoch: 0,
+      confirmedAt: roster.convertTime(confirmedAtUs),
+    }));
+    this.#draft = new Draft(ringOptions, { writtenAt: roster.writtenAt, removals: [], members, confirmations });
+    for (const plan of this.#draft.bundles) {
+      const value = { replicaId: roster.version?.replicaId ?? 0n, bundle: await encryptBundle(plan) };
+      connection.send({ case: "lobbyBundle", value });
+    }
+  }
+
+  /** Passes the first key to `ring`, which has just applied its first snapshot, and releases the roster. */
+  finish(ring: KeyRing, replicaId: bigint): void {
+    this.#draft?.moveTo(ring, this.#joinCount === 1 && replicaId === this.#roster?.version?.replicaId);
+    this.#draft = undefined;
+    this.#discardRoster();
+  }
+}
