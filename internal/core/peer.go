@@ -59,7 +59,7 @@ func (p *peer) addQueuedSize(delta int) {
 func (e *Engine) HandleLinkUp(link federation.Link) {
 	_ = e.update(func() error { // The links of a stopped engine are about to close.
 		p := e.ensurePeer(link.GetPeerName())
-		p.link, p.ProtocolVersion = link, new(federation.GetProtocolVersion(link))
+		p.link, p.ProtocolVersion, p.AcknowledgesKeys = link, new(federation.GetProtocolVersion(link)), federation.AcknowledgesKeys(link)
 		e.replication.HandleLinkUp(p.Peer)
 		e.erasures.RepeatRequests(p.Peer)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.

@@ -144,7 +144,7 @@ func TestAbbreviatedReplyNamesOnlyAMemberOfItsServer(t *testing.T) {
 			Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_REPLIES, Targets: []uint64{recipient.id.GetPrefix()},
 			SenderPrefixes: []uint64{local.id.GetPrefix()}, KeyIndexes: []uint64{0}, Ciphertexts: make([]byte, limits.KeyCiphertextSize),
 		})
-		if err := c.servers["b"].link.HandleKeys("a", payload, c.clock.Now()); err != nil || len(recipient.waitForView(time.Second).keys) > 0 {
+		if err := c.servers["b"].edge.HandleKeys("a", payload, c.clock.Now()); err != nil || len(recipient.waitForView(time.Second).keys) > 0 {
 			c.Errorf("the recipient has the keys %v, with error %v, expected neither", recipient.getView().keys, err)
 		}
 	})

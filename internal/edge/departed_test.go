@@ -25,10 +25,10 @@ func TestDepartedMemberNeitherSendsNorGetsNorRequestsKeys(t *testing.T) {
 				}
 			}
 			// The key lane can deliver a bundle that was sent before the leave.
-			if err := c.servers[serverName].link.HandleKeys("a", encodeBundle(member, leaver), c.clock.Now()); err != nil {
+			if err := c.servers[serverName].edge.HandleKeys("a", encodeBundle(member, leaver), c.clock.Now()); err != nil {
 				c.Fatal(err)
 			}
-			if err := c.servers["a"].link.HandleKeys(serverName, encodeBundle(leaver, member), c.clock.Now()); err != nil {
+			if err := c.servers["a"].edge.HandleKeys(serverName, encodeBundle(leaver, member), c.clock.Now()); err != nil {
 				c.Fatal(err)
 			}
 			view := member.waitForView(2 * time.Second)

@@ -36,8 +36,10 @@ import (
 type Options struct {
 	ServerName string
 	// HasOtherEdges is set if the server has several nodes. Keys for the server's own members then go through the
-	// core too, since their devices may be on another edge.
+	// router too, since their devices may be on another edge.
 	HasOtherEdges bool
+	// KeyRouter may be nil, and Core.SendKeys then gets all payloads.
+	KeyRouter KeyRouter
 	// DigestSalt is RosterDigests.salt. It should be equal on the nodes of a server.
 	DigestSalt uint64
 	Budget     *budget.Budget
@@ -86,6 +88,8 @@ type server struct {
 	signedRenewal atomic.Pointer[pb.SignedRenewal]
 	// protocolVersion is the last ServerRenewal.protocol_version that was set. It is 0 under a core of release 0.3, also for this server.
 	protocolVersion atomic.Uint32
+	// acknowledgedSince is the clock.Time from which ServerRenewal.acknowledges_keys has been set, or zero.
+	acknowledgedSince atomic.Int64
 	// heldSize is the memory used by its held messages; see hold.go.
 	heldSize atomic.Int64
 	// backloggedUntil is the clock.Time until which it is sent no key request.
@@ -187,12 +191,4 @@ func (e *Edge) ensureServer(name string) *server {
 		e.servers[name] = &server{name: name, keys: e.keys.NewQueue(name)}
 	}
 	return e.servers[name]
-}
-
-func (e *Edge) sendKeys(serverName string, payload []byte) {
-	link := e.link.Load()
-	isQueued := link != nil && link.core.SendKeys(serverName, payload)
-	if !isQueued {
-		e.metrics.countDrop(dropPeerUnavailable)
-	}
 }

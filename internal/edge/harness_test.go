@@ -79,7 +79,7 @@ func (s *testServer) connectCore() {
 			s.inputs = append(s.inputs, batch.Inputs...)
 		},
 		SendKeys: func(serverName string, payload []byte) bool {
-			if err := s.call.servers[serverName].link.HandleKeys(s.name, payload, s.call.clock.Now()); err != nil {
+			if err := s.call.servers[serverName].edge.HandleKeys(s.name, payload, s.call.clock.Now()); err != nil {
 				s.call.Errorf("HandleKeys: %v", err)
 			}
 			clear(payload)

@@ -158,15 +158,15 @@ func (e *Edge) sendWithin(destination *server, message *pb.KeyRouteMessage, maxD
 //
 // While payloads arrive late, requests to that server are dropped: the missing keys are in its queue, and a resend
 // would only lengthen that queue. Devices ask again, except with a conditional request, which therefore passes.
-func (l *Link) HandleKeys(serverName string, payload []byte, writtenAt clock.Time) error {
-	e := l.edge
+func (e *Edge) HandleKeys(serverName string, payload []byte, writtenAt clock.Time) error {
 	source, now := e.ensureServer(serverName), e.options.Clock.Now()
 	if age := now.Sub(writtenAt); age >= backlogAge {
 		source.backloggedUntil.Store(int64(now.Add(min(age, maxRequestPause))))
 	}
 	// Before the first complete batch, a missing room may have members that are about to resume. A report would make
 	// the sender switch to a key that they lack. Without one, they request the key when they resume.
-	hasRosters := l.isSynchronized.Load()
+	link := e.link.Load()
+	hasRosters := link != nil && link.isSynchronized.Load()
 	err := keyroute.DecodePayload(payload, func(message *pb.KeyRouteMessage) error {
 		r := e.findRoom(message.RoomId)
 		if r == nil {
@@ -188,7 +188,7 @@ func (l *Link) HandleKeys(serverName string, payload []byte, writtenAt clock.Tim
 func (e *Edge) refuseMessage(source *server, message *pb.KeyRouteMessage, canReport bool) {
 	e.metrics.countDrop(dropUnknownCall)
 	if canReport && message.Kind == kindBundle && message.ReportId != 0 && event.ValidateRoomID(message.RoomId) == nil {
-		e.sendToServer(source, &pb.KeyRouteMessage{
+		e.sendReport(source, &pb.KeyRouteMessage{
 			Kind: kindReport, RoomId: message.RoomId, MembershipId: message.MembershipId, ReportId: message.ReportId, Targets: message.Targets,
 		}, false)
 	}

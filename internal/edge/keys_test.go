@@ -137,7 +137,7 @@ func TestKeyWaitsForItsSendersEntryUntilTheTimeout(t *testing.T) {
 		runCall(t, 0, func(c *testCall) {
 			recipient, sender, a := c.addDevice("a"), c.newDevice("b", true), c.servers["a"]
 			payload := encodeBundle(sender, recipient)
-			if err := a.link.HandleKeys("b", payload, c.clock.Now()); err != nil {
+			if err := a.edge.HandleKeys("b", payload, c.clock.Now()); err != nil {
 				c.Fatal(err)
 			}
 			clear(payload)
@@ -156,7 +156,7 @@ func TestHeldKeysOfAServerAreBounded(t *testing.T) {
 		recipient, sender, a := c.addDevice("a"), c.newDevice("b", true), c.servers["a"]
 		payload := encodeBundle(sender, recipient)
 		for range maxHeldSize / heldOverheadSize {
-			_ = a.link.HandleKeys("b", payload, c.clock.Now())
+			_ = a.edge.HandleKeys("b", payload, c.clock.Now())
 		}
 		if size := a.edge.ensureServer("b").heldSize.Load(); size > maxHeldSize || a.countDrops(dropHoldFull) == 0 {
 			c.Errorf("%d bytes are held after %v drops, expected at most %d", size, a.countDrops(dropHoldFull), maxHeldSize)
@@ -168,12 +168,12 @@ func TestServerSpeaksOnlyForItsOwnMembers(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		victim, recipient, a := c.addDevice("a"), c.addDevice("a"), c.servers["a"]
 		c.addDevice("b")
-		if err := a.link.HandleKeys("b", encodeBundle(victim, recipient), c.clock.Now()); err == nil {
+		if err := a.edge.HandleKeys("b", encodeBundle(victim, recipient), c.clock.Now()); err == nil {
 			c.Error("a bundle of another server's member was accepted")
 		}
 		recipient.configure(func() { recipient.isMute = true })
 		victim.sendBundle(1, 1, recipient)
-		_ = a.link.HandleKeys("b", encodePayload(&pb.KeyRouteMessage{Kind: kindReport, MembershipId: victim.id[:], ReportId: 1}), c.clock.Now())
+		_ = a.edge.HandleKeys("b", encodePayload(&pb.KeyRouteMessage{Kind: kindReport, MembershipId: victim.id[:], ReportId: 1}), c.clock.Now())
 		if reports := victim.waitForView(time.Second).reports; len(reports) > 0 || len(recipient.getView().keys) != 1 {
 			c.Errorf("reports = %v and keys = %v, expected no report and only the victim's own key", reports, recipient.getView().keys)
 		}
@@ -233,7 +233,7 @@ func TestRequestsAreMergedAndAConditionalOneNeedsAnUnconfirmedKey(t *testing.T) 
 func TestRequestsToABackloggedServerAreDropped(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		requester, sender := c.addDevice("a"), c.addDevice("b")
-		_ = c.servers["a"].link.HandleKeys("b", nil, c.clock.Now().Add(-backlogAge))
+		_ = c.servers["a"].edge.HandleKeys("b", nil, c.clock.Now().Add(-backlogAge))
 		for _, expectedCount := range []int{0, 1} {
 			requester.send(&pb.ClientMessage{Body: &pb.ClientMessage_KeyRequest{KeyRequest: &pb.KeyRequest{Members: requester.listHandles(sender)}}})
 			if requests := sender.waitForView(backlogAge).requests; len(requests) != expectedCount {
@@ -287,7 +287,7 @@ func FuzzHandleKeys(f *testing.F) {
 			recipient, sender, a := c.addDevice("a"), c.addDevice("b"), c.servers["a"]
 			recipient.configure(func() { recipient.isLosing = true })
 			recipient.sendBundle(1, 1, sender)
-			_ = a.link.HandleKeys("b", payload, c.clock.Now())
+			_ = a.edge.HandleKeys("b", payload, c.clock.Now())
 			time.Sleep(holdTimeout + maxAcknowledgementWait)
 			synctest.Wait()
 			if size, r := a.edge.ensureServer("b").heldSize.Load(), a.edge.findRoom(testRoomID); size != 0 || len(r.reports.pending) > 0 {

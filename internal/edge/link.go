@@ -20,7 +20,7 @@ const (
 type Core struct {
 	// SendBatch is called by one goroutine at a time. It may block, and takes ownership of the batch.
 	SendBatch func(*pb.EdgeBatch)
-	// SendKeys queues payload on a server's key lane without blocking, and reports whether it did.
+	// SendKeys passes payload to a leader of release 0.3 without blocking, and reports whether it did. It may be nil.
 	SendKeys func(serverName string, payload []byte) bool
 }
 
@@ -218,9 +218,7 @@ func (l *Link) ApplyBatch(batch *pb.CoreBatch, convertTime func(clock.Time) cloc
 			renewed.signedRenewal.Store(renewal.SignedRenewal)
 		}
 		renewed.isOverloaded.Store(renewal.IsOverloaded)
-		if renewal.ProtocolVersion != nil {
-			renewed.protocolVersion.Store(*renewal.ProtocolVersion)
-		}
+		renewed.applyProtocol(renewal, e.options.Clock.Now())
 		e.pushAwaitedConfirmations(renewed)
 	}
 }

@@ -35,6 +35,8 @@ type outbox struct {
 	isSender bool
 	// activeAt is the attachment, or the latest keep-alive or acknowledgement.
 	activeAt, createdAt clock.Time
+	// attachedAt is the latest attachment, if there are other edges.
+	attachedAt clock.Time
 
 	// version is the roster that the device has been sent, or zero if it needs a snapshot.
 	version uint64
@@ -110,6 +112,7 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 	}
 	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
 	own.readsShortRecords = join.AcceptsBuckets
+	own.setClaim(pb.ClaimState_CLAIM_STATE_ATTACHED)
 	// The device repeats its unconfirmed keys on each connection.
 	own.senderState = senderState{requesters: own.requesters}
 	if len(own.written) > 0 {
@@ -132,11 +135,14 @@ func (r *room) detachSession(s *session, own *outbox) {
 	own.session = nil
 	if r.byID[own.id] == nil || r.outboxesByPrefix[own.id.GetPrefix()] != own {
 		r.removeOutbox(own, r.edge.options.Clock.Now())
+	} else {
+		own.setClaim(pb.ClaimState_CLAIM_STATE_DETACHED)
 	}
 }
 
 func (r *room) removeOutbox(removed *outbox, now clock.Time) {
 	removed.setFollowsSummary(false)
+	removed.setClaim(pb.ClaimState_CLAIM_STATE_REMOVED)
 	last := r.outboxes[len(r.outboxes)-1]
 	r.outboxes[removed.index], last.index = last, removed.index
 	r.outboxes = slices.Delete(r.outboxes, len(r.outboxes)-1, len(r.outboxes))

@@ -166,7 +166,7 @@ func (r *room) sendReport(report pendingReport, abandoned []*outbox, now clock.T
 	}
 	slices.Sort(prefixes)
 	message := &pb.KeyRouteMessage{Kind: kindReport, RoomId: r.id, MembershipId: report.senderID[:], ReportId: report.reportID, Targets: slices.Compact(prefixes)}
-	r.edge.sendToServer(home.server, message, !report.isUrgent && !r.edge.allowPromptReport(now))
+	r.edge.sendReport(home.server, message, !report.isUrgent && !r.edge.allowPromptReport(now))
 }
 
 func (e *Edge) allowPromptReport(now clock.Time) bool {

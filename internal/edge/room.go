@@ -74,7 +74,7 @@ type origin struct {
 	// expiryDates has only what the next leader needs of the last RoomOrigin.
 	expiryDates expiryDates
 	// linkEpoch changes when keys for the server may have been lost. It is the value that devices are told,
-	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change.
+	// coreEpoch is the one that the present core last sent, and relinkedAt is the time of the last change of either.
 	linkEpoch, coreEpoch uint32
 	relinkedAt           clock.Time
 	// summaryCount is the part of memberCount that room.summary lists.
@@ -166,17 +166,22 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	}
 	for _, stated := range update.Origins {
 		o := r.ensureOrigin(stated.ServerName)
-		isRecent := now.Sub(o.getConfirmedAt()) < maxBriefOutage
+		isRecent, mayHaveLostKeys := now.Sub(o.getConfirmedAt()) < maxBriefOutage, o.mayHaveLostKeys(now)
 		o.confirmedAt, o.isFollowing = max(o.getConfirmedAt(), convertTime(clock.Time(stated.ConfirmedAtUs))), stated.IsFollowing
 		o.expiryDates = convertExpiryDates(stated, convertTime)
 		isRelinked := isComplete || stated.LinkEpoch != o.coreEpoch
 		if isRelinked {
-			o.linkEpoch, o.coreEpoch, o.relinkedAt = o.linkEpoch+1, stated.LinkEpoch, now
+			o.coreEpoch, o.relinkedAt = stated.LinkEpoch, now
+		}
+		if isRelinked && mayHaveLostKeys {
+			o.linkEpoch++
 		}
 		switch {
 		case o.memberCount == 0:
-		case isRelinked && isRecent:
+		case isRelinked && isRecent && mayHaveLostKeys:
 			o.version, summary.hasRelink = r.version, true
+		case isRelinked && isRecent && !o.hasEndedSilence():
+			// The answer to each device's next keep-alive brings the confirmation in time.
 		case isRelinked || stated.IsUrgent || o.hasEndedSilence():
 			o.version, o.silentSince, summary.hasConfirmation = r.version, 0, true
 		}
@@ -203,7 +208,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		r.byHandle.addMember(changed)
 		r.byName.addMember(changed)
 		r.byPrefix.addMember(changed)
-		// A sender can answer a join before the joiner is attached. With several edges, the leader's relay holds such keys.
+		// A sender can answer a join before the joiner is attached. With several edges, the router holds such keys.
 		if r.edge.isOnlyEdgeOf(changed.origin.server) {
 			r.ensureOutbox(id, now)
 		}
@@ -294,6 +299,7 @@ func (r *room) close() (attached []*session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, own := range r.outboxes {
+		own.setClaim(pb.ClaimState_CLAIM_STATE_REMOVED)
 		if own.session != nil {
 			attached, own.session = append(attached, own.session), nil
 		}

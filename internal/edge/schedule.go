@@ -46,7 +46,7 @@ const (
 	idleDelay         = 950 * time.Millisecond
 	askSpacingPerPace = 8
 	removalDelay      = limits.DrainQuietTime - 150*time.Millisecond
-	// After a failover every call has a new link epoch, and writing that to all devices at once loses packets. If the
+	// A link epoch changes in every call of a peer, and writing that to all devices at once loses packets. If the
 	// outage was brief, only senders with unconfirmed keys need it now. The other calls are spread over relinkSpread.
 	maxBriefOutage = 4 * time.Second
 	relinkSpread   = 800 * time.Millisecond

@@ -37,7 +37,10 @@ func Follow(ctx context.Context, options Options, address string) error {
 		SendBatch: func(batch *pb.EdgeBatch) {
 			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_EdgeBatch{EdgeBatch: batch}})
 		},
-		SendKeys: func(serverName string, payload []byte) bool { s.sendKeys(serverName, payload, 0); return true },
+		SendKeys: func(serverName string, payload []byte) bool {
+			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_Keys{Keys: &pb.KeyPayload{ServerName: serverName, Payload: payload}}})
+			return true
+		},
 	})
 	defer local.Close(nil)
 	for ; err == nil; message, dating, err = s.readMessage() {
@@ -46,7 +49,7 @@ func Follow(ctx context.Context, options Options, address string) error {
 			local.ApplyBatch(body.CoreBatch, dating.ConvertTime)
 		case *pb.EdgeLinkMessage_Keys:
 			// The edge counts a message that a server had no right to send.
-			_ = local.HandleKeys(body.Keys.ServerName, body.Keys.Payload, dating.ConvertTime(clock.Time(body.Keys.WrittenAtUs)))
+			_ = options.Edge.HandleKeys(body.Keys.ServerName, body.Keys.Payload, dating.ConvertTime(clock.Time(body.Keys.WrittenAtUs)))
 		}
 	}
 	return err

@@ -4,17 +4,12 @@ import (
 	"context"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/edge"
-	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
-
-const relaySweepInterval = 500 * time.Millisecond
 
 // CoreLink is the core's end of the streams to one edge.
 type CoreLink interface {
@@ -25,16 +20,12 @@ type CoreLink interface {
 // Core is what a Hub needs of the leader's run.
 type Core struct {
 	AttachEdge func(digests *pb.RosterDigests, send func(*pb.CoreBatch)) CoreLink
-	// SendKeys queues payload on a peer's key lane without blocking.
-	SendKeys func(serverName string, payload []byte)
 }
 
-// Hub joins every edge to the core of one term. It reads the batches that pass, and so routes each membership's keys to its edge
-// without a turn at the core. It is safe for concurrent use.
+// Hub joins every edge to the core of one term. It is safe for concurrent use.
 type Hub struct {
 	options Options
 	core    Core
-	relay   *keyroute.Relay
 	local   *edge.Link
 
 	mutex sync.Mutex // guards streams
@@ -46,16 +37,8 @@ type followerStream struct {
 	// openedAt is on the follower's clock.
 	openedAt clock.Time
 	cancel   context.CancelFunc
-	// detached is closed when the core and the relay no longer have the stream's sessions.
+	// detached is closed when the core no longer has the stream's sessions.
 	detached chan struct{}
-}
-
-type hubEdge struct {
-	core CoreLink
-	keys *keyroute.RelayEdge
-
-	mutex        sync.Mutex // guards openSessions
-	openSessions map[uint64]bool
 }
 
 // KeepTime is the conversion between two users of one clock.
@@ -64,24 +47,9 @@ func KeepTime(at clock.Time) clock.Time { return at }
 // NewHub links this node's edge to a core that has not started yet.
 func NewHub(options Options, core Core) *Hub {
 	h := &Hub{options: options, core: core, streams: map[uint64]*followerStream{}}
-	h.relay = keyroute.NewRelay(options.ServerName, options.Clock, core.SendKeys)
-	// The relay needs every member, so this edge states digests that match no room.
-	digests := options.Edge.DigestRosters()
-	digests.Salt++
-	attached := h.attachEdge(digests,
-		func(batch *pb.CoreBatch) {
-			h.relay.ApplyRooms(batch)
-			h.local.ApplyBatch(batch, KeepTime)
-		},
-		// The edge counts a message that a server had no right to send.
-		func(serverName string, payload []byte, writtenAt clock.Time) {
-			_ = h.local.HandleKeys(serverName, payload, writtenAt)
-		})
+	attached := core.AttachEdge(options.Edge.DigestRosters(), func(batch *pb.CoreBatch) { h.local.ApplyBatch(batch, KeepTime) })
 	h.local = options.Edge.Connect(edge.Core{
-		SendBatch: func(batch *pb.EdgeBatch) { _ = attached.applyBatch(batch, KeepTime) }, // The core reports that it has stopped.
-		SendKeys: func(serverName string, payload []byte) bool {
-			return attached.keys.HandlePayload(serverName, payload) == nil
-		},
+		SendBatch: func(batch *pb.EdgeBatch) { _ = attached.ApplyBatch(batch, KeepTime) }, // The core reports that it has stopped.
 	})
 	return h
 }
@@ -89,19 +57,7 @@ func NewHub(options Options, core Core) *Hub {
 // Run serves the other nodes until ctx ends, and then unlinks all edges. Their devices stay connected.
 func (h *Hub) Run(ctx context.Context) {
 	defer h.local.Close(nil)
-	var timers sync.WaitGroup
-	defer timers.Wait()
-	timers.Go(func() {
-		for h.options.Clock.Sleep(ctx, relaySweepInterval) == nil {
-			h.relay.ExpireParts()
-		}
-	})
 	h.options.Links.HandleConnections(ctx, link.PurposeEdge, func(accepted net.Conn) { h.serveFollower(ctx, accepted) })
-}
-
-// HandleKeys routes a payload of a peer's key lane. An error means that the peer broke the protocol.
-func (h *Hub) HandleKeys(serverName string, payload []byte, writtenAt clock.Time) error {
-	return h.relay.HandlePeerPayload(serverName, payload, writtenAt)
 }
 
 func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
@@ -119,27 +75,23 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 		return
 	}
 	defer h.removeStream(first.EdgeId, opened)
-	attached := h.attachEdge(first.RosterDigests, func(batch *pb.CoreBatch) {
+	attached := h.core.AttachEdge(first.RosterDigests, func(batch *pb.CoreBatch) {
 		s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_CoreBatch{CoreBatch: batch}})
-	}, s.sendKeys)
-	defer attached.keys.Close()
-	defer attached.core.Close()
+	})
+	defer attached.Close()
 	batches := newInbox()
 	var applier sync.WaitGroup
 	defer applier.Wait()
 	defer batches.close()
 	applier.Go(func() {
 		for batch := batches.takeBatch(); batch != nil; batch = batches.takeBatch() {
-			_ = attached.applyBatch(batch, KeepTime) // The core reports that it has stopped.
+			_ = attached.ApplyBatch(batch, KeepTime) // The core reports that it has stopped.
 		}
 	})
 	for {
 		message, dating, err := s.readMessage()
-		switch body := message.GetBody().(type) {
-		case *pb.EdgeLinkMessage_EdgeBatch:
-			err = batches.addBatch(body.EdgeBatch, dating.ConvertTime)
-		case *pb.EdgeLinkMessage_Keys:
-			err = attached.keys.HandlePayload(body.Keys.ServerName, body.Keys.Payload)
+		if batch := message.GetEdgeBatch(); batch != nil {
+			err = batches.addBatch(batch, dating.ConvertTime)
 		}
 		if err != nil {
 			return
@@ -171,39 +123,4 @@ func (h *Hub) removeStream(edgeID uint64, removed *followerStream) {
 		delete(h.streams, edgeID)
 	}
 	close(removed.detached)
-}
-
-// attachEdge takes two functions that must not block.
-func (h *Hub) attachEdge(digests *pb.RosterDigests, sendBatch func(*pb.CoreBatch), sendKeys func(string, []byte, clock.Time)) *hubEdge {
-	attached := &hubEdge{keys: h.relay.AddEdge(sendKeys), openSessions: map[uint64]bool{}}
-	attached.core = h.core.AttachEdge(digests, func(batch *pb.CoreBatch) {
-		sendBatch(batch)
-		attached.routeAttachedMembers(batch)
-	})
-	return attached
-}
-
-func (e *hubEdge) applyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) error {
-	e.mutex.Lock()
-	for _, input := range batch.Inputs {
-		switch input.Body.(type) {
-		case *pb.SessionInput_Open:
-			e.openSessions[input.Session] = true
-		case *pb.SessionInput_Close:
-			delete(e.openSessions, input.Session)
-		}
-	}
-	e.mutex.Unlock()
-	return e.core.ApplyBatch(batch, convertTime)
-}
-
-// routeAttachedMembers ignores a closed session, so that the relay holds its keys for the device's next edge.
-func (e *hubEdge) routeAttachedMembers(batch *pb.CoreBatch) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	for _, output := range batch.Outputs {
-		if attachment := output.GetAttachment(); attachment != nil && e.openSessions[output.Session] {
-			e.keys.AttachMember(attachment.RoomId, event.MembershipID(attachment.MembershipId))
-		}
-	}
 }

@@ -13,7 +13,7 @@ import (
 const maxInboxSize = 1 << 17
 
 // inbox merges a follower's batches while the core applies the previous one, as the leader's own edge does. Each batch costs
-// a pass of the scheduler, so a busy leader would otherwise fall behind without bound, and with it the stream's keep-alives and keys.
+// a pass of the scheduler, so a busy leader would otherwise fall behind without bound, and with it the stream's keep-alives.
 type inbox struct {
 	// mutex guards the fields below, and changed signals them.
 	mutex   sync.Mutex

@@ -1,7 +1,7 @@
 // Package edgelink joins the edges of all nodes to the core, which runs on the leader.
 //
 // The leader's Hub has its own edge, and a stream to each other node's, whose end is Follow. A stream carries the messages of
-// edge.proto and the key payloads in one order, dated by echo.
+// edge.proto in one order, dated by echo. Keys pass between the nodes on the streams of a Mesh.
 package edgelink
 
 import (
@@ -35,6 +35,13 @@ type stream struct {
 
 // startStream sends first, unless it is nil, and then heartbeats. stop closes connection, as does the end of ctx.
 func startStream(ctx context.Context, connection net.Conn, timeSource clock.Clock, openedAt clock.Time, first *pb.EdgeLinkMessage) (_ *stream, stop func()) {
+	return startTimedStream(ctx, connection, timeSource, openedAt, first, heartbeatInterval)
+}
+
+// startTimedStream is startStream with a heartbeat in each interval.
+func startTimedStream(
+	ctx context.Context, connection net.Conn, timeSource clock.Clock, openedAt clock.Time, first *pb.EdgeLinkMessage, interval time.Duration,
+) (_ *stream, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &stream{clock: timeSource, reader: link.NewReader(link.WithTimeout(connection, streamTimeout)), writer: link.NewWriter(cancel), echo: clock.NewEcho(openedAt)}
 	closeConnection := link.CloseWhenDone(ctx, connection)
@@ -47,7 +54,7 @@ func startStream(ctx context.Context, connection net.Conn, timeSource clock.Cloc
 		_ = s.writer.Run(ctx, connection) // The reader fails too.
 	})
 	goroutines.Go(func() {
-		for timeSource.Sleep(ctx, heartbeatInterval) == nil {
+		for timeSource.Sleep(ctx, interval) == nil {
 			s.sendMessage(&pb.EdgeLinkMessage{})
 		}
 	})
@@ -64,10 +71,6 @@ func (s *stream) sendMessage(message *pb.EdgeLinkMessage) {
 	defer s.mutex.Unlock()
 	message.Stamp = s.echo.CreateStamp(s.clock.Now())
 	s.writer.Send(message)
-}
-
-func (s *stream) sendKeys(serverName string, payload []byte, writtenAt clock.Time) {
-	s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_Keys{Keys: &pb.KeyPayload{ServerName: serverName, Payload: payload, WrittenAtUs: int64(writtenAt)}}})
 }
 
 func (s *stream) readMessage() (*pb.EdgeLinkMessage, clock.Dating, error) {

@@ -57,10 +57,12 @@ func (c *connection) discardUnsent() {
 	switch socket := c.socket.(type) {
 	case *connection:
 		socket.discardUnsent()
-	case interface{ SetLinger(seconds int) error }:
+	case lingeringSocket:
 		_ = socket.SetLinger(0) // On failure the kernel sends the data, which is only slower.
 	}
 }
+
+type lingeringSocket interface{ SetLinger(seconds int) error }
 
 func (c *connection) writeMessage(message proto.Message) error {
 	_, err := c.Write(appendControl(nil, message))
@@ -125,7 +127,7 @@ func (n *Network) loadIdentity() (*identity, error) {
 	}
 	loaded := &identity{publicKey: server.CurrentKey, privateKey: key, config: &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		NextProtos:   []string{protocolName},
+		NextProtos:   []string{n.getProtocolName()},
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		// TLS proves that each end holds the key in its certificate. The key is checked against the
 		// directory after the hellos, because the peer may bring the version that lists it.
@@ -138,6 +140,13 @@ func (n *Network) loadIdentity() (*identity, error) {
 	return loaded, nil
 }
 
+func (n *Network) getProtocolName() string {
+	if n.carriesOnlyKeys {
+		return keyProtocolName
+	}
+	return protocolName
+}
+
 // startTLS runs the TLS handshake on socket. newTLS is tls.Client or tls.Server.
 func (n *Network) startTLS(socket net.Conn, newTLS func(net.Conn, *tls.Config) *tls.Conn) (*connection, error) {
 	local, err := n.loadIdentity()
@@ -148,11 +157,11 @@ func (n *Network) startTLS(socket net.Conn, newTLS func(net.Conn, *tls.Config) *
 	c := &connection{Conn: newTLS(socket, local.config), socket: socket, openedAt: now, echo: clock.NewEcho(now), localKey: local.publicKey}
 	c.reader = bufio.NewReader(timedReader{c, n.options.Clock})
 	if err := c.Handshake(); err != nil {
-		return nil, fmt.Errorf("TLS handshake for protocol %s: %w", protocolName, err)
+		return nil, fmt.Errorf("TLS handshake for protocol %s: %w", n.getProtocolName(), err)
 	}
 	state := c.ConnectionState()
-	if state.NegotiatedProtocol != protocolName {
-		return nil, fmt.Errorf("the other end does not support protocol %s, so it is not a federation endpoint", protocolName)
+	if state.NegotiatedProtocol != n.getProtocolName() {
+		return nil, fmt.Errorf("the other end does not support protocol %s, so it is not a federation endpoint", n.getProtocolName())
 	}
 	key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	if !ok {

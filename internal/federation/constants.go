@@ -10,6 +10,9 @@ import (
 // protocolName is the ALPN name. An incompatible change of the protocol gets a new one.
 const protocolName = "rollcall-federation/4"
 
+// keyProtocolName is the ALPN name of a key link, by which a node that does not lead tells it from a connection for its leader.
+const keyProtocolName = "rollcall-federation-keys/1"
+
 // Timers.
 const (
 	// tickInterval is the resolution of every timer below. Nothing on the send path waits for it.

@@ -213,7 +213,8 @@ func (n *Network) proveDuplicate(c *connection, answer *pb.LinkHello) {
 func (n *Network) signDuplicateProof(change *pb.LinkInstanceChange) []byte {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.isDuplicate || !n.isOwnID(change.GetReplacedId()) || n.isOwnID(change.GetReplacingId()) {
+	// A KeyNetwork does not know the IDs of its server's run, and so could sign against that.
+	if n.carriesOnlyKeys || n.isDuplicate || !n.isOwnID(change.GetReplacedId()) || n.isOwnID(change.GetReplacingId()) {
 		return nil
 	}
 	n.provenDuplicateID, n.provenDuplicateAt = change.ReplacingId, n.options.Clock.Now()

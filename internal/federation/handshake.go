@@ -260,6 +260,11 @@ func (n *Network) admitHandshake(ctx context.Context) (_ context.Context, finish
 
 // serveSocket handles one accepted socket until a session or a relay owns it.
 func (n *Network) serveSocket(ctx context.Context, socket net.Conn) error {
+	if keys := n.options.KeyNetwork; keys != nil {
+		if socket = keys.DivertSocket(ctx, socket); socket == nil {
+			return nil
+		}
+	}
 	guard := guardSocket(ctx, socket)
 	defer guard.Close()
 	c, err := n.startTLS(socket, tls.Server)

@@ -54,6 +54,12 @@ func GetProtocolVersion(link Link) uint32 {
 	return limits.ProtocolVersion
 }
 
+// AcknowledgesKeys reports whether the LaneKeys of link carries KeyEnvelopes instead of bare payloads.
+func AcknowledgesKeys(link Link) bool {
+	s, hasHandshake := link.(*session)
+	return hasHandshake && s.acknowledgesKeys()
+}
+
 // Message is the payload of one Send, and when that was called.
 type Message struct {
 	Payload []byte

@@ -43,6 +43,8 @@ type Options struct {
 	GetSigningKeys func() []ed25519.PrivateKey
 	Directory      *directory.Holder
 	Handler        Handler
+	// KeyNetwork, if set, gets the key links that arrive at the listener.
+	KeyNetwork *KeyNetwork
 	// TakeSocket, if set, returns a socket to the server name that was dialled in advance for a link, or nil.
 	TakeSocket func(ctx context.Context, name string) net.Conn
 	// ConfirmLeadership is set on a server of several nodes, and must succeed in each handshake. A deposed leader's would replace its successor's link.
@@ -65,6 +67,8 @@ type Options struct {
 // Network is the set of links of one server. It is safe for concurrent use.
 type Network struct {
 	options Options
+	// carriesOnlyKeys is set for the Network of a KeyNetwork.
+	carriesOnlyKeys bool
 	// incarnation tells peers that this server restarted.
 	incarnation            uint64
 	identity               atomic.Pointer[identity]

@@ -191,6 +191,10 @@ func (n *Network) checkSession(p *peer, current *directory.Directory, now clock.
 func (n *Network) handleSessionClose(s *session) {
 	p, cause := s.peer, s.closeCause // The cause is constant once Close has returned.
 	p.counters.closeCounts[classifyClose(cause)].Add(1)
+	if n.carriesOnlyKeys {
+		n.options.Logger.Debug("key link is down", "peer", p.name, "cause", formatReason(cause))
+		return
+	}
 	n.options.Logger.Info("federation link is down", "peer", p.name, "cause", formatReason(cause))
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -22,6 +22,7 @@ var (
 type session struct {
 	network *Network
 	peer    *peer
+	handler Handler
 
 	// writable and migrated have capacity 1, and wake the writer and the reader.
 	writable, migrated chan struct{}
@@ -63,7 +64,7 @@ type session struct {
 func newSession(n *Network, p *peer, c *connection) *session {
 	now := n.options.Clock.Now()
 	s := &session{
-		network: n, peer: p,
+		network: n, peer: p, handler: n.options.Handler,
 		writable: make(chan struct{}, 1), migrated: make(chan struct{}, 1),
 		announced: make(chan struct{}), closed: make(chan struct{}), done: make(chan struct{}),
 		reading: c, writing: c, newest: c,
@@ -89,6 +90,14 @@ func (s *session) GetProtocolVersion() uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.newest.peerHello.GetProtocolVersion()
+}
+
+// acknowledgesKeys is AcknowledgesKeys. Both ends compute the same result from the hellos.
+func (s *session) acknowledgesKeys() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hello := s.newest.peerHello
+	return hello.GetProtocolVersion() > 0 && (hello.HasOtherNodes || s.network.options.ConfirmLeadership != nil)
 }
 
 // Close implements Link.
@@ -123,10 +132,9 @@ func (s *session) run(previousDone <-chan struct{}) {
 	if previousDone != nil {
 		<-previousDone
 	}
-	handler := s.network.options.Handler
 	if !s.isClosed.Load() {
-		handler.HandleLinkUp(s)
-		defer handler.HandleLinkDown(s)
+		s.handler.HandleLinkUp(s)
+		defer s.handler.HandleLinkDown(s)
 	}
 	close(s.announced)
 	s.goroutines.Wait()

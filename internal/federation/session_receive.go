@@ -218,7 +218,7 @@ func (s *session) runLane(laneIndex Lane) {
 			for ; count < len(rest) && cost < maxBatchCost; count++ {
 				cost += computeCost(len(rest[count].Payload))
 			}
-			if err := s.network.options.Handler.HandleMessages(s, laneIndex, rest[:count]); err != nil {
+			if err := s.handler.HandleMessages(s, laneIndex, rest[:count]); err != nil {
 				s.Close(fmt.Errorf("lane %s: %w", laneNames[laneIndex], err))
 			}
 			clear(rest[:count])

@@ -82,6 +82,8 @@ type probe struct {
 // size is the measured delivery rate times the round trip plus a target delay. It is pure.
 type sendWindow struct {
 	size int64
+	// shareCount divides the fixed sizes, unless it is zero.
+	shareCount int64
 	// floorSize is the least size while probes show little delay: a low rate then shows low demand, not
 	// low capacity.
 	floorSize int64
@@ -110,9 +112,17 @@ type sendWindow struct {
 	isDraining bool
 }
 
+// setShareCount makes w one of count windows that may cross one path, and together send no more than one before they have measured it.
+func (w *sendWindow) setShareCount(count int) {
+	w.shareCount = int64(count)
+	w.forgetCapacity()
+}
+
+func (w *sendWindow) getShare(size int64) int64 { return max(size/max(w.shareCount, 1), laneReserve) }
+
 // forgetCapacity returns to the size that is safe on an unknown path.
 func (w *sendWindow) forgetCapacity() {
-	w.size, w.floorSize, w.secondWindowUntil, w.isDraining = initialWindowSize, initialWindowSize, 0, false
+	w.size, w.floorSize, w.secondWindowUntil, w.isDraining = w.getShare(initialWindowSize), w.getShare(initialWindowSize), 0, false
 	w.measuredSize, w.keyWindowUntil = 0, 0
 }
 
@@ -142,7 +152,7 @@ func (w *sendWindow) getAllowance(lane Lane) int64 {
 		size = min(size, w.measuredSize)
 	}
 	if lane == LaneKeys && w.keyWindowUntil != 0 {
-		size = max(size, keyWindowSize)
+		size = max(size, w.getShare(keyWindowSize))
 	}
 	return max(size-w.getFlightSize(), laneReserve-(w.sent[lane]-w.acked[lane]))
 }
@@ -158,10 +168,10 @@ func (w *sendWindow) endBatch(now clock.Time) int64 {
 		return 0
 	}
 	flightSize := w.getFlightSize()
-	isDrained := w.isDraining && w.getWindowedFlightSize() <= minWindowSize
+	isDrained := w.isDraining && w.getWindowedFlightSize() <= w.getShare(minWindowSize)
 	w.probes = append(w.probes, probe{
 		sentAt: now, sent: w.sent, ackedTotal: w.acked.computeTotal(), ackedKeySize: w.acked[LaneKeys], isBaseline: flightSize <= laneReserve || isDrained,
-		exceedsInitialWindow: (w.size > initialWindowSize || w.keyWindowUntil != 0) && w.getWindowedFlightSize() > initialWindowSize+laneReserve,
+		exceedsInitialWindow: (w.size > w.getShare(initialWindowSize) || w.keyWindowUntil != 0) && w.getWindowedFlightSize() > w.getShare(initialWindowSize)+laneReserve,
 	})
 	w.probes[len(w.probes)-1].sendDuration = now.Sub(w.probes[0].sentAt)
 	w.unprobedSize, w.lastProbeAt = 0, now
@@ -187,7 +197,7 @@ func (w *sendWindow) observeAck(number int64, receivedAt, now clock.Time) error 
 	w.resize(int64(share*float64(w.acked.computeTotal()-acked.ackedTotal)), queueDelay, now)
 	if queueDelay >= w.getTargetDelay()/2 {
 		w.keyWindowUntil = 0
-	} else if share*float64(w.acked[LaneKeys]-acked.ackedKeySize) >= initialWindowSize*3/4 && w.measuredSize >= keyWindowSize*3/4 {
+	} else if share*float64(w.acked[LaneKeys]-acked.ackedKeySize) >= float64(w.getShare(initialWindowSize))*3/4 && w.measuredSize >= w.getShare(keyWindowSize)*3/4 {
 		w.keyWindowUntil = now.Add(keyWindowLifetime)
 	}
 	return nil
@@ -199,7 +209,7 @@ func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now c
 	targetDelay := w.getTargetDelay()
 	gain := min(float64(w.roundTrip-queueDelay+targetDelay)/float64(w.roundTrip), maxWindowGain)
 	w.measuredSize = int64(gain * float64(deliveredSize))
-	size := max(w.measuredSize, minWindowSize)
+	size := max(w.measuredSize, w.getShare(minWindowSize))
 	switch {
 	case w.isDraining:
 	case queueDelay < targetDelay/2:
@@ -207,14 +217,14 @@ func (w *sendWindow) resize(deliveredSize int64, queueDelay time.Duration, now c
 		if deliveredSize < w.floorSize*3/4 {
 			w.size = w.floorSize // Traffic that fits it must not leave a larger window open for a new cap.
 		}
-		if deliveredSize >= initialWindowSize*3/4 && gain == maxWindowGain && w.floorSize == initialWindowSize {
+		if deliveredSize >= w.getShare(initialWindowSize)*3/4 && gain == maxWindowGain && w.floorSize == w.getShare(initialWindowSize) {
 			w.secondWindowUntil = now.Add(secondWindowLifetime)
 		}
 		if now < w.secondWindowUntil {
-			w.size = max(w.size, secondWindowSize)
+			w.size = max(w.size, w.getShare(secondWindowSize))
 		}
 	case now.Sub(w.baselineAt) > max(baselineLifetime, baselineRoundTripCount*w.baseRoundTrip):
-		w.floorSize, w.secondWindowUntil, w.isDraining = min(size, initialWindowSize), 0, true
+		w.floorSize, w.secondWindowUntil, w.isDraining = min(size, w.getShare(initialWindowSize)), 0, true
 	default:
 		w.size, w.secondWindowUntil = size, 0
 	}

@@ -1,17 +1,13 @@
 // Package keyroute carries media keys, key requests and delivery reports between servers. It packs messages into the
 // payloads of a link's key lane and unpacks them. It treats ciphertexts as bytes and keeps them only in memory.
 //
-// Delivery is best effort: whatever is dropped is never reported as delivered, and is repaired by the devices'
-// resends and key requests.
+// A Router (router.go) retransmits across the loss of a node. Otherwise delivery is best effort: whatever is dropped is never
+// reported as delivered, and is repaired by the devices' resends and key requests.
 package keyroute
 
 import (
-	"bytes"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -24,16 +20,11 @@ const (
 	paceDivisor = 20
 	// MaxDeferral is how long a message that nothing waits for may wait for one to the same server.
 	MaxDeferral = time.Second
-	// targetPayloadSize is the size at which another payload starts. A link of 64 kbit/s carries one in 3 s.
-	targetPayloadSize = 24 << 10
 	// maxDeferredSize ends a deferral, so that a join's keys find little ahead of them and the link's window has room.
 	maxDeferredSize = 12 << 10
 	// maxQueueSize bounds what waits for one server between two flushes.
 	maxQueueSize = 16 << 20
 )
-
-// payloadBuffers lets a payload grow without garbage, so that it is allocated once.
-var payloadBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Batcher flushes the queues of all servers together, so that they share a wake-up. It is safe for concurrent use.
 type Batcher struct {
@@ -57,12 +48,9 @@ type Batcher struct {
 type Queue struct {
 	batcher    *Batcher
 	serverName string
-	payloads   [][]byte
-	// openPayload follows payloads, and is nil while empty. size counts both, and replies.
-	replies     replySet
-	openPayload *[]byte
-	size        int
-	isDue       bool
+	pending    payloadBuilder
+	size       int
+	isDue      bool
 	// deferredUntil is when the first message that may wait is due, or zero.
 	deferredUntil clock.Time
 }
@@ -94,20 +82,13 @@ func (q *Queue) Send(message *pb.KeyRouteMessage, canDefer bool) (isQueued bool)
 
 // SendWithin is Send for a message that may wait up to maxDelay, or MaxDeferral if that is less.
 func (q *Queue) SendWithin(message *pb.KeyRouteMessage, maxDelay time.Duration) (isQueued bool) {
-	isReply, size := IsAbbreviated(message), maxReplySize
-	if !isReply {
-		size = proto.Size(message)
-	}
+	size := measureMessage(message)
 	q.batcher.mutex.Lock()
 	defer q.batcher.mutex.Unlock()
 	if q.size+size > maxQueueSize {
 		return false
 	}
-	if isReply {
-		q.replies.addReply(message)
-	} else {
-		q.appendMessage(message, size)
-	}
+	q.pending.addMeasuredMessage(message, size)
 	q.size += size
 	if maxDelay <= 0 || q.size >= maxDeferredSize {
 		q.markDue()
@@ -115,18 +96,6 @@ func (q *Queue) SendWithin(message *pb.KeyRouteMessage, maxDelay time.Duration) 
 		q.deferFlush(q.batcher.clock.Now().Add(min(maxDelay, MaxDeferral)))
 	}
 	return true
-}
-
-// appendMessage encodes message. size must be the result of proto.Size.
-func (q *Queue) appendMessage(message *pb.KeyRouteMessage, size int) {
-	if q.openPayload != nil && len(*q.openPayload)+protowire.SizeBytes(size) > targetPayloadSize {
-		q.closePayload()
-	}
-	if q.openPayload == nil {
-		q.openPayload = payloadBuffers.Get().(*[]byte)
-	}
-	// Only an invalid string can fail, and room IDs are valid.
-	*q.openPayload, _ = proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(protowire.AppendVarint(*q.openPayload, uint64(size)), message)
 }
 
 // deferFlush makes q due at dueAt, unless it is flushed before.
@@ -172,14 +141,6 @@ func (q *Queue) markDue() {
 	}
 }
 
-func (q *Queue) closePayload() {
-	if buffer := q.openPayload; buffer != nil {
-		q.payloads = append(q.payloads, bytes.Clone(*buffer))
-		*buffer, q.openPayload = (*buffer)[:0], nil
-		payloadBuffers.Put(buffer)
-	}
-}
-
 func (b *Batcher) scheduleFlush() {
 	if !b.isFlushing && len(b.due) > 0 {
 		b.isFlushing = true
@@ -193,12 +154,8 @@ func (b *Batcher) flushQueues() {
 	due := b.due
 	b.due, b.flushedAt = nil, b.clock.Now()
 	for _, queue := range due {
-		for _, merged := range queue.replies.takeMessages() {
-			queue.appendMessage(merged, proto.Size(merged))
-		}
-		queue.closePayload()
-		payloads := queue.payloads
-		queue.payloads, queue.size, queue.isDue, queue.deferredUntil = nil, 0, false, 0
+		payloads := queue.pending.takePayloads()
+		queue.size, queue.isDue, queue.deferredUntil = 0, false, 0
 		delete(b.deferred, queue)
 		b.mutex.Unlock()
 		for _, payload := range payloads {

@@ -17,21 +17,17 @@ func (s *server) connectEdges(r *run) (serve func(ctx context.Context)) {
 		AttachEdge: func(digests *pb.RosterDigests, send func(*pb.CoreBatch)) edgelink.CoreLink {
 			return r.engine.AttachEdge(digests, send)
 		},
-		SendKeys: func(serverName string, payload []byte) { r.sendKeys(serverName, payload) },
 	})
-	r.handleKeys = hub.HandleKeys
 	return hub.Run
 }
 
-// connectOnlyEdge needs no relay for keys. No other core can take over, so every device is told why the run has ended.
+// connectOnlyEdge is for a server of one node. No other core can take over, so every device is told why the run has ended.
 func (s *server) connectOnlyEdge(r *run) (serve func(ctx context.Context)) {
 	var local *edge.Link
 	core := r.engine.AttachEdge(nil, func(batch *pb.CoreBatch) { local.ApplyBatch(batch, edgelink.KeepTime) })
 	local = s.edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) { _ = core.ApplyBatch(batch, edgelink.KeepTime) }, // Run reports that the engine has stopped.
-		SendKeys:  r.sendKeys,
 	})
-	r.handleKeys = local.HandleKeys
 	return func(ctx context.Context) {
 		<-ctx.Done()
 		r.engine.Close()

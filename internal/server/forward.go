@@ -3,12 +3,11 @@ package server
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -18,13 +17,18 @@ import (
 const (
 	// failoverTimeout is how long a request or a peer's connection waits for a leader.
 	failoverTimeout = 4 * time.Second
+	// maxPeerSilence exceeds the timeouts of a link and of its handshake.
+	maxPeerSilence = 20 * time.Second
 	// maxForwardedPeerCount bounds the connections of other servers, which only the leader authenticates.
 	maxForwardedPeerCount = 4096
 )
 
-// forwardPeers passes the connections of other servers to the leader's run, until ctx ends. It closes listener.
-func (n *nodeState) forwardPeers(ctx context.Context, listener net.Listener) {
-	link.AcceptConnections(ctx, listener, maxForwardedPeerCount, func(socket net.Conn) {
+// forwardPeers passes the key links of other servers to keys, and their other connections to the leader's run, until ctx ends.
+func (n *nodeState) forwardPeers(ctx context.Context, keys *federation.KeyNetwork) {
+	link.AcceptConnections(ctx, n.peerListener, maxForwardedPeerCount, func(socket net.Conn) {
+		if socket = keys.DivertSocket(ctx, socket); socket == nil {
+			return
+		}
 		waitContext, cancel := context.WithTimeout(ctx, failoverTimeout)
 		defer cancel()
 		switch leader := n.awaitLeader(waitContext); {
@@ -49,22 +53,12 @@ func (n *nodeState) awaitLeader(ctx context.Context) *node.Leader {
 }
 
 func (n *nodeState) spliceToLeader(leader *node.Leader, socket net.Conn) {
-	ctx, cancel := context.WithCancel(leader.Context)
-	defer cancel()
-	defer link.CloseWhenDone(ctx, socket)()
-	dialed, err := n.links.Dial(ctx, leader.Address, link.PurposePeer)
+	dialed, err := n.links.Dial(leader.Context, leader.Address, link.PurposePeer)
 	if err != nil {
-		return // The peer dials again.
+		socket.Close() // The peer dials again.
+		return
 	}
-	defer link.CloseWhenDone(ctx, dialed)()
-	var copies sync.WaitGroup
-	for _, ends := range [][2]net.Conn{{socket, dialed}, {dialed, socket}} {
-		copies.Go(func() {
-			_, _ = io.Copy(ends[0], ends[1]) // Both servers see the close.
-			cancel()
-		})
-	}
-	copies.Wait()
+	link.Splice(leader.Context, socket, dialed, maxPeerSilence)
 }
 
 // forwardingRoute has the connection to one leader.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,8 +48,9 @@ var (
 
 // nodeState is what a process keeps as one node of several.
 type nodeState struct {
-	links  *link.Endpoint
-	edgeID uint64
+	links        *link.Endpoint
+	peerListener net.Listener
+	edgeID       uint64
 	// current is nil while the store is closed.
 	current    atomic.Pointer[node.Node]
 	isDraining atomic.Bool
@@ -83,11 +85,11 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), nodeListener.Close())
 	}
-	state := &nodeState{links: links, edgeID: rand.Uint64()}
+	state := &nodeState{links: links, peerListener: peerListener, edgeID: rand.Uint64()}
 	state.keyProblem.Store(new(""))
 	s.FS = monitoredFS{cmp.Or(s.FS, vfs.Default), &state.reads}
 	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
-	group.Go(func() error { state.forwardPeers(ctx, peerListener); return nil })
+	context.AfterFunc(ctx, func() { peerListener.Close() })
 	for _, address := range settings.Addresses {
 		if address != settings.Address {
 			group.Go(func() error { links.KeepSpare(ctx, address); return nil })
@@ -193,6 +195,7 @@ func (s *server) followLeaders(ctx context.Context, local *node.Node) *node.Lead
 		if err != nil {
 			return nil
 		}
+		s.keys.router.SetLeaderAddress(leader.Address)
 		if leader.Leadership != nil {
 			return leader
 		}

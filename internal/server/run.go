@@ -23,6 +23,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/federation/mirror"
+	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -42,16 +43,15 @@ type run struct {
 	mirror       *mirror.Mirror
 	elapsedClock *elapsed.Clock
 	peerBoots    *elapsed.PeerBoots
-	// loaded is closed once engine and handleKeys are set, or the load has failed.
+	// loaded is closed once engine is set, or the load has failed.
 	loaded chan struct{}
 	// leadership is nil for a server of one node.
 	leadership *node.Leadership
 	preloaded  preload.Rooms
-	// handleKeys passes a payload of a peer's key lane to the edges.
-	handleKeys func(serverName string, payload []byte, writtenAt clock.Time) error
+	keys       *keyRoutes
 	network    *federation.Network
 	registry   *prometheus.Registry
-	// links maps a peer's name to its federation.Link, for key messages.
+	// links maps a peer's name to the *keyroute.PeerLink of its link.
 	links sync.Map
 	// quarantine is nil until recovery has ended. lostRecordChanges is read until ended is closed.
 	quarantine        atomic.Pointer[pb.GetQuarantineResponse]
@@ -248,13 +248,15 @@ func (r *run) isAwaitingNode(now clock.Time) bool {
 
 // createNetwork also creates the mirror.
 func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error) {
-	r.registry, r.loaded = prometheus.NewRegistry(), make(chan struct{})
+	r.registry, r.loaded, r.keys = prometheus.NewRegistry(), make(chan struct{}), s.keys
+	keyNetwork := s.keys.network
 	var instanceID, previousIncarnation uint64
 	var confirmLeadership func() error
 	var inheritedClock *elapsed.Clock
 	logMarker := s.Marker
 	if r.leadership != nil {
 		instanceID, confirmLeadership, inheritedClock, logMarker = r.leadership.GroupID, r.leadership.Confirm, r.elapsedClock, nil
+		keyNetwork = nil // forwardPeers has taken the key links.
 	}
 	if err := s.loadPeerBoots(r); err != nil {
 		return err
@@ -272,6 +274,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		TakeSocket:          s.takeSocket,
 		AddressOverrides:    s.Config.Federation.AddressOverrides,
 		Handler:             r,
+		KeyNetwork:          keyNetwork,
 		ElapsedSource:       s.elapsedSource,
 		PeerBoots:           r.peerBoots,
 		InstanceID:          instanceID,
@@ -394,7 +397,7 @@ func (r *run) HandleLinkUp(link federation.Link) {
 	if !r.awaitEngine() {
 		return
 	}
-	r.links.Store(link.GetPeerName(), link)
+	r.links.Store(link.GetPeerName(), r.keys.addCoreLink(link))
 	r.mirror.HandleLinkUp(link)
 	r.engine.HandleLinkUp(link)
 }
@@ -404,7 +407,8 @@ func (r *run) HandleLinkDown(link federation.Link) {
 	if !r.awaitEngine() {
 		return
 	}
-	r.links.Delete(link.GetPeerName())
+	keyLink, _ := r.links.LoadAndDelete(link.GetPeerName())
+	keyLink.(*keyroute.PeerLink).Close()
 	r.mirror.HandleLinkDown(link)
 	r.engine.HandleLinkDown(link)
 }
@@ -416,8 +420,9 @@ func (r *run) HandleMessages(link federation.Link, lane federation.Lane, message
 	}
 	switch lane {
 	case federation.LaneKeys:
+		keyLink, _ := r.links.Load(link.GetPeerName())
 		for _, message := range messages {
-			if err := r.handleKeys(link.GetPeerName(), message.Payload, message.Dating.WrittenAt); err != nil {
+			if err := keyLink.(*keyroute.PeerLink).HandleMessage(message.Payload, message.Dating.WrittenAt); err != nil {
 				return err
 			}
 		}
@@ -427,9 +432,4 @@ func (r *run) HandleMessages(link federation.Link, lane federation.Lane, message
 	default:
 		return r.engine.HandleMessages(link, lane, messages)
 	}
-}
-
-func (r *run) sendKeys(peerName string, payload []byte) bool {
-	link, isUp := r.links.Load(peerName)
-	return isUp && link.(federation.Link).Send(federation.LaneKeys, payload)
 }

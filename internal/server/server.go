@@ -1,6 +1,6 @@
 // Package server composes one Rollcall server from its store, engine, federation links and gateway.
 //
-// The device listener and the edge live as long as the process. Everything behind it is a run: one incarnation,
+// The device listener, the edge and the key routes live as long as the process. Everything behind it is a run: one incarnation,
 // with its own store handle, engine, mirror and links. A storage failure ends the run, callers get
 // STORAGE_FAILED, and a new run recovers exactly as after a crash once the disk works again.
 //
@@ -85,6 +85,7 @@ type server struct {
 	secrets       atomic.Pointer[config.Secrets]
 	signingKey    atomic.Pointer[ed25519.PrivateKey]
 	edge          *edge.Edge
+	keys          *keyRoutes
 	gateway       *gateway.Gateway
 	health        healthState
 	elapsedSource *elapsed.Source
@@ -149,7 +150,8 @@ func (s *server) serve(ctx context.Context) error {
 	if s.nodes != nil {
 		nodes = gatewayNodes{s}
 	}
-	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, DigestSalt: deriveDigestSalt(s.Secrets), Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
+	s.keys = newKeyRoutes(s, registry)
+	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, KeyRouter: s.keys.router, DigestSalt: deriveDigestSalt(s.Secrets), Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{
 		ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, DataDirectory: s.Config.DataDirectory, Clock: s.Clock, Logger: s.Logger,
 	})
@@ -215,6 +217,7 @@ func (s *server) serve(ctx context.Context) error {
 	})
 	group.Go(func() error { packets.Run(groupContext); return nil })
 	group.Go(func() error { s.edge.Run(groupContext); return nil })
+	group.Go(func() error { s.keys.run(groupContext); return nil })
 	group.Go(func() error { return s.gateway.Serve(groupContext, listener) })
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { s.monitorHealth(groupContext); return nil })

@@ -58,10 +58,11 @@ func (m *Machine) ListRenewals(isComplete bool) (renewals []*pb.ServerRenewal) {
 		if isComplete || p.ConfirmedAt != p.publishedConfirmedAt || p.ledger.Latest != p.publishedRenewal {
 			renewals = append(renewals, &pb.ServerRenewal{
 				ServerName: p.Name, ConfirmedAtUs: int64(p.ConfirmedAt), RenewedAtUs: int64(p.RenewedAt), SignedRenewal: p.ledger.Latest, IsOverloaded: p.isOverloaded,
-				ProtocolVersion: p.ProtocolVersion,
+				ProtocolVersion: p.ProtocolVersion, AcknowledgesKeys: p.AcknowledgesKeys,
 			})
 			if p == m.self {
-				renewals[len(renewals)-1].ProtocolVersion = new(uint32(limits.ProtocolVersion))
+				own := renewals[len(renewals)-1]
+				own.ProtocolVersion, own.AcknowledgesKeys = new(uint32(limits.ProtocolVersion)), true
 			}
 		}
 		p.publishedConfirmedAt, p.publishedRenewal = p.ConfirmedAt, p.ledger.Latest

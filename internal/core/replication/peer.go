@@ -21,6 +21,8 @@ type Peer struct {
 	ReturnedAt clock.Time
 	// ProtocolVersion is the LinkHello.protocol_version of the latest link, or nil before the first.
 	ProtocolVersion *uint32
+	// AcknowledgesKeys is that of ServerRenewal.
+	AcknowledgesKeys bool
 	// incarnation is from the last renewal, and renewedIncarnation and logIndex are from the last full one.
 	incarnation, renewedIncarnation event.Incarnation
 	logIndex                        uint64
@@ -37,7 +39,7 @@ type Peer struct {
 	linkedAt clock.Time
 	// signedRenewalSentAt is when the present link last carried a signed renewal, or zero.
 	signedRenewalSentAt clock.Time
-	// linkEpoch grows when keys for the peer may have been lost, as with each new link.
+	// linkEpoch grows with each new link.
 	linkEpoch uint32
 	// hasHiddenAbsentEntry is set if roster.Origin.HasHiddenAbsentEntry held in any room at the last tick.
 	hasHiddenAbsentEntry bool

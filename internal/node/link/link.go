@@ -34,6 +34,8 @@ const (
 	PurposeSnapshot Purpose = "rollcall-node-snapshot/1"
 	// PurposeEdge joins a node's edge to the leader's core.
 	PurposeEdge Purpose = "rollcall-node-edge/1"
+	// PurposeKeys joins the key routers of two nodes.
+	PurposeKeys Purpose = "rollcall-node-keys/1"
 	// PurposePeer passes another server's connection on to the leader.
 	PurposePeer Purpose = "rollcall-node-peer/1"
 	// PurposeAPI passes HTTP requests on to the leader.
@@ -46,7 +48,10 @@ const (
 	PurposeKeepAlives Purpose = "rollcall-node-keep-alives/1"
 )
 
-var purposes = []Purpose{PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, PurposeKeepAlives, purposeSpare}
+var purposes = []Purpose{
+	PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, PurposeKeepAlives, purposeSpare,
+	PurposeKeys, purposeTunnel,
+}
 
 const (
 	// handshakeTimeout bounds a dial, and the wait of an accepted connection for its listener.
@@ -148,6 +153,11 @@ func (e *Endpoint) Dial(ctx context.Context, address string, purpose Purpose) (n
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", address, err)
 	}
+	return e.startClient(ctx, socket, address, purpose)
+}
+
+// startClient runs the dialer's handshake with the node at address, and closes socket if it fails.
+func (e *Endpoint) startClient(ctx context.Context, socket net.Conn, address string, purpose Purpose) (net.Conn, error) {
 	config := e.config.Clone()
 	config.NextProtos = []string{string(purpose)}
 	dialed := tls.Client(socket, config)

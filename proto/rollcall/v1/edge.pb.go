@@ -1053,7 +1053,7 @@ type RoomOrigin struct {
 	ConfirmedAtUs int64                  `protobuf:"varint,2,opt,name=confirmed_at_us,json=confirmedAtUs,proto3" json:"confirmed_at_us,omitempty"`
 	// Each ServerRenewal of this server advances the confirmation.
 	IsFollowing bool `protobuf:"varint,3,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
-	// Changes when keys for this server may have been lost.
+	// Changes with each link to this server.
 	LinkEpoch uint32 `protobuf:"varint,4,opt,name=link_epoch,json=linkEpoch,proto3" json:"link_epoch,omitempty"`
 	// Devices need the confirmation before their next keep-alive.
 	IsUrgent bool `protobuf:"varint,5,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
@@ -1233,6 +1233,8 @@ type ServerRenewal struct {
 	IsOverloaded bool `protobuf:"varint,3,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	// The LinkHello.protocol_version of the server's latest link, or the core's own. Unset if the core has had no link with it.
 	ProtocolVersion *uint32 `protobuf:"varint,20,opt,name=protocol_version,json=protocolVersion,proto3,oneof" json:"protocol_version,omitempty"`
+	// With `protocol_version`: key payloads for the server are acknowledged and retransmitted, so a new link loses none.
+	AcknowledgesKeys bool `protobuf:"varint,21,opt,name=acknowledges_keys,json=acknowledgesKeys,proto3" json:"acknowledges_keys,omitempty"`
 	// The last full renewal.
 	RenewedAtUs int64 `protobuf:"varint,10,opt,name=renewed_at_us,json=renewedAtUs,proto3" json:"renewed_at_us,omitempty"`
 	// The next leader forwards it if the server is unreachable.
@@ -1297,6 +1299,13 @@ func (x *ServerRenewal) GetProtocolVersion() uint32 {
 		return *x.ProtocolVersion
 	}
 	return 0
+}
+
+func (x *ServerRenewal) GetAcknowledgesKeys() bool {
+	if x != nil {
+		return x.AcknowledgesKeys
+	}
+	return false
 }
 
 func (x *ServerRenewal) GetRenewedAtUs() int64 {
@@ -1740,13 +1749,14 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"EntryDates\x12/\n" +
 	"\x13membership_prefixes\x18\x01 \x03(\x06R\x12membershipPrefixes\x12&\n" +
 	"\x0fabsent_since_us\x18\x02 \x01(\x03R\rabsentSinceUs\x12&\n" +
-	"\x0fforwarded_at_us\x18\x03 \x01(\x03R\rforwardedAtUs\"\xa9\x02\n" +
+	"\x0fforwarded_at_us\x18\x03 \x01(\x03R\rforwardedAtUs\"\xd6\x02\n" +
 	"\rServerRenewal\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12#\n" +
 	"\ris_overloaded\x18\x03 \x01(\bR\fisOverloaded\x12.\n" +
-	"\x10protocol_version\x18\x14 \x01(\rH\x00R\x0fprotocolVersion\x88\x01\x01\x12\"\n" +
+	"\x10protocol_version\x18\x14 \x01(\rH\x00R\x0fprotocolVersion\x88\x01\x01\x12+\n" +
+	"\x11acknowledges_keys\x18\x15 \x01(\bR\x10acknowledgesKeys\x12\"\n" +
 	"\rrenewed_at_us\x18\n" +
 	" \x01(\x03R\vrenewedAtUs\x12A\n" +
 	"\x0esigned_renewal\x18\v \x01(\v2\x1a.rollcall.v1.SignedRenewalR\rsignedRenewalB\x13\n" +

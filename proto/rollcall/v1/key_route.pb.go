@@ -78,6 +78,60 @@ func (KeyRouteKind) EnumDescriptor() ([]byte, []int) {
 	return file_rollcall_v1_key_route_proto_rawDescGZIP(), []int{0}
 }
 
+type ClaimState int32
+
+const (
+	ClaimState_CLAIM_STATE_UNSPECIFIED ClaimState = 0
+	// An outbox and a connection.
+	ClaimState_CLAIM_STATE_ATTACHED ClaimState = 1
+	// An outbox, which the device may resume.
+	ClaimState_CLAIM_STATE_DETACHED ClaimState = 2
+	ClaimState_CLAIM_STATE_REMOVED  ClaimState = 3
+)
+
+// Enum value maps for ClaimState.
+var (
+	ClaimState_name = map[int32]string{
+		0: "CLAIM_STATE_UNSPECIFIED",
+		1: "CLAIM_STATE_ATTACHED",
+		2: "CLAIM_STATE_DETACHED",
+		3: "CLAIM_STATE_REMOVED",
+	}
+	ClaimState_value = map[string]int32{
+		"CLAIM_STATE_UNSPECIFIED": 0,
+		"CLAIM_STATE_ATTACHED":    1,
+		"CLAIM_STATE_DETACHED":    2,
+		"CLAIM_STATE_REMOVED":     3,
+	}
+)
+
+func (x ClaimState) Enum() *ClaimState {
+	p := new(ClaimState)
+	*p = x
+	return p
+}
+
+func (x ClaimState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ClaimState) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_key_route_proto_enumTypes[1].Descriptor()
+}
+
+func (ClaimState) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_key_route_proto_enumTypes[1]
+}
+
+func (x ClaimState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ClaimState.Descriptor instead.
+func (ClaimState) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_key_route_proto_rawDescGZIP(), []int{1}
+}
+
 // KeyRouteMessage travels between servers on the key lane. A payload of that lane is a sequence of
 // these messages, each preceded by its size as a varint.
 type KeyRouteMessage struct {
@@ -231,6 +285,193 @@ func (x *KeyRouteMessage) GetKeyIndexes() []uint64 {
 	return nil
 }
 
+// KeyEnvelope is a message of the key lane between two servers of protocol version 1 of which one has several nodes, and of
+// the stream between two nodes.
+type KeyEnvelope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Non-zero if the reader must acknowledge `payload`, which it does once the nodes of all recipients have their parts.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// KeyRouteMessages. Without a number, they are the reports of a node's edge on its parts.
+	Payload             []byte   `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	AcknowledgedNumbers []uint64 `protobuf:"varint,3,rep,packed,name=acknowledged_numbers,json=acknowledgedNumbers,proto3" json:"acknowledged_numbers,omitempty"`
+	// The fields below pass only between nodes.
+	// The server that wrote a part for the reader's edge, no earlier than `written_at_us` on the writer's clock.
+	SourceName  string `protobuf:"bytes,4,opt,name=source_name,json=sourceName,proto3" json:"source_name,omitempty"`
+	WrittenAtUs int64  `protobuf:"varint,5,opt,name=written_at_us,json=writtenAtUs,proto3" json:"written_at_us,omitempty"`
+	// The server to which the reader forwards the payload, and whether the payload should wait for a link.
+	DestinationName string `protobuf:"bytes,6,opt,name=destination_name,json=destinationName,proto3" json:"destination_name,omitempty"`
+	IsRetained      bool   `protobuf:"varint,7,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	// The acceptor's first envelope has all its claims, and later ones the changes.
+	Claims []*MemberClaim `protobuf:"bytes,8,rep,name=claims,proto3" json:"claims,omitempty"`
+	// In that first envelope: the high 10 bits of the report IDs of the dialer's parts.
+	ReportSlot    uint32 `protobuf:"varint,9,opt,name=report_slot,json=reportSlot,proto3" json:"report_slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyEnvelope) Reset() {
+	*x = KeyEnvelope{}
+	mi := &file_rollcall_v1_key_route_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyEnvelope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyEnvelope) ProtoMessage() {}
+
+func (x *KeyEnvelope) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_key_route_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyEnvelope.ProtoReflect.Descriptor instead.
+func (*KeyEnvelope) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_key_route_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *KeyEnvelope) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *KeyEnvelope) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *KeyEnvelope) GetAcknowledgedNumbers() []uint64 {
+	if x != nil {
+		return x.AcknowledgedNumbers
+	}
+	return nil
+}
+
+func (x *KeyEnvelope) GetSourceName() string {
+	if x != nil {
+		return x.SourceName
+	}
+	return ""
+}
+
+func (x *KeyEnvelope) GetWrittenAtUs() int64 {
+	if x != nil {
+		return x.WrittenAtUs
+	}
+	return 0
+}
+
+func (x *KeyEnvelope) GetDestinationName() string {
+	if x != nil {
+		return x.DestinationName
+	}
+	return ""
+}
+
+func (x *KeyEnvelope) GetIsRetained() bool {
+	if x != nil {
+		return x.IsRetained
+	}
+	return false
+}
+
+func (x *KeyEnvelope) GetClaims() []*MemberClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *KeyEnvelope) GetReportSlot() uint32 {
+	if x != nil {
+		return x.ReportSlot
+	}
+	return 0
+}
+
+// MemberClaim says what the writer's edge has for one member of the server.
+type MemberClaim struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	Prefix uint64                 `protobuf:"fixed64,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	State  ClaimState             `protobuf:"varint,3,opt,name=state,proto3,enum=rollcall.v1.ClaimState" json:"state,omitempty"`
+	// The member's latest attachment to that edge, on the writer's clock.
+	AttachedAtUs  int64 `protobuf:"varint,4,opt,name=attached_at_us,json=attachedAtUs,proto3" json:"attached_at_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberClaim) Reset() {
+	*x = MemberClaim{}
+	mi := &file_rollcall_v1_key_route_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberClaim) ProtoMessage() {}
+
+func (x *MemberClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_key_route_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberClaim.ProtoReflect.Descriptor instead.
+func (*MemberClaim) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_key_route_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberClaim) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *MemberClaim) GetPrefix() uint64 {
+	if x != nil {
+		return x.Prefix
+	}
+	return 0
+}
+
+func (x *MemberClaim) GetState() ClaimState {
+	if x != nil {
+		return x.State
+	}
+	return ClaimState_CLAIM_STATE_UNSPECIFIED
+}
+
+func (x *MemberClaim) GetAttachedAtUs() int64 {
+	if x != nil {
+		return x.AttachedAtUs
+	}
+	return 0
+}
+
 var File_rollcall_v1_key_route_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_key_route_proto_rawDesc = "" +
@@ -251,13 +492,37 @@ const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\x0fenrolment_count\x18\v \x01(\rR\x0eenrolmentCount\x12'\n" +
 	"\x0fsender_prefixes\x18\f \x03(\x06R\x0esenderPrefixes\x12\x1f\n" +
 	"\vkey_indexes\x18\r \x03(\x04R\n" +
-	"keyIndexes*\x9c\x01\n" +
+	"keyIndexes\"\xd6\x02\n" +
+	"\vKeyEnvelope\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x121\n" +
+	"\x14acknowledged_numbers\x18\x03 \x03(\x04R\x13acknowledgedNumbers\x12\x1f\n" +
+	"\vsource_name\x18\x04 \x01(\tR\n" +
+	"sourceName\x12\"\n" +
+	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUs\x12)\n" +
+	"\x10destination_name\x18\x06 \x01(\tR\x0fdestinationName\x12\x1f\n" +
+	"\vis_retained\x18\a \x01(\bR\n" +
+	"isRetained\x120\n" +
+	"\x06claims\x18\b \x03(\v2\x18.rollcall.v1.MemberClaimR\x06claims\x12\x1f\n" +
+	"\vreport_slot\x18\t \x01(\rR\n" +
+	"reportSlot\"\x93\x01\n" +
+	"\vMemberClaim\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\x06R\x06prefix\x12-\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x17.rollcall.v1.ClaimStateR\x05state\x12$\n" +
+	"\x0eattached_at_us\x18\x04 \x01(\x03R\fattachedAtUs*\x9c\x01\n" +
 	"\fKeyRouteKind\x12\x1e\n" +
 	"\x1aKEY_ROUTE_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15KEY_ROUTE_KIND_BUNDLE\x10\x01\x12\x1a\n" +
 	"\x16KEY_ROUTE_KIND_REQUEST\x10\x02\x12\x19\n" +
 	"\x15KEY_ROUTE_KIND_REPORT\x10\x03\x12\x1a\n" +
-	"\x16KEY_ROUTE_KIND_REPLIES\x10\x04B\xa8\x01\n" +
+	"\x16KEY_ROUTE_KIND_REPLIES\x10\x04*v\n" +
+	"\n" +
+	"ClaimState\x12\x1b\n" +
+	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14CLAIM_STATE_ATTACHED\x10\x01\x12\x18\n" +
+	"\x14CLAIM_STATE_DETACHED\x10\x02\x12\x17\n" +
+	"\x13CLAIM_STATE_REMOVED\x10\x03B\xa8\x01\n" +
 	"\x0fcom.rollcall.v1B\rKeyRouteProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -272,19 +537,24 @@ func file_rollcall_v1_key_route_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_key_route_proto_rawDescData
 }
 
-var file_rollcall_v1_key_route_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_key_route_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_rollcall_v1_key_route_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_rollcall_v1_key_route_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_rollcall_v1_key_route_proto_goTypes = []any{
 	(KeyRouteKind)(0),       // 0: rollcall.v1.KeyRouteKind
-	(*KeyRouteMessage)(nil), // 1: rollcall.v1.KeyRouteMessage
+	(ClaimState)(0),         // 1: rollcall.v1.ClaimState
+	(*KeyRouteMessage)(nil), // 2: rollcall.v1.KeyRouteMessage
+	(*KeyEnvelope)(nil),     // 3: rollcall.v1.KeyEnvelope
+	(*MemberClaim)(nil),     // 4: rollcall.v1.MemberClaim
 }
 var file_rollcall_v1_key_route_proto_depIdxs = []int32{
 	0, // 0: rollcall.v1.KeyRouteMessage.kind:type_name -> rollcall.v1.KeyRouteKind
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: rollcall.v1.KeyEnvelope.claims:type_name -> rollcall.v1.MemberClaim
+	1, // 2: rollcall.v1.MemberClaim.state:type_name -> rollcall.v1.ClaimState
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_key_route_proto_init() }
@@ -297,8 +567,8 @@ func file_rollcall_v1_key_route_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_key_route_proto_rawDesc), len(file_rollcall_v1_key_route_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   1,
+			NumEnums:      2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

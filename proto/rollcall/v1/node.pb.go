@@ -869,6 +869,7 @@ type EdgeLinkMessage struct {
 	//	*EdgeLinkMessage_EdgeBatch
 	//	*EdgeLinkMessage_CoreBatch
 	//	*EdgeLinkMessage_Keys
+	//	*EdgeLinkMessage_KeyEnvelope
 	Body isEdgeLinkMessage_Body `protobuf_oneof:"body"`
 	// Set in a follower's first message. It is random, and constant while the process runs.
 	EdgeId uint64 `protobuf:"fixed64,6,opt,name=edge_id,json=edgeId,proto3" json:"edge_id,omitempty"`
@@ -949,6 +950,15 @@ func (x *EdgeLinkMessage) GetKeys() *KeyPayload {
 	return nil
 }
 
+func (x *EdgeLinkMessage) GetKeyEnvelope() *KeyEnvelope {
+	if x != nil {
+		if x, ok := x.Body.(*EdgeLinkMessage_KeyEnvelope); ok {
+			return x.KeyEnvelope
+		}
+	}
+	return nil
+}
+
 func (x *EdgeLinkMessage) GetEdgeId() uint64 {
 	if x != nil {
 		return x.EdgeId
@@ -976,7 +986,13 @@ type EdgeLinkMessage_CoreBatch struct {
 }
 
 type EdgeLinkMessage_Keys struct {
+	// Only with a leader of release 0.3, which routes all keys.
 	Keys *KeyPayload `protobuf:"bytes,4,opt,name=keys,proto3,oneof"`
+}
+
+type EdgeLinkMessage_KeyEnvelope struct {
+	// The only body on the stream between two key routers.
+	KeyEnvelope *KeyEnvelope `protobuf:"bytes,30,opt,name=key_envelope,json=keyEnvelope,proto3,oneof"`
 }
 
 func (*EdgeLinkMessage_EdgeBatch) isEdgeLinkMessage_Body() {}
@@ -984,6 +1000,8 @@ func (*EdgeLinkMessage_EdgeBatch) isEdgeLinkMessage_Body() {}
 func (*EdgeLinkMessage_CoreBatch) isEdgeLinkMessage_Body() {}
 
 func (*EdgeLinkMessage_Keys) isEdgeLinkMessage_Body() {}
+
+func (*EdgeLinkMessage_KeyEnvelope) isEdgeLinkMessage_Body() {}
 
 // KeyPayload is a payload of a key lane.
 type KeyPayload struct {
@@ -1051,7 +1069,7 @@ var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\x1a\x18rollcall/v1/mirror.proto\"\xa3\x04\n" +
+	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\x1a\x1brollcall/v1/key_route.proto\x1a\x18rollcall/v1/mirror.proto\"\xa3\x04\n" +
 	"\vNodeMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x121\n" +
@@ -1138,14 +1156,15 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vOrphanedRun\x12(\n" +
 	"\x03run\x18\x01 \x01(\v2\x16.rollcall.v1.MirrorRunR\x03run\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12!\n" +
-	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\xc6\x02\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\x85\x03\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
 	"edge_batch\x18\x02 \x01(\v2\x16.rollcall.v1.EdgeBatchH\x00R\tedgeBatch\x127\n" +
 	"\n" +
 	"core_batch\x18\x03 \x01(\v2\x16.rollcall.v1.CoreBatchH\x00R\tcoreBatch\x12-\n" +
-	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12\x17\n" +
+	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12=\n" +
+	"\fkey_envelope\x18\x1e \x01(\v2\x18.rollcall.v1.KeyEnvelopeH\x00R\vkeyEnvelope\x12\x17\n" +
 	"\aedge_id\x18\x06 \x01(\x06R\x06edgeId\x12A\n" +
 	"\x0eroster_digests\x18\a \x01(\v2\x1a.rollcall.v1.RosterDigestsR\rrosterDigestsB\x06\n" +
 	"\x04bodyJ\x04\b\x05\x10\x06\"k\n" +
@@ -1186,7 +1205,8 @@ var file_rollcall_v1_node_proto_goTypes = []any{
 	(*Stamp)(nil),           // 12: rollcall.v1.Stamp
 	(*EdgeBatch)(nil),       // 13: rollcall.v1.EdgeBatch
 	(*CoreBatch)(nil),       // 14: rollcall.v1.CoreBatch
-	(*RosterDigests)(nil),   // 15: rollcall.v1.RosterDigests
+	(*KeyEnvelope)(nil),     // 15: rollcall.v1.KeyEnvelope
+	(*RosterDigests)(nil),   // 16: rollcall.v1.RosterDigests
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
@@ -1205,12 +1225,13 @@ var file_rollcall_v1_node_proto_depIdxs = []int32{
 	13, // 13: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
 	14, // 14: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
 	8,  // 15: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	15, // 16: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 16: rollcall.v1.EdgeLinkMessage.key_envelope:type_name -> rollcall.v1.KeyEnvelope
+	16, // 17: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
@@ -1221,6 +1242,7 @@ func file_rollcall_v1_node_proto_init() {
 	file_rollcall_v1_admin_service_proto_init()
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_edge_proto_init()
+	file_rollcall_v1_key_route_proto_init()
 	file_rollcall_v1_mirror_proto_init()
 	file_rollcall_v1_node_proto_msgTypes[0].OneofWrappers = []any{
 		(*NodeMessage_Report)(nil),
@@ -1234,6 +1256,7 @@ func file_rollcall_v1_node_proto_init() {
 		(*EdgeLinkMessage_EdgeBatch)(nil),
 		(*EdgeLinkMessage_CoreBatch)(nil),
 		(*EdgeLinkMessage_Keys)(nil),
+		(*EdgeLinkMessage_KeyEnvelope)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

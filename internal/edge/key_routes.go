@@ -1,0 +1,88 @@
+package edge
+
+import (
+	"github.com/rollcall/rollcall/internal/keyroute"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// This file has what the edge and the node's key router tell each other, and the rule for link epochs.
+
+// KeyRouter is the edge's view of a keyroute.Router. No method blocks.
+type KeyRouter interface {
+	SendPayload(serverName string, payload []byte, isAcknowledged bool) bool
+	SetClaim(roomID string, prefix uint64, state pb.ClaimState, attachedAt clock.Time)
+}
+
+// sendKeys leaves the routing to a leader of release 0.3, since its other followers have no router.
+func (e *Edge) sendKeys(serverName string, payload []byte) {
+	var isQueued bool
+	if router := e.options.KeyRouter; router != nil && (!e.options.HasOtherEdges || e.self.protocolVersion.Load() > 0) {
+		isQueued = router.SendPayload(serverName, payload, e.ensureServer(serverName).acknowledgedSince.Load() != 0)
+	} else if link := e.link.Load(); link != nil && link.core.SendKeys != nil {
+		isQueued = link.core.SendKeys(serverName, payload)
+	}
+	if !isQueued {
+		e.metrics.countDrop(dropPeerUnavailable)
+	}
+}
+
+// sendReport sends the report on a bundle of home. On one of several edges, it goes to the node that has split the bundle.
+func (e *Edge) sendReport(home *server, report *pb.KeyRouteMessage, canDefer bool) {
+	if e.options.HasOtherEdges {
+		home = e.self
+	}
+	e.sendToServer(home, report, canDefer)
+}
+
+// setClaim tells the other nodes where to send the keys of the member. It needs the room's mutex.
+func (o *outbox) setClaim(state pb.ClaimState) {
+	e := o.room.edge
+	if e.options.KeyRouter == nil || !e.options.HasOtherEdges || o.room.outboxesByPrefix[o.id.GetPrefix()] != o {
+		return
+	}
+	if state == pb.ClaimState_CLAIM_STATE_ATTACHED {
+		o.attachedAt = e.options.Clock.Now()
+	}
+	e.options.KeyRouter.SetClaim(o.room.id, o.id.GetPrefix(), state, o.attachedAt)
+}
+
+// applyProtocol records what a renewal states about the link with s.
+func (s *server) applyProtocol(renewal *pb.ServerRenewal, now clock.Time) {
+	if renewal.ProtocolVersion == nil {
+		return
+	}
+	s.protocolVersion.Store(*renewal.ProtocolVersion)
+	if renewal.AcknowledgesKeys {
+		s.acknowledgedSince.CompareAndSwap(0, int64(now))
+	} else {
+		s.acknowledgedSince.Store(0)
+	}
+}
+
+// mayHaveLostKeys reports whether a new core or link ends an outage that the routers' retransmissions do not cover. It must precede
+// the confirmation that follows the outage.
+func (o *origin) mayHaveLostKeys(now clock.Time) bool {
+	acknowledgedSince, confirmedAt := clock.Time(o.server.acknowledgedSince.Load()), o.getConfirmedAt()
+	return acknowledgedSince == 0 || confirmedAt < acknowledgedSince || now.Sub(confirmedAt) >= keyroute.MaxCoveredOutage
+}
+
+// ReportKeyLoss gives serverName a new link epoch in every room, so that the senders repeat their unconfirmed keys.
+func (e *Edge) ReportKeyLoss(serverName string) {
+	e.mutex.RLock()
+	rooms := make([]*room, 0, len(e.rooms))
+	for _, r := range e.rooms {
+		rooms = append(rooms, r)
+	}
+	e.mutex.RUnlock()
+	for _, r := range rooms {
+		r.mutex.Lock()
+		if o := r.findOrigin(serverName); o != nil && o.memberCount > 0 {
+			now := e.options.Clock.Now()
+			r.version++
+			o.linkEpoch, o.relinkedAt, o.version = o.linkEpoch+1, now, r.version
+			r.scheduleNews(changeSummary{hasRelink: true}, now)
+		}
+		r.mutex.Unlock()
+	}
+}

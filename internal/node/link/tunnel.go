@@ -1,0 +1,108 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Two nodes that both reach their leader keep their devices, so keys must pass between them even if their own path is cut.
+
+const (
+	// purposeTunnel starts with the size of an address as one byte, and the address. The acceptor then copies bytes to and from
+	// a socket to that node, on which the dialer runs its own handshake.
+	purposeTunnel Purpose = "rollcall-node-tunnel/1"
+	// tunnelDelay is the head start of the direct dial.
+	tunnelDelay = 400 * time.Millisecond
+)
+
+// DialOrTunnel is Dial, but also tries a path through the node at tunnelAddress if the direct one is slow or fails. tunnelAddress may be empty.
+func (e *Endpoint) DialOrTunnel(ctx context.Context, address, tunnelAddress string, purpose Purpose) (net.Conn, error) {
+	if tunnelAddress == "" {
+		return e.Dial(ctx, address, purpose)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var tunneled net.Conn
+	var tunnel sync.WaitGroup
+	tunnel.Go(func() {
+		timer := time.NewTimer(tunnelDelay)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+			if tunneled = e.dialTunnel(ctx, address, tunnelAddress, purpose); tunneled != nil {
+				cancel()
+			}
+		case <-ctx.Done():
+		}
+	})
+	direct, err := e.Dial(ctx, address, purpose)
+	if err == nil {
+		cancel()
+	}
+	tunnel.Wait()
+	switch {
+	case tunneled == nil:
+		return direct, err
+	case err == nil:
+		tunneled.Close()
+		return direct, nil
+	default:
+		return tunneled, nil
+	}
+}
+
+// dialTunnel returns nil after any failure.
+func (e *Endpoint) dialTunnel(ctx context.Context, address, tunnelAddress string, purpose Purpose) net.Conn {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	tunnel, err := e.Dial(ctx, tunnelAddress, purposeTunnel)
+	if err != nil {
+		return nil
+	}
+	if _, err := tunnel.Write(append([]byte{byte(len(address))}, address...)); err != nil {
+		tunnel.Close()
+		return nil
+	}
+	dialed, _ := e.startClient(ctx, tunnel, address, purpose)
+	return dialed
+}
+
+// ServeTunnels connects other nodes to those that listAddresses returns, until ctx ends.
+func (e *Endpoint) ServeTunnels(ctx context.Context, listAddresses func() []string) {
+	e.HandleConnections(ctx, purposeTunnel, func(accepted net.Conn) {
+		timed, size := WithTimeout(accepted, handshakeTimeout), []byte{0}
+		if _, err := io.ReadFull(timed, size); err != nil {
+			return
+		}
+		address := make([]byte, size[0])
+		if _, err := io.ReadFull(timed, address); err != nil || !slices.Contains(listAddresses(), string(address)) {
+			return
+		}
+		dialContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		if socket, err := e.connectSocket(dialContext, cmp.Or(e.options.AddressOverrides[string(address)], string(address))); err == nil {
+			Splice(ctx, accepted, socket, spareTimeout)
+		}
+	})
+}
+
+// Splice copies bytes between two connections until either fails or is silent for timeout, or ctx ends. It closes both.
+func Splice(ctx context.Context, first, second net.Conn, timeout time.Duration) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer CloseWhenDone(ctx, first)()
+	defer CloseWhenDone(ctx, second)()
+	var copies sync.WaitGroup
+	for _, ends := range [][2]net.Conn{{first, second}, {second, first}} {
+		copies.Go(func() {
+			_, _ = io.Copy(WithTimeout(ends[0], timeout), WithTimeout(ends[1], timeout)) // Both ends see the close.
+			cancel()
+		})
+	}
+	copies.Wait()
+}
