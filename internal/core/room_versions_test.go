@@ -1,0 +1,155 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func newSettingBody(sender string, content *pb.RoomSetting) *pb.Event {
+	return &pb.Event{Sender: sender, Content: &pb.Event_RoomSetting{RoomSetting: content}}
+}
+
+// markAsPreviousRelease makes every other server take the server name for one of release 0.3.
+func (f *testFederation) markAsPreviousRelease(name string) {
+	for otherName, other := range f.servers {
+		if otherName != name {
+			must(0, other.engine.stage(func() error {
+				other.engine.ensurePeer(name).ProtocolVersion = new(uint32(0))
+				return nil
+			}))
+		}
+	}
+}
+
+func TestRoomOfVersion4IsWithheldFromAnOlderServer(t *testing.T) {
+	runFederation(t, abc, func(f *testFederation) {
+		a, b, c := f.servers["a"], f.servers["b"], f.servers["c"]
+		roomID, _, err := a.engine.CreateRoom(f.t.Context(), "@owner:a", "", pb.JoinRule_JOIN_RULE_PUBLIC, event.RoomVersion4)
+		b.attend("u", must(roomID, err))
+		c.attend("u", roomID)
+		// Server c is rolled back to a release and a disk without the room, although the others have it as a participant.
+		c.restartWithEmptyDisk()
+		f.markAsPreviousRelease("c")
+		must(a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", "invite_level", "0"))
+		a.applyMemberAction("owner", roomID, "@u:b", requests.ActionBan)
+		time.Sleep(time.Minute)
+		expectErrorCode(f.t, c.joinRoom("other", roomID), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "has version 4, which server c does not support")
+		if count := c.countStoredEvents(roomID); count != 0 {
+			f.t.Errorf("the older server has %d events of the room, expected 0", count)
+		}
+	})
+}
+
+func TestServerStoresNoEventThatAnotherServerOfTheRoomMayLack(t *testing.T) {
+	lock := &pb.Event_JoinRules{JoinRules: &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE, KeptAttendees: []*pb.KeptAttendees{{ServerName: "m"}}}}
+	for name, body := range map[string]*pb.Event{
+		"upgrade": roomgraph.NewUpgradeBody("@u:m", event.RoomVersion4),
+		"setting": newSettingBody("@u:m", &pb.RoomSetting{Name: "invite_level"}),
+		"lock":    {Sender: "@u:m", Content: lock},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abm, func(f *testFederation) {
+				a, roomID := f.servers["a"], f.shareRoom(abm...)
+				f.muteServer("m")
+				initialCount, forged := a.countStoredEvents(roomID), f.servers["m"].newForger(roomID).signEvent(body, a.listHeads(roomID)...)
+				for _, expectedCount := range []int{initialCount, initialCount + 1} {
+					must(0, f.injectEvents("m", "a", roomID, forged))
+					if time.Sleep(time.Second); a.countStoredEvents(roomID) != expectedCount {
+						f.t.Fatalf("server a has %d events, expected %d", a.countStoredEvents(roomID), expectedCount)
+					}
+					if expectedCount == initialCount {
+						f.requireRoomVersion4()
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestRoomIsUpgradedDuringItsCallOnceTheDirectoryPermits(t *testing.T) {
+	for name, keepsVersion2 := range map[string]bool{"from version 2": true, "from version 3": false} {
+		t.Run(name, func(t *testing.T) {
+			runFederation(t, abc[:2], func(f *testFederation) {
+				f.setKeepsVersion2(keepsVersion2)
+				a, b := f.servers["a"], f.servers["b"]
+				roomID, devices := f.startCall(abc[:2])
+				f.setKeepsVersion2(false)
+				_, err := a.engine.UpgradeRoom(f.t.Context(), roomID, "@owner:a")
+				expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "set-minimum-room-version")
+				_, err = a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", "invite_level", "0")
+				expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "needs room version 4")
+				f.requireRoomVersion4()
+				_, err = b.engine.UpgradeRoom(f.t.Context(), roomID, "@u:b")
+				expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "power level of a moderator")
+				for range 2 {
+					must(a.engine.UpgradeRoom(f.t.Context(), roomID, "@owner:a"))
+				}
+				time.Sleep(time.Second)
+				f.expectRoomVersion(roomID, abc[:2], event.RoomVersion4)
+				attendee := b.attend("attendee", roomID)
+				a.expectMembership(roomID, "@attendee:b", pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED)
+				f.expectRoster(roomID, abc[:2], "@attendee:b", "@u:a", "@u:b")
+				f.expectSameView(append(devices, attendee)...)
+			})
+		})
+	}
+}
+
+func TestInviteLevelDecidesWhoInvites(t *testing.T) {
+	runHall(t, abc[:2], func(f *testFederation, roomID string) {
+		a, b := f.servers["a"], f.servers["b"]
+		b.attend("u", roomID)
+		invite := func() error {
+			_, err := b.engine.ChangeMember(f.t.Context(), roomID, "@u:b", "@guest:a", requests.ActionInvite, "")
+			return err
+		}
+		setLevel := func(senderID, value string) error {
+			_, err := a.engine.SetRoomSetting(f.t.Context(), roomID, senderID, "invite_level", value)
+			time.Sleep(time.Second)
+			return err
+		}
+		expectErrorCode(f.t, invite(), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "power level")
+		must(0, setLevel("@owner:a", "0"))
+		must(0, invite())
+		time.Sleep(time.Second)
+		a.expectMembership(roomID, "@guest:a", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE)
+
+		must(0, a.joinRoom("chair", roomID))
+		must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@chair:a", 50))
+		must(0, setLevel("@owner:a", "75"))
+		expectErrorCode(f.t, setLevel("@chair:a", ""), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "needs 75 to change invite_level")
+		expectErrorCode(f.t, setLevel("@owner:a", "high"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "expected a power level")
+		_, err := a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", "invite_levle", "0")
+		expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "expected one of: invite_level")
+		if room := must(b.engine.GetRoom(f.t.Context(), roomID, "@u:b")); room.RoomVersion != event.RoomVersion4 || room.Settings["invite_level"] != "75" {
+			f.t.Errorf("the room has version %d and the settings %v, expected 4 and invite_level 75", room.RoomVersion, room.Settings)
+		}
+	})
+}
+
+func TestUnknownCriticalSettingKeepsAServersUsersOutOfTheCall(t *testing.T) {
+	runHall(t, abc[:2], func(f *testFederation, roomID string) {
+		a, b := f.servers["a"], f.servers["b"]
+		device := b.attend("u", roomID)
+		content := &pb.RoomSetting{Name: "later_rule", Value: &pb.RoomSetting_Number{Number: 1}}
+		a.commitBody(roomID, newSettingBody("@owner:a", content))
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:2], "@u:b")
+
+		a.commitBody(roomID, newSettingBody("@owner:a", &pb.RoomSetting{Name: content.Name, Value: content.Value, IsCritical: true}))
+		time.Sleep(time.Second)
+		f.expectRoster(roomID, abc[:2])
+		device.expectEndReason(pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)
+		expectError(f.t, device.rejoinAfterEnd().getView().lastReply.GetError(), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server b cannot enforce the setting later_rule")
+
+		must(a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", content.Name, ""))
+		time.Sleep(time.Second)
+		b.attend("u", roomID)
+		f.expectRoster(roomID, abc[:2], "@u:b")
+	})
+}
