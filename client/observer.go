@@ -32,7 +32,7 @@ type Observer struct {
 	MembershipEnded func(id MembershipID, reason pb.LeaveReason)
 	// RosterChanged runs for each change except RosterReset.
 	RosterChanged func(RosterChange)
-	// SummaryChanged runs when the count of a summary changes, and with zero before the whole roster replaces a summary.
+	// SummaryChanged runs when the count of a summary changes, and with zero once the whole roster has replaced a summary.
 	SummaryChanged func(memberCount int)
 
 	// KeyEncrypted runs before a key is sent, resends included.

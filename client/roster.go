@@ -163,7 +163,6 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 		return errors.New("snapshot: it lacks the device's own membership")
 	}
 
-	own.applySummarySnapshot(snapshot, &c.observer)
 	for entry := range own.ring.ListMembers() {
 		if _, isListed := listed[entry.ID]; !isListed {
 			c.publishRemoval(entry, pb.LeaveReason_LEAVE_REASON_UNSPECIFIED, 0)
@@ -176,6 +175,7 @@ func (c *Call) applySnapshot(snapshot *pb.RosterSnapshot, now clock.Time, dating
 	c.lobby.finish(now, snapshot.Version.GetReplicaId())
 	own.recordConfirmations(update, dating.ConvertTime(clock.Time(snapshot.KeepAliveAtUs)))
 	own.profiles, own.hasSnapshot = profiles, true
+	own.applySummarySnapshot(snapshot, &c.observer)
 	own.replicaID, own.rosterCounter = snapshot.Version.GetReplicaId(), snapshot.Version.GetCounter()
 	c.finishSynchronization()
 	return nil

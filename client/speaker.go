@@ -31,7 +31,7 @@ type speaker struct {
 
 // PrepareToSpeak makes a listener a sender that does not encrypt yet, so that StartSpeaking then needs no wait. It returns
 // once the members have the device's key, or 5 s after its entry has changed. A prepared device costs the call as much
-// as a speaking one, until StopSpeaking. It has no effect on a device that is speaking.
+// as a speaking one, until StopSpeaking. A device that is a sender already only stays one.
 func (s *speaker) PrepareToSpeak(ctx context.Context) error {
 	c := s.call
 	c.mutex.Lock()

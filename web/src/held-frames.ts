@@ -53,9 +53,8 @@ export class HeldFrames<Source, Result> {
     this.#queues.set(source, queue);
     this.#addTask(source, queue, async () => {
       const settle = await tryFrame(frame);
-      if (!settle) return this.#holdFrame(queue, frame);
-      await this.#retryQueue(queue);
-      settle();
+      if (settle) await this.#retryQueue(queue).then(settle);
+      else this.#holdFrame(queue, frame);
     });
     return frame.result.promise;
   }

@@ -60,10 +60,14 @@ export class RosterQueries {
     const requestId = firstRequestId + (this.#queryCount++ % firstRequestId);
     const tryQuery = () => {
       const { stage, membership, transport } = this.session;
-      if (stage !== "active") return pending.result.reject(new Error("the call has ended"));
+      if (stage !== "active") {
+        pending.result.reject(new Error("the call has ended"));
+        return;
+      }
       if (membership?.hasHadSnapshot && membership.summaryCount === 0) {
         const members = membership.roster.listRecords().map(({ member }) => member);
-        return pending.result.resolve(selectPage(members, search, after, limit));
+        pending.result.resolve(selectPage(members, search, after, limit));
+        return;
       }
       const connection = membership?.isAttached(transport.active) ? transport.active : undefined;
       connection?.send({ case: "rosterQuery", value }, requestId);
@@ -92,7 +96,10 @@ export class RosterQueries {
   async handlePage({ requestId, members, hasMore, listedAtUs }: PageMessage, dates: FrameDates): Promise<void> {
     const pending = this.#pending.get(requestId);
     if (!pending) return;
-    if (this.clock.getTime() - dates.convertTime(listedAtUs) > maxFrameAge) return pending.timer.start(retryInterval);
+    if (this.clock.getTime() - dates.convertTime(listedAtUs) > maxFrameAge) {
+      pending.timer.start(retryInterval);
+      return;
+    }
     const identified = await Promise.all(
       members.map(async (member) => {
         const { userId, deviceId, isSender, applicationData } = member;

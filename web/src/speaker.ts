@@ -1,4 +1,5 @@
 import { type Clock, second, Timer } from "./clock.js";
+import { convertToError } from "./errors.js";
 import { Deferred } from "./events.js";
 import type { Session } from "./session.js";
 
@@ -57,7 +58,9 @@ export class Speaker {
     this.#retentionTimer.stop();
     const readiness = (this.#readiness ??= new Deferred());
     if (!session.willBeSender) {
-      session.update({ isSender: true }).promise.catch((error: Error) => this.#settleReadiness(error));
+      session
+        .update({ isSender: true })
+        .promise.catch((error: unknown) => this.#settleReadiness(convertToError(error)));
       // This overlaps the update's round trip.
       session.membership?.ring.agreeWithMembers();
     }

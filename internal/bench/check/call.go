@@ -27,6 +27,8 @@ type CallOptions struct {
 	FramesEnd time.Duration
 	// HasMediaDelay is set if frames are held back. One that then takes over maxMediaDelay is not owed.
 	HasMediaDelay bool
+	// HasSummaries is set if a device may call RecordSummaryCount.
+	HasSummaries bool
 }
 
 // Call checks one call.
@@ -40,7 +42,9 @@ type Call struct {
 	membershipsByID membershipTable
 	memberships     atomic.Pointer[[]*membership]
 	// members holds every current membership, and ended ones until the next compaction.
-	members           atomic.Pointer[[]*membership]
+	members atomic.Pointer[[]*membership]
+	// senders holds every membership that joined as a sender or has spoken.
+	senders           atomic.Pointer[[]*membership]
 	settlementVersion atomic.Uint64
 	// settled is the cache of listSettledMembers, and needs no lock.
 	settled atomic.Pointer[settledSet]
@@ -96,6 +100,7 @@ func NewCall(options CallOptions) *Call {
 	c.report.Checks = map[Promise]int64{}
 	c.memberships.Store(new([]*membership))
 	c.members.Store(new([]*membership))
+	c.senders.Store(new([]*membership))
 	creator := c.getServer(options.CreatorServer)
 	creator.userCount, creator.enteredAt = 1, always
 	c.heals = listHeals(c.timeline)
@@ -217,6 +222,9 @@ func (c *Call) addMembership(m *membership) {
 	}
 	c.memberships.Store(new(append(c.listMemberships(), m)))
 	c.members.Store(new(append(members, m)))
+	if m.isSender {
+		c.senders.Store(new(append(*c.senders.Load(), m)))
+	}
 	c.membershipsByID.addLast(c.listMemberships())
 }
 

@@ -4,6 +4,15 @@ import "time"
 
 // RecordDecryption records the device's attempt to decrypt a frame that was handed to it.
 func (d *Device) RecordDecryption(now time.Duration, frame Frame, outcome Outcome) {
+	d.recordOutcome(now, now, false, frame, outcome)
+}
+
+// RecordHeldDecryption is RecordDecryption for a frame that the device may have held since arrivedAt.
+func (d *Device) RecordHeldDecryption(now, arrivedAt time.Duration, frame Frame, outcome Outcome) {
+	d.recordOutcome(now, arrivedAt, true, frame, outcome)
+}
+
+func (d *Device) recordOutcome(now, arrivedAt time.Duration, canHold bool, frame Frame, outcome Outcome) {
 	c, receiver := d.call, d.current.Load()
 	sender := c.findMembership(frame.Sender)
 	if receiver == nil || sender == nil {
@@ -12,8 +21,12 @@ func (d *Device) RecordDecryption(now time.Duration, frame Frame, outcome Outcom
 	c.checkSecrecy(receiver, sender, frame, outcome)
 	// A frame is dated by its sending, but nobody has to accept one from a sender that has been banned since.
 	isInTime := now < receiver.endedAt.load() && (now < sender.endedAt.load() || now < sender.banRequestedAt.load()) &&
-		(!c.options.HasMediaDelay || now <= frame.SentAt+maxMediaDelay)
+		(!c.options.HasMediaDelay || arrivedAt <= frame.SentAt+maxMediaDelay)
 	isOwed := isInTime && sender.isSettled(c.timeline, frame.SentAt) && c.isOwed(sender, receiver, frame.SentAt)
+	if isOwed && frame.SentAt < sender.speech.boundAt.load() {
+		// A new sender's early frame must be held for unmuteLimit, and decrypts if its key has arrived by then.
+		isOwed = canHold && (outcome == Decrypted || now < arrivedAt+unmuteLimit-time.Millisecond || c.holdsKey(sender, receiver, frame))
+	}
 	if isOwed {
 		d.counters.decryptabilityChecks.Add(1)
 	}
@@ -32,7 +45,8 @@ func (d *Device) RecordDecryption(now time.Duration, frame Frame, outcome Outcom
 	case isOwed:
 		c.violations.add(RuleFrameUndecryptable, now, receiver,
 			"%v could not decrypt the frame that %v sent at %v under key index %#x", receiver, sender, seconds(frame.SentAt), frame.KeyIndex)
-	case isInTime && c.isNewPair(sender, receiver, now) && c.heldKeyBeforeFrame(sender, receiver, frame):
+	case isInTime && c.isNewPair(sender, receiver, now) && c.holdsKey(sender, receiver, frame) && receiver.device.lastKeyAt.load() < frame.EncryptedAt:
+		// Receipts are not dated, so a receiver that has got any key since the frame is not judged.
 		c.hasUnusableKey.Store(true)
 		c.recordPairDecryption(now, sender, receiver, false)
 		c.violations.add(RuleKeyUnusable, now, receiver,
@@ -48,8 +62,8 @@ func (c *Call) isNewPair(sender, receiver *membership, now time.Duration) bool {
 		c.timeline.getPath(sender.home, receiver.home).settled.covers(max(sender.requestedAt, receiver.requestedAt), now)
 }
 
-// heldKeyBeforeFrame is false if the receiver has got any key since the frame, because receipts are not dated.
-func (c *Call) heldKeyBeforeFrame(sender, receiver *membership, frame Frame) bool {
+// holdsKey reports whether the receiver has received a key from which that of frame derives.
+func (c *Call) holdsKey(sender, receiver *membership, frame Frame) bool {
 	keys := c.lockKeys(sender)
 	if keys == nil {
 		return false
@@ -57,5 +71,5 @@ func (c *Call) heldKeyBeforeFrame(sender, receiver *membership, frame Frame) boo
 	defer c.unlockKeys(sender, keys)
 	number, rank := splitKeyIndex(frame.KeyIndex)
 	used := keys.generations[number]
-	return used != nil && used.holders.get(receiver.index).received.derives(rank) && receiver.device.lastKeyAt.load() < frame.EncryptedAt
+	return used != nil && used.holders.get(receiver.index).received.derives(rank)
 }

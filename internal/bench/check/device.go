@@ -213,6 +213,10 @@ func (d *Device) RecordJoinRequest(now time.Duration, id MembershipID, isSender 
 func (c *Call) releaseMembership(m *membership, now, keysUsedUntil time.Duration) {
 	if m != nil {
 		c.measureJoin(m, now)
+		if keys := c.lockKeys(m); keys != nil {
+			keys.finishUnmute(m, now)
+			c.unlockKeys(m, keys)
+		}
 		c.releaseKeys(m, keysUsedUntil)
 	}
 }

@@ -19,6 +19,7 @@ type deviceRoster struct {
 	changedAt map[int]time.Duration
 	// checkedUntil is the end of the last check of the whole roster.
 	checkedUntil time.Duration
+	summary      summaryState
 }
 
 // RecordRosterAddition records that a membership, possibly its own, entered the device's roster.
@@ -156,7 +157,7 @@ func (d *Device) checkRoster(now time.Duration) {
 		d.checkRosterEntry(memberships[index], checked)
 		checkCount++
 	}
-	for _, m := range memberships {
+	for _, m := range d.listExpectedMembers() {
 		isAbsent := !d.roster.present.contains(m.index) && !d.roster.dropped.contains(m.index)
 		if isAbsent && m.endedAt.load() > checked.start {
 			d.checkRosterEntry(m, checked)
@@ -164,6 +165,7 @@ func (d *Device) checkRoster(now time.Duration) {
 		}
 	}
 	d.counters.rosterChecks.Add(checkCount)
+	d.checkCount(checked)
 	d.roster.checkedUntil = now
 	maps.DeleteFunc(d.roster.changedAt, func(_ int, at time.Duration) bool { return at+agreementLimit <= now })
 }
@@ -196,6 +198,9 @@ func (d *Device) findRosterViolation(m *membership, held interval) finding {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !isPresent && !m.isSender && d.roster.summary.memberCount != 0 {
+		return d.findAbsentSpeaker(m, held)
+	}
 	if !isPresent {
 		start := max(held.start, m.joinAcknowledgedAt.load()+replicationLimit)
 		if found := c.findOverdueAbsence(m, d.home, interval{start, held.end}); found.rule != "" {

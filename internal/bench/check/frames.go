@@ -82,7 +82,7 @@ func (d *Device) RecordFrameSent(frame Frame) {
 	used.addUse(stepUse{rank, frame.EncryptedAt, now})
 
 	var owedCount int64
-	if sender.isSettled(c.timeline, now) {
+	if sender.isBound(c.timeline, now) {
 		for _, member := range c.listSettledMembers(now) {
 			index, path := int(member.index), c.timeline.getPath(sender.home, int(member.home))
 			if index == sender.index || !path.settled.contains(now) {
@@ -130,7 +130,7 @@ func (d *Device) RecordFrameWithheld(now time.Duration) {
 	c.unlockKeys(sender, keys)
 
 	var owed, owedAcrossCap *membership
-	if sender.isSettled(c.timeline, now) {
+	if sender.isBound(c.timeline, now) {
 		for _, receiver := range c.listMembers() {
 			if !c.isOwed(sender, receiver, now) {
 				continue

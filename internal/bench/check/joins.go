@@ -100,7 +100,7 @@ func findPairProgress(sender, receiver *membership) (joiner, peer *membership, p
 	}
 	progress = joiner.join.Load()
 	switch {
-	case progress == nil || !isPeer(joiner, peer):
+	case progress == nil || !isPeer(joiner, peer) || sender.findSendingEnd(joiner.requestedAt) == always:
 		return nil, nil, nil, nil
 	case joiner == sender:
 		return joiner, peer, progress, &progress.outbound
@@ -131,7 +131,7 @@ func (c *Call) recordPairProgress(now time.Duration, sender, receiver *membershi
 	progress.mutex.Lock()
 	defer progress.mutex.Unlock()
 	direction.closed.add(peer.index)
-	if completedAt := min(now, peer.endedAt.load()); c.isPeerAvailable(joiner, peer, completedAt) {
+	if completedAt := min(now, peer.endedAt.load(), sender.findSendingEnd(joiner.requestedAt)); c.isPeerAvailable(joiner, peer, completedAt) {
 		progress.completePair(direction, joiner, peer, completedAt)
 	} else {
 		progress.excludedPairCount++
@@ -143,8 +143,8 @@ func (c *Call) recordPairProgress(now time.Duration, sender, receiver *membershi
 // which P5 applies.
 func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.Duration) (isComplete bool, overduePeer *membership) {
 	isComplete = progress.selfListedAt != never && !progress.inbound.isFailing && !progress.outbound.isFailing
-	closePair := func(direction *joinDirection, peer *membership) {
-		switch peerEndedAt := peer.endedAt.load(); {
+	closePair := func(direction *joinDirection, peer *membership, sendingEnd time.Duration) {
+		switch peerEndedAt := min(peer.endedAt.load(), sendingEnd); {
 		case direction.closed.contains(peer.index):
 		case !c.isPeerAvailable(joiner, peer, min(end, peerEndedAt)):
 			progress.excludedPairCount++
@@ -157,15 +157,19 @@ func (c *Call) closePairs(joiner *membership, progress *joinProgress, end time.D
 			}
 		}
 	}
-	for _, peer := range progress.peers {
+	peers := progress.peers
+	if senders := *c.senders.Load(); !joiner.isSender && len(senders) < len(peers) {
+		peers = senders
+	}
+	for _, peer := range peers {
 		if !isPeer(joiner, peer) {
 			continue
 		}
 		if joiner.isSender {
-			closePair(&progress.outbound, peer)
+			closePair(&progress.outbound, peer, never)
 		}
-		if peer.isSender {
-			closePair(&progress.inbound, peer)
+		if sendingEnd := peer.findSendingEnd(joiner.requestedAt); sendingEnd != always {
+			closePair(&progress.inbound, peer, sendingEnd)
 		}
 	}
 	return isComplete, overduePeer

@@ -80,6 +80,8 @@ type senderKeys struct {
 	// lists the others that have received a key, which is not in use yet.
 	served  bitset
 	waiting []*membership
+	// unmute is nil unless a speech is being measured.
+	unmute *unmuteProgress
 	// generations includes the retired ones.
 	generations map[uint64]*generation
 	// buckets is indexed by the fingerprint of a bucket key.
@@ -124,6 +126,7 @@ func (c *Call) applyReceipt(sender *membership, keys *senderKeys, receipt keyRec
 	held := c.touchGeneration(sender, keys, number, now).holders.getPointer(receiver.index)
 	held.encrypted.lowerTo(rank)
 	held.received.lowerTo(rank)
+	keys.unmute.closePair(sender, keys, receiver, now)
 	if !keys.served.contains(receiver.index) && !c.tryServe(now, sender, keys, receiver) {
 		keys.waiting = append(keys.waiting, receiver)
 	}
@@ -151,6 +154,7 @@ func (c *Call) switchKey(now time.Duration, sender *membership, keys *senderKeys
 		}
 	}
 	keys.current, keys.currentRank, keys.switchedAt = next, rank, now
+	keys.unmute.closePairs(sender, keys, now)
 	keys.waiting = slices.DeleteFunc(keys.waiting, func(receiver *membership) bool {
 		return keys.served.contains(receiver.index) || c.tryServe(now, sender, keys, receiver) ||
 			receiver.endedAt.load() < now

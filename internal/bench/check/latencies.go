@@ -9,6 +9,7 @@ type Latencies struct {
 	LeaveToLockout  Histogram `json:"leave_to_lockout"`
 	KickToLockout   Histogram `json:"kick_to_lockout"`
 	VanishToRemoval Histogram `json:"vanish_to_removal"`
+	UnmuteToDecrypt Histogram `json:"unmute_to_decrypt"`
 }
 
 // latencyKind selects one histogram of a Latencies.
@@ -19,9 +20,10 @@ func selectReplication(l *Latencies) *Histogram     { return &l.Replication }
 func selectLeaveToLockout(l *Latencies) *Histogram  { return &l.LeaveToLockout }
 func selectKickToLockout(l *Latencies) *Histogram   { return &l.KickToLockout }
 func selectVanishToRemoval(l *Latencies) *Histogram { return &l.VanishToRemoval }
+func selectUnmuteToDecrypt(l *Latencies) *Histogram { return &l.UnmuteToDecrypt }
 
 func (l *Latencies) merge(other *Latencies) {
-	for _, kind := range []latencyKind{selectJoinToDecrypt, selectReplication, selectLeaveToLockout, selectKickToLockout, selectVanishToRemoval} {
+	for _, kind := range []latencyKind{selectJoinToDecrypt, selectReplication, selectLeaveToLockout, selectKickToLockout, selectVanishToRemoval, selectUnmuteToDecrypt} {
 		kind(l).Merge(kind(other))
 	}
 }

@@ -25,8 +25,10 @@ type membership struct {
 	// the device's stop.
 	endedAt atomicTime
 
-	id       MembershipID
+	id MembershipID
+	// isSender is that of the join.
 	isSender bool
+	speech   speech
 	keys     atomic.Pointer[senderKeys]   // nil once it can send no more
 	join     atomic.Pointer[joinProgress] // nil once the join is measured
 
@@ -103,6 +105,8 @@ func newMembership(device *Device, index int, id MembershipID, isSender bool, no
 	}
 	m.keepAliveSentAt.store(now)
 	m.lockedOutAt.store(always)
+	m.speech.entryChangedAt.store(always)
+	m.speech.boundAt.store(always)
 	m.keys.Store(&senderKeys{switchedAt: always})
 	return m
 }
@@ -268,7 +272,8 @@ func (m *membership) isProtected(timeline *Timeline, now time.Duration) bool {
 
 // isLeave reports whether a removal from a roster is final.
 func isLeave(reason pb.LeaveReason) bool {
-	return reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+	return reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && reason != pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED &&
+		reason != pb.LeaveReason_LEAVE_REASON_OUT_OF_VIEW
 }
 
 // isModeration reports whether a server can remove a member for this reason before the member's

@@ -22,6 +22,9 @@ type roomServer struct {
 	hasLostEntry bool
 	// streamBrokeAt is never while its roster is observed.
 	streamBrokeAt time.Duration
+	// gapEndedAt is when its stream last began with a snapshot.
+	gapEndedAt time.Duration
+	counts     countHistory
 }
 
 func (s *roomServer) isInRoom() bool    { return s.userCount > 0 && !s.hasLostEntry }
@@ -81,6 +84,7 @@ func (c *Call) RecordServerSnapshot(now, delay time.Duration, number int, member
 	server := c.getServer(number)
 	c.checkAllViews(now)
 	c.closeStreamGap(server, now)
+	server.gapEndedAt = now
 	c.recordServing(now, number, true)
 
 	var listed bitset
@@ -131,6 +135,7 @@ func (c *Call) addToServer(now, delay time.Duration, server *roomServer, m *memb
 		c.violations.add(RuleGhost, now, m,
 			"server %d added %v at %v, whose leave was recorded at %v", server.number, m, seconds(now-delay), seconds(leftAt))
 	}
+	server.countChange(&c.options, now, 1, 0)
 	view.isPresent, view.isReported, view.changeDueAt = true, false, never
 	view.firstAddedAt, view.changedAt = min(view.firstAddedAt, now), now
 }
@@ -164,6 +169,7 @@ func (c *Call) isShownElsewhere(m *membership, server *roomServer, now time.Dura
 func (c *Call) removeFromServer(now time.Duration, server *roomServer, m *membership, reason pb.LeaveReason) {
 	view := m.getView(server.slot)
 	if view.isPresent {
+		server.countChange(&c.options, now, 0, 1)
 		view.isPresent, view.isReported, view.changedAt, view.changeDueAt = false, false, now, never
 	}
 	view.removalReason = reason

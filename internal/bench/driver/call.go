@@ -37,9 +37,12 @@ type call struct {
 	// goroutine uses it.
 	devices map[int]*device
 	lobbies lobbyTable
+	// lastSteps has, by user, the index of the last step that is no join. Only the script's goroutine uses it.
+	lastSteps map[int]int
 	// occupants holds, for each slot, the device that has a roster and has not departed.
 	occupants []atomic.Pointer[device]
-	byteCount atomic.Int64
+	// senderByteCount is a part of byteCount.
+	byteCount, senderByteCount atomic.Int64
 
 	mutex sync.RWMutex // guards the fields below; no other lock is taken under it
 	// members is the non-nil occupants, in no order. members[i].memberIndex is i.
@@ -48,7 +51,8 @@ type call struct {
 	departures  []*keyLog
 	bannedUsers map[int]bool
 	// deviceTime is the time in the measured window of every stay, as if current stays were to last.
-	deviceTime time.Duration
+	// senderTime is a part of it.
+	deviceTime, senderTime time.Duration
 }
 
 func newCall(d *Driver, planned *plan.Call) *call {
@@ -206,6 +210,8 @@ func (c *call) playStep(index int) {
 		device.interrupt(step.At+step.Gap, device.link.disconnectUntil)
 	case plan.OperationStall:
 		device.interrupt(step.At+step.Gap, device.link.stallUntil)
+	case plan.OperationPrepare, plan.OperationSpeak, plan.OperationMute:
+		device.playSpeechStep(step)
 	case plan.OperationBan:
 		for _, other := range c.devices {
 			if other.User == device.User {
@@ -223,10 +229,18 @@ func (c *call) playStep(index int) {
 // needsKeyLog reports whether the device that joins at a step keeps the keys that it receives. In a
 // large call that takes gigabytes, so only devices whose user has a later step do.
 func (c *call) needsKeyLog(index int) bool {
-	user := c.getDevice(index).User
-	return len(c.Slots) <= largeCallSize || slices.ContainsFunc(c.script.Steps[index+1:], func(step plan.Step) bool {
-		return step.Operation != plan.OperationJoin && c.script.Devices[step.Device].User == user
-	})
+	if len(c.Slots) <= largeCallSize {
+		return true
+	}
+	if c.lastSteps == nil {
+		c.lastSteps = map[int]int{}
+		for stepIndex, step := range c.script.Steps {
+			if step.Operation != plan.OperationJoin {
+				c.lastSteps[c.getDevice(stepIndex).User] = stepIndex
+			}
+		}
+	}
+	return c.lastSteps[c.getDevice(index).User] > index
 }
 
 func (c *call) banUser(stepIndex int) {
@@ -283,7 +297,7 @@ func (c *call) addMember(d *device) {
 	d.presence, d.memberIndex = presenceMember, len(c.members)
 	c.members = append(c.members, d)
 	c.occupants[d.Slot].Store(d)
-	c.deviceTime += c.getRemainingMeasuredTime()
+	c.addDeviceTime(d, c.getRemainingMeasuredTime())
 	c.driver.pendingJoinCount.Add(-1)
 	c.driver.memberCount.Add(1)
 }
@@ -300,10 +314,17 @@ func (c *call) removeMember(d *device) {
 		c.members[d.memberIndex], last.memberIndex = last, d.memberIndex
 		c.members = slices.Delete(c.members, len(c.members)-1, len(c.members))
 		c.occupants[d.Slot].Store(nil)
-		c.deviceTime -= c.getRemainingMeasuredTime()
+		c.addDeviceTime(d, -c.getRemainingMeasuredTime())
 		c.driver.memberCount.Add(-1)
 	}
 	d.presence = presenceDeparted
+}
+
+func (c *call) addDeviceTime(d *device, added time.Duration) {
+	c.deviceTime += added
+	if d.link.isSender.Load() {
+		c.senderTime += added
+	}
 }
 
 func (c *call) getRemainingMeasuredTime() time.Duration {

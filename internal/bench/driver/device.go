@@ -36,7 +36,8 @@ type device struct {
 	hasKeyLog   bool
 	link        *accessLink
 	// lobby is nil unless the device has had one.
-	lobby *deviceLobby
+	lobby  *deviceLobby
+	speech speech
 	// sdk is valid once hasSDK is set.
 	sdk    SDKCall
 	hasSDK atomic.Bool
@@ -67,6 +68,7 @@ type device struct {
 func newDevice(c *call, stepIndex int) *device {
 	d := &device{Device: c.getDevice(stepIndex), call: c, server: c.getSlot(stepIndex).Server, stepIndex: stepIndex, scheduledAt: c.script.Steps[stepIndex].At}
 	d.link = newAccessLink(c, d.server)
+	d.link.isSender.Store(c.Slots[d.Slot].IsSender)
 	return d
 }
 
@@ -91,7 +93,7 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	d.hasKeyLog, d.earlierFrames = hasKeyLog, c.selectEarlierFrames(c.script.Steps[stepIndex])
 
 	d.recordNow(record{kind: recordStart})
-	sdk, err := d.startSDK(client.JoinOptions{IsSender: c.Slots[d.Slot].IsSender, Observer: d.newObserver()})
+	sdk, err := d.startSDK(client.JoinOptions{IsSender: c.Slots[d.Slot].IsSender, PrefersSummary: c.Group.HasSummaryRoster, Observer: d.newObserver()})
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +101,9 @@ func startDevice(c *call, stepIndex int, hasKeyLog bool) (*device, error) {
 	d.hasSDK.Store(true)
 	c.driver.pendingJoinCount.Add(1)
 	c.driver.goroutines.Go(d.watchFirstJoin)
+	if d.isPageReader() {
+		c.driver.goroutines.Go(d.readPages)
+	}
 	return d, nil
 }
 
@@ -160,6 +165,7 @@ func (d *device) newObserver() *client.Observer {
 		},
 		MembershipEnded: d.observeMembershipEnd,
 		RosterChanged:   d.observeRosterChange,
+		SummaryChanged:  func(memberCount int) { d.recordNow(record{kind: recordSummaryCount, keyIndex: uint64(memberCount)}) },
 		KeyEncrypted: func(index client.KeyIndex, recipients []client.MembershipID) {
 			d.recordNow(record{kind: recordKeysEncrypted, keyIndex: uint64(index), memberships: convertIDs(recipients)})
 		},
@@ -231,6 +237,10 @@ func (d *device) observeMembershipEnd(_ client.MembershipID, reason pb.LeaveReas
 }
 
 func (d *device) observeRosterChange(change client.RosterChange) {
+	// Only a hook writes membershipID.
+	if change.Member.ID == d.membershipID && !d.call.Slots[d.Slot].IsSender {
+		d.observeOwnEntry(change.Member)
+	}
 	switch change.Kind {
 	case client.MemberAdded:
 		d.recordNow(record{kind: recordRosterAddition, membership: convertID(change.Member.ID)})

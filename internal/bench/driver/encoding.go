@@ -48,6 +48,11 @@ var fieldsByKind = [recordKindCount]fieldSet{
 	recordKeySwitch:      fieldKeyIndex,
 	recordFrameSent:      fieldFrame,
 	recordDecryption:     fieldFrame,
+	recordHeldDecryption: fieldFrame | fieldDelay,
+	recordSpeechRequest:  fieldDelay,
+	recordSummaryCount:   fieldKeyIndex,
+	recordPage:           fieldMemberships,
+	recordLastPage:       fieldMemberships,
 }
 
 var errTruncatedRecord = errors.New("a record is truncated")

@@ -107,12 +107,14 @@ func (c *call) finish(states map[int]check.FinalState) error {
 // addUsage adds the traffic and the time of this process's devices to the result.
 func (c *call) addUsage() {
 	c.mutex.RLock()
-	deviceTime := c.deviceTime
+	deviceTime, senderTime := c.deviceTime, c.senderTime
 	c.mutex.RUnlock()
 	c.driver.updateResult(func(result *Result) {
 		group := result.getGroup(c.Group.Name)
 		group.DeviceByteCount += c.byteCount.Load()
 		group.DeviceSeconds += deviceTime.Seconds()
+		group.SenderByteCount += c.senderByteCount.Load()
+		group.SenderSeconds += senderTime.Seconds()
 	})
 }
 

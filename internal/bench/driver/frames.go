@@ -10,6 +10,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/plan"
 )
 
 const (
@@ -92,8 +93,14 @@ func (c *call) listSenderBlocks() (blocks []senderBlock) {
 		return nil
 	}
 	var senderSlots []int
+	hasSpeech := map[int]bool{}
+	for index, step := range c.script.Steps {
+		if step.Operation == plan.OperationSpeak {
+			hasSpeech[c.getDevice(index).Slot] = true
+		}
+	}
 	for index, slot := range c.Slots {
-		if slot.IsSender && c.isLocal[index] {
+		if (slot.IsSender || hasSpeech[index]) && c.isLocal[index] {
 			senderSlots = append(senderSlots, index)
 		}
 	}
@@ -139,7 +146,11 @@ func (b *senderBlock) sendFrames(media *mediaPath) {
 	}
 	random := rand.New(&b.source)
 	for _, sender := range senders {
-		b.call.sendFrame(sender, media, random)
+		if b.call.Slots[sender.Slot].IsSender {
+			b.call.sendFrame(sender, media, random)
+		} else {
+			sender.sendSpeechFrame(media, random)
+		}
 	}
 }
 
@@ -174,26 +185,40 @@ func (c *call) sendFrame(sender *device, media *mediaPath, random *rand.Rand) {
 	}
 }
 
-// receiveFrame records only a wrong plaintext if the device rejoins meanwhile, because the outcome
-// could then be that of either membership.
-func (d *device) receiveFrame(frame *sentFrame, plaintext []byte) {
+// receiveFrame decrypts a frame. It holds that of a former listener if its SDK can.
+func (d *device) receiveFrame(frame *travellingFrame) {
 	sdk := d.getSDK()
 	if sdk == nil {
 		return
 	}
 	membershipCount := d.membershipCount.Load()
+	if holder, canHold := sdk.(speakingSDK); canHold && !d.call.Slots[frame.sender.Slot].IsSender {
+		held, arrivedAt := *frame, d.call.driver.Clock.GetElapsed()
+		holder.DecryptOrHold(held.Frame, func(decrypted []byte, err error) {
+			d.recordOutcome(record{kind: recordHeldDecryption, at: arrivedAt}, &held, membershipCount, decrypted, err)
+		})
+		return
+	}
 	decrypted, err := sdk.Decrypt(frame.Frame)
+	d.recordOutcome(record{kind: recordDecryption}, frame, membershipCount, decrypted, err)
+}
+
+// recordOutcome completes r, whose time is the frame's arrival. It records only a wrong plaintext if the device has rejoined
+// since membershipCount, because the outcome could then be that of either membership.
+func (d *device) recordOutcome(r record, frame *travellingFrame, membershipCount int32, decrypted []byte, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	switch now := d.call.driver.Clock.GetElapsed(); {
-	case err == nil && !bytes.Equal(decrypted, plaintext):
-		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.WrongPlaintext})
-	case d.membershipCount.Load() != membershipCount:
-	case err == nil:
-		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.Decrypted})
-	case d.isMember():
-		d.recordAt(now, record{kind: recordDecryption, frame: frame.record, outcome: check.Undecryptable})
+	switch {
+	case err == nil && !bytes.Equal(decrypted, frame.plaintext[:]):
+		r.outcome = check.WrongPlaintext
+	case d.membershipCount.Load() != membershipCount || err != nil && !d.isMember():
+		return
+	case err != nil:
+		r.outcome = check.Undecryptable
 	}
+	now := d.call.driver.Clock.GetElapsed()
+	r.frame, r.delay = frame.record, now-r.at
+	d.recordAt(now, r)
 }
 
 // appendReceivers fills the empty slice receivers with the other members, or with receiverCount random ones.

@@ -27,6 +27,8 @@ const (
 // accessLink is the network between one device and its home server. It counts the traffic, and
 // applies the device's interruptions and the server's isolations below TLS, unseen by the SDK.
 type accessLink struct {
+	// isSender says whose traffic the link's is. It changes under call.mutex.
+	isSender   atomic.Bool
 	call       *call
 	server     int
 	isolations []fault.Interval
@@ -147,6 +149,9 @@ func (l *accessLink) dialSocket(ctx context.Context, node fault.Node) (net.Conn,
 func (l *accessLink) countBytes(byteCount int) {
 	if driver := l.call.driver; driver.isMeasured(driver.Clock.GetElapsed()) {
 		l.call.byteCount.Add(int64(byteCount))
+		if l.isSender.Load() {
+			l.call.senderByteCount.Add(int64(byteCount))
+		}
 	}
 }
 

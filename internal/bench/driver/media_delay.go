@@ -58,6 +58,6 @@ func (p *mediaPath) deliverUntil(d *Driver, end time.Duration) error {
 // deliver hands the frame to devices that are in the call now.
 func (f *travellingFrame) deliver(random *rand.Rand) {
 	for _, receiver := range f.sender.call.appendReceivers(make([]*device, 0, receiverCount+1), f.sender, random) {
-		receiver.receiveFrame(&f.sentFrame, f.plaintext[:])
+		receiver.receiveFrame(f)
 	}
 }

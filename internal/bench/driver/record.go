@@ -63,6 +63,16 @@ const (
 	recordFrameSent
 	recordFrameWithheld
 	recordDecryption
+	recordHeldDecryption
+	recordSenderEntry
+	recordListenerEntry
+	recordPrepared
+	recordSpeechRequest
+	recordSpeechStart
+	recordSpeechEnd
+	recordSummaryCount
+	recordPage
+	recordLastPage
 
 	recordKindCount
 )
@@ -107,7 +117,7 @@ func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
 	options := check.CallOptions{
 		Name: fmt.Sprintf("%s call %d", c.Group.Name, c.Index), Timeline: timeline, CreatorServer: c.Servers[0], MeasureFrom: c.driver.measureFrom,
 		Servers: c.Servers, FramesEnd: c.driver.duration, HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
-		ListWindows: c.driver.Plan.Scenario.ListWindows,
+		ListWindows: c.driver.Plan.Scenario.ListWindows, HasSummaries: c.Group.HasSummaryRoster,
 	}
 	return &callChecker{Call: check.NewCall(options), call: c, devices: make([]*check.Device, len(c.script.Steps)), users: map[int]userState{}}
 }
@@ -217,6 +227,22 @@ func (c *callChecker) addDeviceRecord(device *check.Device, r *record) {
 		device.RecordFrameWithheld(r.at)
 	case recordDecryption:
 		device.RecordDecryption(r.at, r.frame, r.outcome)
+	case recordHeldDecryption:
+		device.RecordHeldDecryption(r.at, r.at-r.delay, r.frame, r.outcome)
+	case recordSenderEntry, recordListenerEntry:
+		device.RecordOwnEntry(r.at, r.kind == recordSenderEntry)
+	case recordPrepared:
+		device.RecordPrepared(r.at)
+	case recordSpeechRequest:
+		device.RecordSpeechRequest(r.at, r.at-r.delay)
+	case recordSpeechStart:
+		device.RecordSpeechStart(r.at)
+	case recordSpeechEnd:
+		device.RecordSpeechEnd(r.at)
+	case recordSummaryCount:
+		device.RecordSummaryCount(r.at, int(r.keyIndex))
+	case recordPage, recordLastPage:
+		device.RecordRosterPage(r.at, r.memberships, r.kind == recordPage)
 	}
 }
 

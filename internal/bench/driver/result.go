@@ -31,6 +31,9 @@ type GroupResult struct {
 	// DeviceSeconds the time that they spent in a call in it.
 	DeviceByteCount int64
 	DeviceSeconds   float64
+	// These are the parts of devices that are senders, or have asked to be.
+	SenderByteCount int64
+	SenderSeconds   float64
 }
 
 // Merge adds other to r.
@@ -83,6 +86,8 @@ func (g *GroupResult) merge(other *GroupResult) {
 	g.JoinToReceipt.Merge(&other.JoinToReceipt)
 	g.DeviceByteCount += other.DeviceByteCount
 	g.DeviceSeconds += other.DeviceSeconds
+	g.SenderByteCount += other.SenderByteCount
+	g.SenderSeconds += other.SenderSeconds
 }
 
 // Progress is the state of a running Driver.

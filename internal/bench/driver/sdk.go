@@ -13,6 +13,7 @@ type SDKCall interface {
 	WaitJoined(context.Context) (client.Receipt, error)
 	Encrypt(plaintext []byte) (client.Frame, error)
 	Decrypt(client.Frame) ([]byte, error)
+	Update(ctx context.Context, isSender bool, applicationData []byte) (client.Receipt, error)
 	Leave(context.Context) (client.Receipt, error)
 	Close()
 }

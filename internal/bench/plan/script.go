@@ -44,6 +44,10 @@ const (
 	OperationDisconnect
 	// OperationStall stops reading for Step.Gap.
 	OperationStall
+	// OperationPrepare makes a listener prepare to speak, OperationSpeak unmutes it, and OperationMute ends its speech.
+	OperationPrepare
+	OperationSpeak
+	OperationMute
 )
 
 // Step is one operation of one device, at a time from the start of the run.
@@ -58,6 +62,7 @@ type Step struct {
 func (p *Plan) BuildScript(call *Call) *Script {
 	b := &scriptBuilder{call: call, random: p.NewRandom("script", call.Index), isBanned: map[int]bool{}}
 	b.createDevices()
+	b.speeches = make([]speechState, len(b.slots))
 	for index := range call.Group.Phases {
 		phase := &call.Group.Phases[index]
 		b.scheduleTask(phase.At.ToDuration(), func() { b.startPhase(phase) })
@@ -67,6 +72,7 @@ func (p *Plan) BuildScript(call *Call) *Script {
 		b.now = next.at
 		next.run()
 	}
+	slices.SortStableFunc(b.script.Steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
 	return &b.script
 }
 
@@ -79,6 +85,7 @@ type scriptBuilder struct {
 	taskCount int
 	script    Script
 	slots     []slotState
+	speeches  []speechState
 	userCount int
 	isBanned  map[int]bool
 	churns    []churn
@@ -116,7 +123,11 @@ func (b *scriptBuilder) scheduleTask(at time.Duration, run func()) {
 }
 
 func (b *scriptBuilder) isEligible(device int, action scenario.Action) bool {
-	slot := b.slots[b.script.Devices[device].Slot]
+	index := b.script.Devices[device].Slot
+	if action == scenario.ActionSpeak && (b.call.Slots[index].IsSender || b.speeches[index].isSpeaking) {
+		return false
+	}
+	slot := b.slots[index]
 	return slot.device == device && !b.isBanned[b.script.Devices[device].User] && slot.isInCall == (action != scenario.ActionJoin)
 }
 
@@ -131,9 +142,9 @@ func (b *scriptBuilder) startPhase(phase *scenario.Phase) {
 		at := b.now + (phase.Over * scenario.Seconds(fraction)).ToDuration()
 		if at == b.now {
 			// A later phase with the same at_s sees the effect.
-			b.applyAction(device, phase.Action, phase.Gap.ToDuration())
+			b.applyPhase(device, phase)
 		} else {
-			b.scheduleTask(at, func() { b.applyAction(device, phase.Action, phase.Gap.ToDuration()) })
+			b.scheduleTask(at, func() { b.applyPhase(device, phase) })
 		}
 	}
 }
@@ -163,6 +174,7 @@ func (b *scriptBuilder) applyAction(device int, action scenario.Action, gap time
 	case scenario.ActionJoin:
 		step.Operation, slot.isInCall = OperationJoin, true
 		slot.joinCount++
+		b.speeches[slotIndex] = speechState{listeningSince: b.now}
 		for _, churn := range b.churns {
 			b.scheduleDeparture(churn, slotIndex)
 		}

@@ -44,7 +44,7 @@ func adaptObserver(observer *client.Observer) *previous.Observer {
 			observer.MembershipEnded(client.MembershipID(id), pb.LeaveReason(reason))
 		},
 		RosterChanged: func(change previous.RosterChange) {
-			member := client.Member{ID: client.MembershipID(change.Member.ID)}
+			member := client.Member{ID: client.MembershipID(change.Member.ID), IsSender: change.Member.IsSender}
 			observer.RosterChanged(client.RosterChange{Kind: client.ChangeKind(change.Kind), Member: member, Reason: pb.LeaveReason(change.Reason)})
 		},
 		KeyEncrypted: func(index previous.KeyIndex, recipients []previous.MembershipID) {
@@ -75,6 +75,11 @@ func (c previousCall) WatchState(ctx context.Context) iter.Seq[client.State] {
 
 func (c previousCall) WaitJoined(ctx context.Context) (client.Receipt, error) {
 	receipt, err := c.Call.WaitJoined(ctx)
+	return convertReceipt(receipt), convertError(err)
+}
+
+func (c previousCall) Update(ctx context.Context, isSender bool, applicationData []byte) (client.Receipt, error) {
+	receipt, err := c.Call.Update(ctx, isSender, applicationData)
 	return convertReceipt(receipt), convertError(err)
 }
 

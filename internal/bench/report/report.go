@@ -57,6 +57,8 @@ type Group struct {
 	Frames                     check.FrameCounts `json:"frames"`
 	SettledFrames              check.FrameCounts `json:"settled_frames"`
 	DeviceBytesPerS            float64           `json:"device_bytes_per_s"`
+	SenderBytesPerS            float64           `json:"sender_bytes_per_s"`
+	ListenerBytesPerS          float64           `json:"listener_bytes_per_s"`
 }
 
 // Window has the figures of the actions in one window of the scenario, for each group that has any.
@@ -71,12 +73,13 @@ type Latencies struct {
 	LeaveToLockout  check.Distribution `json:"leave_to_lockout_ms"`
 	KickToLockout   check.Distribution `json:"kick_to_lockout_ms"`
 	VanishToRemoval check.Distribution `json:"vanish_to_removal_ms"`
+	UnmuteToDecrypt check.Distribution `json:"unmute_to_decrypt_ms"`
 }
 
 func summarizeLatencies(l *check.Latencies) Latencies {
 	return Latencies{
 		JoinToDecrypt: l.JoinToDecrypt.Summarize(), Replication: l.Replication.Summarize(), LeaveToLockout: l.LeaveToLockout.Summarize(),
-		KickToLockout: l.KickToLockout.Summarize(), VanishToRemoval: l.VanishToRemoval.Summarize(),
+		KickToLockout: l.KickToLockout.Summarize(), VanishToRemoval: l.VanishToRemoval.Summarize(), UnmuteToDecrypt: l.UnmuteToDecrypt.Summarize(),
 	}
 }
 
@@ -202,6 +205,12 @@ func buildGroup(result *driver.GroupResult) Group {
 	}
 	if result.DeviceSeconds > 0 {
 		group.DeviceBytesPerS = float64(result.DeviceByteCount) / result.DeviceSeconds
+	}
+	if result.SenderSeconds > 0 {
+		group.SenderBytesPerS = float64(result.SenderByteCount) / result.SenderSeconds
+	}
+	if seconds := result.DeviceSeconds - result.SenderSeconds; seconds > 1e-3 { // Less is a rounding error.
+		group.ListenerBytesPerS = float64(result.DeviceByteCount-result.SenderByteCount) / seconds
 	}
 	return group
 }

@@ -84,11 +84,12 @@ func (g Group) writeSummary(table io.Writer, name string) {
 		{"leave to lockout", g.LeaveToLockout},
 		{"kick to lockout", g.KickToLockout},
 		{"vanish to removal", g.VanishToRemoval},
+		{"unmute to decrypt", g.UnmuteToDecrypt},
 	} {
 		writeDistribution(table, row.label, row.Distribution)
 	}
 	fmt.Fprintf(table, "  %d incomplete joins, %d shed joins, %d unplanned reconnections\n", g.IncompleteJoinCount, g.ShedJoinCount, g.UnplannedReconnectionCount)
-	fmt.Fprintf(table, "  %d key deliveries, %.0f bytes/s per device\n", g.KeyDeliveryCount, g.DeviceBytesPerS)
+	fmt.Fprintf(table, "  %d key deliveries, %.0f bytes/s per device (%.0f per sender, %.0f per listener)\n", g.KeyDeliveryCount, g.DeviceBytesPerS, g.SenderBytesPerS, g.ListenerBytesPerS)
 	fmt.Fprintf(table, "  frames: %d sent, %d withheld, %d decrypted, %d undecryptable; between settled members %d withheld, %d undecryptable\n",
 		g.Frames.Sent, g.Frames.Withheld, g.Frames.Decrypted, g.Frames.Undecryptable, g.SettledFrames.Withheld, g.SettledFrames.Undecryptable)
 	if g.AbandonedJoinCount+g.ExcludedPairCount+g.UnfinishedSampleCount > 0 {
