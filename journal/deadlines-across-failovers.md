@@ -34,7 +34,7 @@ a row it can lead. That case showed the early end of the wait for peers.
 
 ## What remains, and its cost
 
-- While no leader commits, no leave can be recorded. That is an [open issue](../test/known-issues/long-failover-series).
+- While no leader commits, no leave can be recorded. The nodes now [hide the member](lapsed-leases.md).
 - If a node without any copy of a room's dates leads while a peer is down, and no third server forwards that peer's renewal, its members
   are hidden before their TTL ends. They return with their server. The promises allow that, since the peer is not connected.
 - A restart or pause ends every connection, so P2's limit is 60 s then, and the TTL meets it. A device's own health checks can keep it for

@@ -15,7 +15,7 @@ A new leader does not inherit probes, but adds 3.5 s to the period, which covers
 **The other extensions stay.** A resume adds 10 ms, and [handshakes that wait](slow-resumes.md) in an overload hold the period. The server cannot tell then whose resumes it delays (P6).
 That keeps P2. No server stays connected to one that restarts or pauses, so the limit is 60 s. No renewal covers a membership after its lease of 20 s, and its entry expires 35 s later, however long the period lasts.
 In an overload, the silent device was gone after 40 s with an immediate restart, and after 54 s with an outage of 25 s (`TestOverloadAfterARestartKeepsNoSilentDevice`).
-Only [a long series of failovers](../test/known-issues/long-failover-series) begins a period while the 30 s apply.
+Only [a long series of failovers](lapsed-leases.md) begins a period while the 30 s apply.
 
 **Tests.** `TestProbesKeepNoOtherSilentDevice` and `TestProbeStandsForItsDeviceUnlessItsMarkIsOfRelease02`. `TestProbesKeepNoSilentDevice` now allows the probing device 15 s instead of 21 s.
 

@@ -103,7 +103,8 @@ func TestJoinAfterARemovalsReceiptStays(t *testing.T) {
 					}
 					link.configure(func() { link.extraDelay = 0 })
 					time.Sleep(5 * time.Second)
-					b.joinWithAge("u", "", roomID, requestedAt)
+					// This device's dating error is the rounding of its age. The API delays the receipt for any device's.
+					b.joinWithAge("u", "", roomID, requestedAt.Add(2*time.Millisecond))
 					time.Sleep(5 * time.Second)
 					f.expectRoster(roomID, abc[:2], "@u:b")
 				})

@@ -59,6 +59,7 @@ type Edge struct {
 	overload       overloadState
 	pendingResumes pendingResumes
 	leases         leaseReplica
+	lapsed         lapsedRooms
 	// rostersSealedAt is the clock.Time of the last seal whose changes all rooms have.
 	rostersSealedAt atomic.Int64
 	// position is the CoreBatch.position of that seal.

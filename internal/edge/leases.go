@@ -186,6 +186,7 @@ func (e *Edge) applyLeases(update *pb.LeaseUpdate, isCurrent bool, convertTime f
 		own.writeBy(now.Add(leaseWriteDelay), budget.Update, now)
 		own.room.mutex.Unlock()
 	}
+	e.lapsed.restoreMembers(&e.leases, now)
 }
 
 // DescribeLeases returns the complete replica, from which a new leader on this node continues. It returns nil if the

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -62,6 +63,8 @@ type room struct {
 	lobbyRetainedUntil clock.Time
 	reports            reportQueue
 	held               heldSet
+	// lapsedEntries has the members that the core lists and lapses.go omits.
+	lapsedEntries map[event.MembershipID]*pb.RoomEntry
 }
 
 // origin is one server's part in a room.
@@ -195,6 +198,10 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 
 func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSummary) {
 	id := event.MembershipID(entry.MembershipId)
+	if r.lapsedEntries[id] != nil {
+		r.lapsedEntries[id] = entry
+		return
+	}
 	changed := r.byID[id]
 	switch {
 	case changed == nil:
@@ -236,6 +243,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 }
 
 func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now clock.Time, summary *changeSummary) {
+	delete(r.lapsedEntries, id)
 	removed := r.byID[id]
 	if removed == nil {
 		return
@@ -270,13 +278,14 @@ func (r *room) removeOmittedMembers(update *pb.RoomUpdate, summary *changeSummar
 	for _, o := range r.origins {
 		o.stopFollowing()
 	}
-	if len(r.byID) == 0 || update.HasSameEntries {
+	if len(r.byID)+len(r.lapsedEntries) == 0 || update.HasSameEntries {
 		return
 	}
 	isListed := make(map[event.MembershipID]bool, len(update.Entries))
 	for _, entry := range update.Entries {
 		isListed[event.MembershipID(entry.MembershipId)] = true
 	}
+	maps.DeleteFunc(r.lapsedEntries, func(id event.MembershipID, _ *pb.RoomEntry) bool { return !isListed[id] })
 	for id := range r.byID {
 		if !isListed[id] {
 			r.removeMember(id, &pb.Removal{}, r.edge.options.Clock.Now(), summary)

@@ -280,6 +280,8 @@ func (n *Network) serveSocket(ctx context.Context, socket net.Conn) error {
 	case pb.LinkPurpose_LINK_PURPOSE_PROBE:
 		n.recordProbe(c)
 		return c.writeMessage(&pb.LinkVerdict{})
+	case pb.LinkPurpose_LINK_PURPOSE_LAPSE_REPORT:
+		return serveLapseReport(c, n.options.HandleLapseReport)
 	case pb.LinkPurpose_LINK_PURPOSE_RELAY:
 		return n.serveRelay(ctx, c, guard)
 	default:

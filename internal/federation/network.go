@@ -25,6 +25,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/platform/scrape"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // Options configures a Network.
@@ -57,6 +58,8 @@ type Options struct {
 	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
 	// ElapsedSource, if set, learns the downtime of a reboot from the peers.
 	ElapsedSource *elapsed.Source
+	// HandleLapseReport, if set, applies the report of a node of the server peerName. It may block.
+	HandleLapseReport func(peerName string, report *pb.LapseReport) error
 	// PeerBoots, if set, has the measurements of earlier runs.
 	PeerBoots *elapsed.PeerBoots
 	// Logger and Registerer may be nil.

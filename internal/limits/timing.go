@@ -32,6 +32,9 @@ const (
 	// MaxLeaseDelay bounds the wait of a lease for the grace period after a series of failovers.
 	// P2: 27 s + three round trips for a new link <= MaxSilence.
 	MaxLeaseDelay = 27 * time.Second
+	// LapseDelay is the silence from which the nodes hide a member while no leader lasts. P6: it exceeds LeaseDelay + LossCredit
+	// and an exchange of keep-alives. P2: 25 s + that exchange + four round trips <= MaxSilence.
+	LapseDelay = 25 * time.Second
 	// MaxLeaderStall is the longest election timeout. A leader that keeps its term through a longer stall had no running
 	// majority. A shorter stall counts as the loss of one node, and begins no grace period (P8).
 	MaxLeaderStall = 2 * time.Second

@@ -212,7 +212,7 @@ func (o *Origin) ApplyForwarded(renewedAt clock.Time, entryRenewedAt map[uint64]
 	o.entryDatesVersion++
 	o.admit(func(entry *Entry) bool {
 		forwardedAt, isShown := entryRenewedAt[entry.ID.GetPrefix()]
-		return isShown && now.Sub(forwardedAt) < limits.EntryTTL
+		return isShown && (entry.lapsedAt == 0 || forwardedAt > entry.lapsedAt) && now.Sub(forwardedAt) < limits.EntryTTL
 	})
 }
 

@@ -44,6 +44,8 @@ type Entry struct {
 	absentSince clock.Time
 	// forwardedAt is the latest second-hand renewal that covered the entry.
 	forwardedAt clock.Time
+	// lapsedAt is the last Origin.HideLapsed that named the entry.
+	lapsedAt clock.Time
 }
 
 // IsShown reports whether the entry is in the roster.

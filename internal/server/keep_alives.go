@@ -38,6 +38,7 @@ func (s *server) exchangeKeepAlives(ctx context.Context) {
 	tasks.Go(func() {
 		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives, s.describeKeepAlives)
 	})
+	tasks.Go(func() { reportLapses(ctx, s) })
 	for s.Clock.Sleep(ctx, keepAliveFetchInterval) == nil {
 		if !s.needsKeepAlives() {
 			continue

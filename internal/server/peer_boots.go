@@ -12,7 +12,7 @@ import (
 // peerBootInterval is how often the measurements of the peers' boots are updated.
 const peerBootInterval = time.Second
 
-func (s *server) loadPeerBoots(r *run) error {
+func (r *run) loadPeerBoots(s *server) error {
 	encoded, err := store.ReadPeerBoots(r.store)
 	if err == nil {
 		r.peerBoots, err = elapsed.NewPeerBoots(s.elapsedSource, encoded, s.Clock.Now())
@@ -21,7 +21,7 @@ func (s *server) loadPeerBoots(r *run) error {
 }
 
 // savePeerBoots keeps the measurements in the store, so that a peer learns its downtime although this server restarts meanwhile.
-func (s *server) savePeerBoots(ctx context.Context, r *run) {
+func (r *run) savePeerBoots(ctx context.Context, s *server) {
 	for s.Clock.Sleep(ctx, peerBootInterval) == nil {
 		r.network.MeasurePeerBoots()
 		if encoded := r.peerBoots.TakeChanges(); encoded != nil {

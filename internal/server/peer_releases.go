@@ -6,7 +6,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/directory"
-	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/store"
 )
@@ -19,10 +18,7 @@ func (s *server) checkPeerReleases(ctx context.Context, opened *store.Store) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, limits.RecoveryTimeout)
 	defer cancel()
-	err := federation.New(federation.Options{
-		ServerName: s.Config.ServerName, Version: s.Version, GetSigningKeys: s.listSigningKeys, Directory: s.Directory,
-		Clock: s.Clock, Dial: s.Dial, AddressOverrides: s.Config.Federation.AddressOverrides,
-	}).CheckReleases(ctx, s.Directory.Get())
+	err := s.newDialer().CheckReleases(ctx, s.Directory.Get())
 	if err != nil {
 		return startError{error: fmt.Errorf("the database is unchanged, and its previous release can still serve it: %w", err), isPermanent: true}
 	}

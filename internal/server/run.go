@@ -258,7 +258,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		instanceID, confirmLeadership, inheritedClock, logMarker = r.leadership.GroupID, r.leadership.Confirm, r.elapsedClock, nil
 		keyNetwork = nil // forwardPeers has taken the key links.
 	}
-	if err := s.loadPeerBoots(r); err != nil {
+	if err := r.loadPeerBoots(s); err != nil {
 		return err
 	}
 	if r.isFailover() {
@@ -277,6 +277,7 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		KeyNetwork:          keyNetwork,
 		ElapsedSource:       s.elapsedSource,
 		PeerBoots:           r.peerBoots,
+		HandleLapseReport:   r.handleLapseReport,
 		InstanceID:          instanceID,
 		PreviousIncarnation: previousIncarnation,
 		GetLogEpoch:         func() uint64 { return 1 + r.mirror.GetMirroredEpoch() },

@@ -31,21 +31,25 @@ const (
 	LinkPurpose_LINK_PURPOSE_PROBE LinkPurpose = 2
 	// The acceptor forwards the connection's bytes to `relay_target`.
 	LinkPurpose_LINK_PURPOSE_RELAY LinkPurpose = 3
+	// After the verdict the dialer sends a LapseReport, and gets a second verdict once that is applied.
+	LinkPurpose_LINK_PURPOSE_LAPSE_REPORT LinkPurpose = 10
 )
 
 // Enum value maps for LinkPurpose.
 var (
 	LinkPurpose_name = map[int32]string{
-		0: "LINK_PURPOSE_UNSPECIFIED",
-		1: "LINK_PURPOSE_LINK",
-		2: "LINK_PURPOSE_PROBE",
-		3: "LINK_PURPOSE_RELAY",
+		0:  "LINK_PURPOSE_UNSPECIFIED",
+		1:  "LINK_PURPOSE_LINK",
+		2:  "LINK_PURPOSE_PROBE",
+		3:  "LINK_PURPOSE_RELAY",
+		10: "LINK_PURPOSE_LAPSE_REPORT",
 	}
 	LinkPurpose_value = map[string]int32{
-		"LINK_PURPOSE_UNSPECIFIED": 0,
-		"LINK_PURPOSE_LINK":        1,
-		"LINK_PURPOSE_PROBE":       2,
-		"LINK_PURPOSE_RELAY":       3,
+		"LINK_PURPOSE_UNSPECIFIED":  0,
+		"LINK_PURPOSE_LINK":         1,
+		"LINK_PURPOSE_PROBE":        2,
+		"LINK_PURPOSE_RELAY":        3,
+		"LINK_PURPOSE_LAPSE_REPORT": 10,
 	}
 )
 
@@ -341,6 +345,104 @@ func (x *LinkHello) GetPreviousIncarnation() uint64 {
 	return 0
 }
 
+// LapseReport names memberships of the writer's server whose devices are silent, while no leader lasts to commit their leaves.
+// The reader hides them until a later renewal covers them.
+type LapseReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rooms         []*LapsedMemberships   `protobuf:"bytes,1,rep,name=rooms,proto3" json:"rooms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LapseReport) Reset() {
+	*x = LapseReport{}
+	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LapseReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LapseReport) ProtoMessage() {}
+
+func (x *LapseReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LapseReport.ProtoReflect.Descriptor instead.
+func (*LapseReport) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LapseReport) GetRooms() []*LapsedMemberships {
+	if x != nil {
+		return x.Rooms
+	}
+	return nil
+}
+
+type LapsedMemberships struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RoomId             string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	MembershipPrefixes []uint64               `protobuf:"fixed64,2,rep,packed,name=membership_prefixes,json=membershipPrefixes,proto3" json:"membership_prefixes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LapsedMemberships) Reset() {
+	*x = LapsedMemberships{}
+	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LapsedMemberships) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LapsedMemberships) ProtoMessage() {}
+
+func (x *LapsedMemberships) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LapsedMemberships.ProtoReflect.Descriptor instead.
+func (*LapsedMemberships) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LapsedMemberships) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *LapsedMemberships) GetMembershipPrefixes() []uint64 {
+	if x != nil {
+		return x.MembershipPrefixes
+	}
+	return nil
+}
+
 // BootMeasurement is a lower bound of the uptime that a boot would have, had it lasted until now.
 type BootMeasurement struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -354,7 +456,7 @@ type BootMeasurement struct {
 
 func (x *BootMeasurement) Reset() {
 	*x = BootMeasurement{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	mi := &file_rollcall_v1_link_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +468,7 @@ func (x *BootMeasurement) String() string {
 func (*BootMeasurement) ProtoMessage() {}
 
 func (x *BootMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[1]
+	mi := &file_rollcall_v1_link_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +481,7 @@ func (x *BootMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootMeasurement.ProtoReflect.Descriptor instead.
 func (*BootMeasurement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{1}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BootMeasurement) GetBootId() uint64 {
@@ -416,7 +518,7 @@ type LinkInstanceChange struct {
 
 func (x *LinkInstanceChange) Reset() {
 	*x = LinkInstanceChange{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	mi := &file_rollcall_v1_link_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +530,7 @@ func (x *LinkInstanceChange) String() string {
 func (*LinkInstanceChange) ProtoMessage() {}
 
 func (x *LinkInstanceChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[2]
+	mi := &file_rollcall_v1_link_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +543,7 @@ func (x *LinkInstanceChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkInstanceChange.ProtoReflect.Descriptor instead.
 func (*LinkInstanceChange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{2}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LinkInstanceChange) GetReplacedId() uint64 {
@@ -483,7 +585,7 @@ type LinkVerdict struct {
 
 func (x *LinkVerdict) Reset() {
 	*x = LinkVerdict{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[3]
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +597,7 @@ func (x *LinkVerdict) String() string {
 func (*LinkVerdict) ProtoMessage() {}
 
 func (x *LinkVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[3]
+	mi := &file_rollcall_v1_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +610,7 @@ func (x *LinkVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkVerdict.ProtoReflect.Descriptor instead.
 func (*LinkVerdict) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LinkVerdict) GetRefusal() string {
@@ -550,7 +652,7 @@ type LinkDirectory struct {
 
 func (x *LinkDirectory) Reset() {
 	*x = LinkDirectory{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[4]
+	mi := &file_rollcall_v1_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +664,7 @@ func (x *LinkDirectory) String() string {
 func (*LinkDirectory) ProtoMessage() {}
 
 func (x *LinkDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[4]
+	mi := &file_rollcall_v1_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +677,7 @@ func (x *LinkDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkDirectory.ProtoReflect.Descriptor instead.
 func (*LinkDirectory) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LinkDirectory) GetVersion() uint64 {
@@ -614,7 +716,7 @@ type LinkControl struct {
 
 func (x *LinkControl) Reset() {
 	*x = LinkControl{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	mi := &file_rollcall_v1_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +728,7 @@ func (x *LinkControl) String() string {
 func (*LinkControl) ProtoMessage() {}
 
 func (x *LinkControl) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[5]
+	mi := &file_rollcall_v1_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +741,7 @@ func (x *LinkControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkControl.ProtoReflect.Descriptor instead.
 func (*LinkControl) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{5}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LinkControl) GetDirectory() *LinkDirectory {
@@ -710,7 +812,7 @@ type LinkInstanceVerdict struct {
 
 func (x *LinkInstanceVerdict) Reset() {
 	*x = LinkInstanceVerdict{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[6]
+	mi := &file_rollcall_v1_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +824,7 @@ func (x *LinkInstanceVerdict) String() string {
 func (*LinkInstanceVerdict) ProtoMessage() {}
 
 func (x *LinkInstanceVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[6]
+	mi := &file_rollcall_v1_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +837,7 @@ func (x *LinkInstanceVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkInstanceVerdict.ProtoReflect.Descriptor instead.
 func (*LinkInstanceVerdict) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{6}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LinkInstanceVerdict) GetReplacingId() uint64 {
@@ -763,7 +865,7 @@ type LinkRelayOffer struct {
 
 func (x *LinkRelayOffer) Reset() {
 	*x = LinkRelayOffer{}
-	mi := &file_rollcall_v1_link_proto_msgTypes[7]
+	mi := &file_rollcall_v1_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +877,7 @@ func (x *LinkRelayOffer) String() string {
 func (*LinkRelayOffer) ProtoMessage() {}
 
 func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_link_proto_msgTypes[7]
+	mi := &file_rollcall_v1_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +890,7 @@ func (x *LinkRelayOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRelayOffer.ProtoReflect.Descriptor instead.
 func (*LinkRelayOffer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{7}
+	return file_rollcall_v1_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkRelayOffer) GetServerName() string {
@@ -844,7 +946,12 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\n" +
 	"peer_boots\x18, \x03(\v2\x1c.rollcall.v1.BootMeasurementR\tpeerBoots\x12)\n" +
 	"\x10protocol_version\x182 \x01(\rR\x0fprotocolVersion\x121\n" +
-	"\x14previous_incarnation\x18P \x01(\x06R\x13previousIncarnationJ\x04\b*\x10+J\x04\b+\x10,\"f\n" +
+	"\x14previous_incarnation\x18P \x01(\x06R\x13previousIncarnationJ\x04\b*\x10+J\x04\b+\x10,\"C\n" +
+	"\vLapseReport\x124\n" +
+	"\x05rooms\x18\x01 \x03(\v2\x1e.rollcall.v1.LapsedMembershipsR\x05rooms\"]\n" +
+	"\x11LapsedMemberships\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12/\n" +
+	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixes\"f\n" +
 	"\x0fBootMeasurement\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1b\n" +
 	"\tuptime_us\x18\x02 \x01(\x12R\buptimeUs\x12\x1d\n" +
@@ -880,12 +987,14 @@ const file_rollcall_v1_link_proto_rawDesc = "" +
 	"\x0eLinkRelayOffer\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\"\n" +
-	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs*r\n" +
+	"\rround_trip_us\x18\x02 \x01(\rR\vroundTripUs*\x91\x01\n" +
 	"\vLinkPurpose\x12\x1c\n" +
 	"\x18LINK_PURPOSE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11LINK_PURPOSE_LINK\x10\x01\x12\x16\n" +
 	"\x12LINK_PURPOSE_PROBE\x10\x02\x12\x16\n" +
-	"\x12LINK_PURPOSE_RELAY\x10\x03B\xa4\x01\n" +
+	"\x12LINK_PURPOSE_RELAY\x10\x03\x12\x1d\n" +
+	"\x19LINK_PURPOSE_LAPSE_REPORT\x10\n" +
+	"B\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tLinkProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -901,33 +1010,36 @@ func file_rollcall_v1_link_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_rollcall_v1_link_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rollcall_v1_link_proto_goTypes = []any{
 	(LinkPurpose)(0),            // 0: rollcall.v1.LinkPurpose
 	(*LinkHello)(nil),           // 1: rollcall.v1.LinkHello
-	(*BootMeasurement)(nil),     // 2: rollcall.v1.BootMeasurement
-	(*LinkInstanceChange)(nil),  // 3: rollcall.v1.LinkInstanceChange
-	(*LinkVerdict)(nil),         // 4: rollcall.v1.LinkVerdict
-	(*LinkDirectory)(nil),       // 5: rollcall.v1.LinkDirectory
-	(*LinkControl)(nil),         // 6: rollcall.v1.LinkControl
-	(*LinkInstanceVerdict)(nil), // 7: rollcall.v1.LinkInstanceVerdict
-	(*LinkRelayOffer)(nil),      // 8: rollcall.v1.LinkRelayOffer
-	(*Stamp)(nil),               // 9: rollcall.v1.Stamp
+	(*LapseReport)(nil),         // 2: rollcall.v1.LapseReport
+	(*LapsedMemberships)(nil),   // 3: rollcall.v1.LapsedMemberships
+	(*BootMeasurement)(nil),     // 4: rollcall.v1.BootMeasurement
+	(*LinkInstanceChange)(nil),  // 5: rollcall.v1.LinkInstanceChange
+	(*LinkVerdict)(nil),         // 6: rollcall.v1.LinkVerdict
+	(*LinkDirectory)(nil),       // 7: rollcall.v1.LinkDirectory
+	(*LinkControl)(nil),         // 8: rollcall.v1.LinkControl
+	(*LinkInstanceVerdict)(nil), // 9: rollcall.v1.LinkInstanceVerdict
+	(*LinkRelayOffer)(nil),      // 10: rollcall.v1.LinkRelayOffer
+	(*Stamp)(nil),               // 11: rollcall.v1.Stamp
 }
 var file_rollcall_v1_link_proto_depIdxs = []int32{
-	9, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
-	0, // 1: rollcall.v1.LinkHello.purpose:type_name -> rollcall.v1.LinkPurpose
-	3, // 2: rollcall.v1.LinkHello.instance_change:type_name -> rollcall.v1.LinkInstanceChange
-	2, // 3: rollcall.v1.LinkHello.peer_boots:type_name -> rollcall.v1.BootMeasurement
-	5, // 4: rollcall.v1.LinkControl.directory:type_name -> rollcall.v1.LinkDirectory
-	8, // 5: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
-	3, // 6: rollcall.v1.LinkControl.pending_instance_change:type_name -> rollcall.v1.LinkInstanceChange
-	7, // 7: rollcall.v1.LinkControl.instance_verdict:type_name -> rollcall.v1.LinkInstanceVerdict
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	11, // 0: rollcall.v1.LinkHello.stamp:type_name -> rollcall.v1.Stamp
+	0,  // 1: rollcall.v1.LinkHello.purpose:type_name -> rollcall.v1.LinkPurpose
+	5,  // 2: rollcall.v1.LinkHello.instance_change:type_name -> rollcall.v1.LinkInstanceChange
+	4,  // 3: rollcall.v1.LinkHello.peer_boots:type_name -> rollcall.v1.BootMeasurement
+	3,  // 4: rollcall.v1.LapseReport.rooms:type_name -> rollcall.v1.LapsedMemberships
+	7,  // 5: rollcall.v1.LinkControl.directory:type_name -> rollcall.v1.LinkDirectory
+	10, // 6: rollcall.v1.LinkControl.relay_offers:type_name -> rollcall.v1.LinkRelayOffer
+	5,  // 7: rollcall.v1.LinkControl.pending_instance_change:type_name -> rollcall.v1.LinkInstanceChange
+	9,  // 8: rollcall.v1.LinkControl.instance_verdict:type_name -> rollcall.v1.LinkInstanceVerdict
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_link_proto_init() }
@@ -942,7 +1054,7 @@ func file_rollcall_v1_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_link_proto_rawDesc), len(file_rollcall_v1_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
