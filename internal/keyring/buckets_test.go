@@ -18,7 +18,7 @@ type bucketCall struct {
 
 func newBucketCall(t reporter, seed uint64, isRecording bool) bucketCall {
 	f := newFederation(t, 5, seed)
-	f.acceptsBuckets = true
+	f.acceptsBuckets, f.arePassiveMembersListeners = true, seed%2 == 0
 	h := fillCall(f, maxSmallCallSize+24, 4)
 	h.passive = append(h.passive, h.joinPassive(1), h.joinPassive(1))
 	h.sample[0].ring.isRecording = isRecording
@@ -198,7 +198,7 @@ func TestBucketScenarios(t *testing.T) {
 
 // No ring that has kept its state gets a bucket record that it cannot open, whatever is lost on the way.
 func TestBucketsUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := newBucketCall(t, seed, false)
 			random := rand.New(c.random)
@@ -254,8 +254,8 @@ func TestFewSendersLockOutLeaversWithoutReports(t *testing.T) {
 	h.sample[0].ring.isFrameOmitted = true
 	h.areReportsLost, h.keyDelay = true, deliveryTimeout-2*linkDelay
 	departed := h.removeMembers(1, 20*time.Second, false)
-	for range 12 {
-		departed = append(departed, h.removeMembers(1, 1700*time.Millisecond, false)...)
+	for index := range 40 {
+		departed = append(departed, h.removeMembers(1, 700*time.Millisecond, index%9 == 5)...)
 		h.joinPassive(0)
 	}
 	h.advanceTime(15 * time.Second)

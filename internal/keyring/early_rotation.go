@@ -41,18 +41,41 @@ func (r *Ring) getEarlyRotationTime() clock.Time {
 	return r.current.createdAt.Add(lifetime)
 }
 
-// getEarlySwitchTime returns when a call of few senders switches without reports, or Never. The pending generation has then
-// had as long to arrive as before a deadline. While an origin's confirmation is overdue, only the deadline applies (P5).
-func (r *Ring) getEarlySwitchTime(now clock.Time) clock.Time {
-	if !r.hasFewSenders() || now >= min(r.current.confirmedAt, r.pending.confirmedAt).Add(keepAliveAge) {
+// getEarlySwitchTime returns when a call of few senders switches to next without reports, or Never. next has then had as
+// long to arrive as before a deadline. While an origin's confirmation is overdue, only the deadline applies (P5).
+func (r *Ring) getEarlySwitchTime(next *generation, now clock.Time) clock.Time {
+	if next == nil || !r.hasFewSenders() || !r.isLasting(next, now) || now >= min(r.current.confirmedAt, next.confirmedAt).Add(keepAliveAge) {
 		return Never
 	}
 	at := Never
 	if r.current.departedCount > 0 {
 		at = r.current.firstDepartureAt.Add(lockoutTarget)
 	}
-	if r.pending.departedCount > 0 {
-		at = min(at, r.pending.firstDepartureAt.Add(lockoutTarget-deliveryTimeout))
+	if next.departedCount > 0 {
+		at = min(at, next.firstDepartureAt.Add(lockoutTarget-deliveryTimeout))
 	}
-	return max(at, max(r.pending.createdAt, r.pending.awaitedSince).Add(deliveryTimeout))
+	return max(at, max(next.createdAt, next.awaitedSince).Add(deliveryTimeout))
+}
+
+// isLasting reports whether a switch to next would not leave a successor less time than it has now, or than it needs.
+func (s *sender) isLasting(next *generation, now clock.Time) bool {
+	return next.getValidUntil() >= min(s.current.getValidUntil(), now.Add(rotationLead))
+}
+
+// findFreeSlot returns a generation slot that neither the current nor the interim generation has.
+func (s *sender) findFreeSlot() (slot int) {
+	for slot == s.current.generationSlot || s.interim != nil && slot == s.interim.generationSlot {
+		slot++
+	}
+	return slot
+}
+
+// switchTo makes next current, and erases the older generations.
+func (s *sender) switchTo(next *generation) {
+	for _, older := range [...]*generation{s.current, s.interim} {
+		if older != nil && older != next {
+			*older = generation{}
+		}
+	}
+	s.current, s.interim = next, nil
 }

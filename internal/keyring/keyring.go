@@ -118,7 +118,7 @@ func (r *Ring) Poll(now clock.Time) Effects {
 		if effects.NeedsKeepAlive {
 			r.keepAliveAskedAt, r.hasStaleJoiner = now, false
 		}
-		for _, at := range [...]clock.Time{r.getSwitchTime(now), r.getRotationTime(now), r.getKeepAliveTime(now), r.current.getValidUntil()} {
+		for _, at := range [...]clock.Time{r.getSwitchTime(now), r.getEarlySwitchTime(r.interim, now), r.getRotationTime(now), r.getKeepAliveTime(now), r.current.getValidUntil()} {
 			if at > now {
 				effects.WakeAt = min(effects.WakeAt, at)
 			}

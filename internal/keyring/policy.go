@@ -160,13 +160,10 @@ func (r *Ring) getSwitchTime(now clock.Time) clock.Time {
 		return Never
 	}
 	at := r.getDeadlineSwitchTime()
-	isLasting := r.pending.getValidUntil() >= min(r.current.getValidUntil(), now.Add(rotationLead))
-	if now >= at || (isLasting && r.isPendingDelivered()) {
+	if now >= at || (r.isLasting(r.pending, now) && r.isPendingDelivered()) {
 		return now
 	}
-	if isLasting {
-		at = min(at, r.getEarlySwitchTime(now))
-	}
+	at = min(at, r.getEarlySwitchTime(r.pending, now))
 	if r.getOwnOrigin().isFresh(now) && !r.canReplacePending(now) {
 		// The pending generation needs a successor, but the current one would expire before a replacement arrived.
 		// So the pending one becomes current after deliveryTimeout, which gives its successor as long to arrive.

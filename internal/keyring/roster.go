@@ -406,7 +406,7 @@ func (r *Ring) setSender(now clock.Time, updated *member, isSender bool) {
 	if updated.ID == r.options.ID {
 		r.isSender = isSender
 		if !isSender {
-			r.current, r.pending, r.generations = nil, nil, [generationSlotCount]generation{}
+			r.current, r.interim, r.pending, r.generations = nil, nil, nil, [generationSlotCount]generation{}
 			r.buckets.byNumber = nil
 		}
 	}

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// generationSlotCount is the number of generations that a sender has at once: the current one and the pending
+	// generationSlotCount is the number of generations that a sender has at once: the current, the interim and the pending
 	// one. A generation slot indexes the state that members and origins keep for one of them.
-	generationSlotCount = 2
+	generationSlotCount = 3
 	// exportedCounterCount is the range of frame counters that each ExportSenderKey reserves.
 	exportedCounterCount = 1 << 32
 )
@@ -68,6 +68,9 @@ func (g *generation) isHeldBy(holder *member) bool {
 type sender struct {
 	// Both point into generations, and are nil unless the ring's own membership is a sender.
 	current, pending *generation
+	// interim, in a call of few senders, is a pending generation that a ban has replaced. It still becomes current at its
+	// early switch time, unless its successor does so first. So the ban does not prolong the lockout of earlier leavers.
+	interim          *generation
 	generationCount  uint64
 	lastReportID     uint32
 	keepAliveAskedAt clock.Time
@@ -79,11 +82,10 @@ type sender struct {
 }
 
 func (s *sender) listGenerations(yield func(*generation) bool) {
-	if s.current != nil && !yield(s.current) {
-		return
-	}
-	if s.pending != nil {
-		yield(s.pending)
+	for _, listed := range [...]*generation{s.current, s.interim, s.pending} {
+		if listed != nil && !yield(listed) {
+			return
+		}
 	}
 }
 
@@ -192,6 +194,9 @@ func (r *Ring) freezeHolder(now clock.Time, holder *member, departed departure) 
 }
 
 func (r *Ring) advanceGenerations(now clock.Time) {
+	if now >= r.getEarlySwitchTime(r.interim, now) {
+		r.switchTo(r.interim)
+	}
 	r.switchIfDue(now)
 	if now >= r.getRotationTime(now) {
 		r.rotateGeneration(now)
@@ -215,7 +220,11 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 		createdAt: now, confirmedAt: r.getOwnOrigin().confirmedAt, frozenUntil: Never,
 	}
 	if r.current != nil {
-		created.generationSlot = 1 - r.current.generationSlot
+		if r.interim == nil && r.current.departedCount > 0 && r.getEarlySwitchTime(r.pending, now) != Never {
+			r.interim, r.pending.frozenUntil = r.pending, min(r.pending.frozenUntil, now.Add(limits.KeyValidity))
+			r.oweFormerPending()
+		}
+		created.generationSlot = r.findFreeSlot()
 		created.needsUrgentReports = r.GetMemberCount() <= maxReportedCallSize || cmp.Or(r.pending, r.current).moderatedAt != 0
 		// Receivers drop a generation supersededRetention after they get a later one.
 		r.current.frozenUntil = min(r.current.frozenUntil, now.Add(limits.KeyValidity))
@@ -224,6 +233,9 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 		}
 	}
 	isSeeded := r.seedGeneration(&created, cmp.Or(r.pending, r.current))
+	if r.pending != nil && r.pending != r.interim {
+		*r.pending = generation{}
+	}
 	r.generations[created.generationSlot], r.pending = created, &r.generations[created.generationSlot]
 	if isSeeded {
 		r.buckets.drawn = r.pending
@@ -235,10 +247,13 @@ func (r *Ring) rotateGeneration(now clock.Time) {
 }
 
 func (r *Ring) switchToPending() {
-	if r.current != nil {
-		*r.current = generation{}
-	}
-	r.current, r.pending = r.pending, nil
+	r.switchTo(r.pending)
+	r.pending = nil
+	r.oweFormerPending()
+}
+
+// oweFormerPending keeps a generation owed to the origins that lack it, although it is no longer the pending one.
+func (r *roster) oweFormerPending() {
 	for index := range r.origins {
 		if r.origins[index].owed == owedPending {
 			r.origins[index].owed = owedBoth
@@ -271,7 +286,7 @@ func (r *Ring) oweToMember(target *member) {
 
 // distributeKeys encrypts the unconfirmed keys that are owed to members of fresh origins.
 func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
-	var currentRecipients []*member
+	var currentRecipients, interimRecipients []*member
 	// In a large call, a report for each sender's key to a joiner would double the cost of a join.
 	needsReports := r.GetMemberCount() <= maxSmallCallSize
 	recipients := r.collectRecipients(now)
@@ -282,6 +297,12 @@ func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
 		if r.current != nil && (recipient.isOwed || owed == owedBoth) && !r.current.isDeliveredTo(recipient) {
 			currentRecipients = append(currentRecipients, recipient)
 		}
+		if r.interim != nil && (recipient.isOwed || owed == owedBoth) && !r.interim.isDeliveredTo(recipient) {
+			interimRecipients = append(interimRecipients, recipient)
+			if owed == owedBoth {
+				r.interim.awaitedSince = now
+			}
+		}
 		if r.pending != nil && !r.pending.isDeliveredTo(recipient) {
 			pendingRecipients = append(pendingRecipients, recipient)
 		}
@@ -290,6 +311,9 @@ func (r *Ring) distributeKeys(now clock.Time) (bundles []Bundle) {
 	if len(currentRecipients) > 0 {
 		r.ratchetForJoiners(now, currentRecipients)
 		bundles = append(bundles, r.sealBundle(r.current, currentRecipients, needsReports))
+	}
+	if len(interimRecipients) > 0 {
+		bundles = append(bundles, r.sealBundle(r.interim, interimRecipients, needsReports))
 	}
 	var pendingReportID uint32
 	if len(pendingRecipients) > 0 {

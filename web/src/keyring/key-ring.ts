@@ -294,7 +294,7 @@ export class KeyRing {
       this.setBlocked(peer.handle, entry.isBlocked);
       this.requester.awaitFirstKey(now, peer);
     } else if (!peer.isSender) {
-      this.sender.current = this.sender.pending = undefined;
+      this.sender.current = this.sender.interim = this.sender.pending = undefined;
       this.sender.buckets.dissolveAll();
     }
   }

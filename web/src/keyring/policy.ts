@@ -45,9 +45,8 @@ export function getSwitchTime(state: SenderState, now: number): number {
   if (!pending) return Infinity;
   const deadline = getSwitchDeadline(state);
   const isDelivered = ![...(current?.holdersByOrigin.keys() ?? [])].some((origin) => origin.isReportAwaited);
-  const isUsable = pending.validUntil >= Math.min(getValidUntil(current), now + deliveryAllowance);
-  if (now >= deadline || (isDelivered && isUsable)) return now;
-  const time = isUsable && current ? Math.min(deadline, getEarlySwitchTime(table, current, pending, now)) : deadline;
+  if (now >= deadline || (isDelivered && isLasting(state, pending, now))) return now;
+  const time = Math.min(deadline, getEarlySwitchTime(state, pending, now));
   if (!table.self?.origin.isFresh(now) || canReplacePending(state, pending, now)) return time;
   return Math.min(
     time,
@@ -64,18 +63,21 @@ function hasFewSenders(table: PeerTable): boolean {
   return isRotationCheap(table) && table.senderCount <= smallCallSize;
 }
 
+/** Returns whether a switch to `next` would not leave a successor less time than it has now, or than it needs. */
+function isLasting({ current }: SenderState, next: Generation, now: number): boolean {
+  return next.validUntil >= Math.min(getValidUntil(current), now + deliveryAllowance);
+}
+
 /**
- * Returns when a call of few senders switches without reports, which nearly always wait for a vanished device. While an
- * origin's confirmation is overdue, only the deadline applies (P5).
+ * Returns when a call of few senders switches to `next` without reports, which nearly always wait for a vanished device.
+ * While an origin's confirmation is overdue, only the deadline applies (P5).
  */
-function getEarlySwitchTime(table: PeerTable, current: Generation, pending: Generation, now: number): number {
-  if (!hasFewSenders(table) || now >= Math.min(current.confirmedAt, pending.confirmedAt) + keepAliveAge)
-    return Infinity;
-  const lockoutTime = Math.min(
-    current.firstDepartureAt + 2 * deliveryTimeout,
-    pending.firstDepartureAt + deliveryTimeout,
-  );
-  return Math.max(lockoutTime, Math.max(pending.createdAt, pending.awaitedSince) + deliveryTimeout);
+export function getEarlySwitchTime(state: SenderState, next: Generation | undefined, now: number): number {
+  const { table, current } = state;
+  if (!current || !next || !hasFewSenders(table) || !isLasting(state, next, now)) return Infinity;
+  if (now >= Math.min(current.confirmedAt, next.confirmedAt) + keepAliveAge) return Infinity;
+  const lockoutTime = Math.min(current.firstDepartureAt + 2 * deliveryTimeout, next.firstDepartureAt + deliveryTimeout);
+  return Math.max(lockoutTime, Math.max(next.createdAt, next.awaitedSince) + deliveryTimeout);
 }
 
 /** Returns whether the current generation lasts until a replacement for `pending` could be delivered. */

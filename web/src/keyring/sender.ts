@@ -5,6 +5,7 @@ import { acceptsBuckets, type BucketPlan, BucketTable, chooseBucketSize, seedSiz
 import { createKeyIndex, getStep, MediaKey, secretSize, sequenceLimit, trackCount } from "./media-key.js";
 import { deriveSeededSecret } from "./pairwise-cipher.js";
 import {
+  getEarlySwitchTime,
   getRotationTime,
   getSlack,
   getSwitchDeadline,
@@ -52,6 +53,11 @@ export interface SenderEffects {
 /** The own membership's keys. Every method is synchronous. */
 export class Sender implements SenderState {
   current: Generation | undefined;
+  /**
+   * In a call of few senders, a pending generation that a ban has replaced. It still becomes current at its early
+   * switch time, unless its successor does so first.
+   */
+  interim: Generation | undefined;
   pending: Generation | undefined;
   hasStaleJoiner = false;
   readonly buckets: BucketTable;
@@ -78,7 +84,7 @@ export class Sender implements SenderState {
   }
 
   listGenerations(): Generation[] {
-    return [this.current, this.pending].filter((generation) => generation !== undefined);
+    return [this.current, this.interim, this.pending].filter((generation) => generation !== undefined);
   }
 
   hasValidKey(now: number): boolean {
@@ -141,6 +147,7 @@ export class Sender implements SenderState {
     }
     const times = [
       getSwitchTime(this, now),
+      getEarlySwitchTime(this, this.interim, now),
       getRotationTime(this, now),
       this.#getKeepAliveTime(now),
       getValidUntil(this.current),
@@ -149,6 +156,7 @@ export class Sender implements SenderState {
   }
 
   #advanceGenerations(now: number): void {
+    if (now >= getEarlySwitchTime(this, this.interim, now)) [this.current, this.interim] = [this.interim, undefined];
     if (now >= getSwitchTime(this, now)) this.#switchGeneration();
     if (now < getRotationTime(this, now)) return;
     this.#rotateGeneration(now);
@@ -165,6 +173,11 @@ export class Sender implements SenderState {
     const jitter = Number(decodeInteger(random.subarray(secretSize)));
     const generation = new Generation(key, now, this.table.self?.origin.confirmedAt ?? 0, jitter);
     if (this.current) {
+      if (!this.interim && this.current.departedCount > 0 && getEarlySwitchTime(this, this.pending, now) < Infinity) {
+        this.interim = this.pending;
+        this.interim?.freeze(now);
+        this.#oweFormerPending();
+      }
       this.current.freeze(now);
       const isModerated = (this.pending ?? this.current).moderatedAt !== undefined;
       generation.needsUrgentReports = this.table.peersById.size <= maxReportingCallSize || isModerated;
@@ -183,7 +196,12 @@ export class Sender implements SenderState {
 
   #switchGeneration(): void {
     this.current = this.pending;
-    this.pending = undefined;
+    this.interim = this.pending = undefined;
+    this.#oweFormerPending();
+  }
+
+  /** Keeps a generation owed to the origins that lack it, although it is no longer the pending one. */
+  #oweFormerPending(): void {
     for (const origin of this.table.origins.values()) if (origin.owed === "pending") origin.owed = "both";
   }
 
@@ -195,15 +213,18 @@ export class Sender implements SenderState {
     const needsReports =
       this.table.peersById.size <= smallCallSize || recipients.some((peer) => peer.origin.owed !== "none");
     const drawReportId = () => (needsReports ? ++this.#lastReportId : 0);
-    const { current, pending } = this;
+    const { current, interim, pending } = this;
     const bundles: BundlePlan[] = [];
-    const currentRecipients = recipients.filter(
-      (peer) =>
-        (peer.origin.owed === "both" || peer.origin.owedPeers.has(peer)) && !current?.confirmedHolders.has(peer),
-    );
+    const owedPeers = recipients.filter((peer) => peer.origin.owed === "both" || peer.origin.owedPeers.has(peer));
+    const currentRecipients = owedPeers.filter((peer) => !current?.confirmedHolders.has(peer));
     if (current && currentRecipients.length > 0) {
       ratchetForJoiners(current, currentRecipients, now);
       bundles.push(this.#planBundle(current, currentRecipients, drawReportId(), true));
+    }
+    const interimRecipients = owedPeers.filter((peer) => !interim?.confirmedHolders.has(peer));
+    if (interim && interimRecipients.length > 0) {
+      if (interimRecipients.some((peer) => peer.origin.owed === "both")) interim.awaitedSince = now;
+      bundles.push(this.#planBundle(interim, interimRecipients, drawReportId(), true));
     }
     const pendingRecipients = recipients.filter((peer) => pending && !pending.confirmedHolders.has(peer));
     const awaitedOrigins = new Set(
