@@ -1,4 +1,4 @@
-// Package check enforces the promises P1 to P8 on what clients observe, and derives the figures
+// Package check enforces the promises P1 to P9 on what clients observe, and derives the figures
 // that depend on a call's history. README.md states every rule.
 //
 // It imports nothing of the server or the SDK but the generated wire types, and it reads no clock:
