@@ -109,6 +109,16 @@ func TestLobbyLeavesNoTraceAndGetsNeitherKeysNorNames(t *testing.T) {
 	}
 }
 
+func TestFirstPreviewOnANewServerHasEveryMember(t *testing.T) {
+	simulateLobbies(t, 4, func(f *fixture, _, _ *device) {
+		f.startDevice(deviceOptions{server: serverC, id: "visitor", useLobby: func(lobby *client.Lobby) {
+			if preview, err := lobby.WaitPrepared(f.Context()); err != nil || preview.MemberCount != 2 {
+				f.Errorf("the first preview is %+v with the error %v, expected 2 members", preview, err)
+			}
+		}})
+	})
+}
+
 func TestLobbyShowsNamesToAMemberOrByTheRoomSetting(t *testing.T) {
 	simulateLobbies(t, 4, func(f *fixture, _, _ *device) {
 		requireNames := func(lobby *client.Lobby) {

@@ -7,12 +7,15 @@ import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // prefetchInterval is the least time between two bootstraps for lobbies that leave the server outside the room.
 const prefetchInterval = 20 * time.Second
+
+var errLobbyDiskBehind = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, limits.LobbyInterval, "the server's disk is behind, so it serves no lobby")
 
 // LobbyAccess is what a lobby may see of a room.
 type LobbyAccess struct {
@@ -28,8 +31,12 @@ func (t *Table) PrepareLobby(roomID, userID, deviceID string, finish func(LobbyA
 
 func (t *Table) attemptLobby(roomID, userID, deviceID string, request roomsync.Request, finish func(LobbyAccess, error)) {
 	checkDevice := func() error { return cmp.Or(t.CheckReady(), t.Accounts.CheckAccess(userID, deviceID)) }
-	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), checkDevice(), t.CheckLoad()); err != nil {
+	if err := cmp.Or(apierror.WrapInvalidArgument(event.ValidateRoomID(roomID)), checkDevice()); err != nil {
 		finish(LobbyAccess{}, err)
+		return
+	}
+	if t.Pipeline.IsBehind(t.Now) {
+		finish(LobbyAccess{}, errLobbyDiskBehind)
 		return
 	}
 	if r := t.Loaded[roomID]; r != nil && !r.HasCurrentGraph() && t.Now < r.nextPrefetchAt {
@@ -63,6 +70,10 @@ func (r *Room) admitLobby(userID string, request roomsync.Request) (LobbyAccess,
 	if !r.HasCurrentGraph() {
 		r.nextPrefetchAt = r.table.Now.Add(prefetchInterval)
 		return LobbyAccess{}, nil
+	}
+	// The waits of GetRoster, without which a call that the server has just entered would look empty.
+	if err := cmp.Or(r.RequireOperation(roomsync.ReadEvents, request), r.RequireOperation(roomsync.ListMembers, request), r.RequireRoster(false)); err != nil {
+		return LobbyAccess{}, err
 	}
 	return LobbyAccess{IsKnown: true, HasNames: isMember || r.GetSettings().GetValue(roomgraph.LobbyNames) == "true"}, nil
 }
