@@ -3,7 +3,7 @@
 // The core adds writes, mirror records and effects to the open batch. One goroutine has the core finalise that batch, waits
 // until the store has made it durable, and only then releases its effects in order. Input that arrives meanwhile forms
 // the next batch, so batches grow with the load and an idle server adds no delay. On a leader of several nodes, the
-// store's Sync waits for a quorum; see package node.
+// store's Sync waits for a quorum (package node), and the next batch need not wait for a distant one (overlap.go).
 package commit
 
 import (
@@ -66,7 +66,7 @@ type Pipeline struct {
 	options Options
 	wakeup  chan struct{}
 	open    *Batch
-	// startedAt is the clock.Time at which the batch that is being synced was finalized, or zero.
+	// startedAt is the clock.Time at which the oldest batch that is being synced was finalized, or zero.
 	startedAt atomic.Int64
 	// shedUntil is the clock.Time until which a slow commit counts.
 	shedUntil atomic.Int64
@@ -74,7 +74,8 @@ type Pipeline struct {
 
 // Batch is one group commit.
 type Batch struct {
-	number uint64
+	number      uint64
+	finalizedAt clock.Time
 	// writes and record are not yet applied to the store, and are applied together.
 	writes     *store.Batch
 	record     *pb.LogRecord
@@ -151,7 +152,7 @@ func (p *Pipeline) ApplyWrites() error {
 // GetMirrorIndex returns the index of the last applied mirror record.
 func (p *Pipeline) GetMirrorIndex() uint64 { return p.open.mirrorIndex }
 
-// AddEffect runs effect, which must not block, on the goroutine of Run once the open batch is durable.
+// AddEffect runs effect, which must not block, once the open batch is durable. Effects run one at a time, in order.
 func (p *Pipeline) AddEffect(effect func()) { p.open.effects = append(p.open.effects, effect) }
 
 // AddReceipt calls acknowledge once the open batch is mirrored, or durable with too few mirrors reachable. needsQuorum is set for
@@ -191,9 +192,7 @@ func (p *Pipeline) TakeBatch(now clock.Time, isOverloaded bool) *Batch {
 	if isOverloaded {
 		finalized.syncInterval = OverloadSyncInterval
 	}
-	if finalized.needsSync {
-		p.startedAt.Store(int64(now))
-	}
+	finalized.finalizedAt = now
 	return finalized
 }
 
@@ -207,47 +206,68 @@ func (p *Pipeline) Wake() {
 
 // Run commits batches until ctx ends, which is no error, or until Finalize or the store fails.
 func (p *Pipeline) Run(ctx context.Context) error {
-	pacer := &clock.Pacer{Clock: p.options.Clock}
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-p.wakeup:
-		}
-		if pacer.WaitUntilDue(ctx) != nil {
-			continue
-		}
-		finalized, err := p.options.Finalize()
-		if err != nil {
+	if p.options.RunID != 0 {
+		return p.runOverlapping(ctx)
+	}
+	for pacer := (&clock.Pacer{Clock: p.options.Clock}); ; {
+		finalized, err := p.finalizeNext(ctx, pacer)
+		if finalized == nil {
 			return err
 		}
-		if err := p.makeDurable(finalized, pacer); err != nil {
+		if err := p.finishBatch(finalized, func() error { return p.makeDurable(finalized) }); err != nil {
 			return err
 		}
-		p.releaseBatch(finalized)
 	}
 }
 
-func (p *Pipeline) makeDurable(finalized *Batch, pacer *clock.Pacer) error {
+// finalizeNext returns no batch if ctx ends or Finalize fails.
+func (p *Pipeline) finalizeNext(ctx context.Context, pacer *clock.Pacer) (*Batch, error) {
+	select {
+	case <-ctx.Done():
+	case <-p.wakeup:
+	}
+	if ctx.Err() != nil || pacer.WaitUntilDue(ctx) != nil {
+		return nil, nil //nolint:nilerr // The end of ctx is no error.
+	}
+	finalized, err := p.options.Finalize()
+	if err != nil {
+		return nil, err
+	}
+	if finalized.needsSync {
+		pacer.Interval = finalized.syncInterval
+		pacer.RecordRound(finalized.finalizedAt)
+	}
+	return finalized, nil
+}
+
+func (p *Pipeline) makeDurable(finalized *Batch) error {
 	if !finalized.needsSync {
 		// A deposed leader must not release even a batch without writes.
 		return p.options.Store.Confirm()
 	}
-	startedAt := clock.Time(p.startedAt.Load())
-	pacer.Interval = finalized.syncInterval
-	pacer.RecordRound(startedAt)
-	if err := p.options.Store.Sync(); err != nil {
+	return p.options.Store.Sync()
+}
+
+// finishBatch releases finalized after awaitDurable, which returns the result of makeDurable.
+func (p *Pipeline) finishBatch(finalized *Batch, awaitDurable func() error) error {
+	if finalized.needsSync {
+		p.startedAt.Store(int64(finalized.finalizedAt))
+	}
+	if err := awaitDurable(); err != nil {
 		return err
 	}
-	now := p.options.Clock.Now()
-	duration := now.Sub(startedAt)
-	p.options.ObserveDuration(duration.Seconds())
-	if duration >= MaxDelay {
-		// Renewals wait for commits, so they are fresh enough for keys only while the disk is idle.
-		p.shedUntil.Store(int64(now.Add(min(2*duration, MaxShedDuration))))
+	if finalized.needsSync {
+		now := p.options.Clock.Now()
+		duration := now.Sub(finalized.finalizedAt)
+		p.options.ObserveDuration(duration.Seconds())
+		if duration >= MaxDelay {
+			// Renewals wait for commits, so they are fresh enough for keys only while the disk is idle.
+			p.shedUntil.Store(int64(now.Add(min(2*duration, MaxShedDuration))))
+		}
+		p.startedAt.Store(0)
+		p.options.Mirror.MarkDurable(finalized.mirrorIndex)
 	}
-	p.startedAt.Store(0)
-	p.options.Mirror.MarkDurable(finalized.mirrorIndex)
+	p.releaseBatch(finalized)
 	return nil
 }
 
