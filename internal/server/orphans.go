@@ -31,23 +31,27 @@ type orphanedRuns = iter.Seq2[*pb.OrphanedRun, error]
 // returnOrphans passes the orphaned records of opened to the leader, and then deletes them. It returns when ctx ends.
 func (s *server) returnOrphans(ctx context.Context, opened *store.Store) {
 	for s.Clock.Sleep(ctx, orphanPollInterval) == nil {
+		current, _ := s.peekRun()
 		if err := s.submitOrphans(ctx, opened); err != nil {
 			s.Logger.Debug("the leader has not taken this node's orphaned records yet", "error", err)
+		} else if current != nil {
+			current.hasOwnOrphans.Store(false)
 		}
 	}
 }
 
-func (s *server) submitOrphans(ctx context.Context, opened *store.Store) error {
-	orphans, hasOrphans := mirror.ListOrphans(opened, s.Config.ServerName, s.Secrets.StorageSecret), false
+func (s *server) listOrphans(opened *store.Store) (orphans orphanedRuns, hasOrphans bool, err error) {
+	orphans = mirror.ListOrphans(opened, s.Config.ServerName, s.Secrets.StorageSecret)
 	for _, err := range orphans {
-		if err != nil {
-			return err
-		}
-		hasOrphans = true
-		break
+		return orphans, err == nil, err
 	}
+	return orphans, false, nil
+}
+
+func (s *server) submitOrphans(ctx context.Context, opened *store.Store) error {
+	orphans, hasOrphans, err := s.listOrphans(opened)
 	if !hasOrphans {
-		return nil
+		return err
 	}
 	// The node may orphan further records meanwhile, so only the submitted ones are deleted.
 	deletion := opened.NewBatch()

@@ -59,6 +59,8 @@ type run struct {
 	ended             <-chan struct{}
 	// transferCount counts the nodes whose orphaned records are arriving, or are staged for the next run.
 	transferCount atomic.Int32
+	// hasOwnOrphans is set until this node has submitted the orphaned records that it had at the start of the run.
+	hasOwnOrphans atomic.Bool
 }
 
 // startError is a failure to start a run.
@@ -154,6 +156,11 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 			return err
 		}
 	}
+	_, hasOrphans, err := s.listOrphans(r.store)
+	if err != nil {
+		return startError{error: err}
+	}
+	r.hasOwnOrphans.Store(hasOrphans)
 	incarnation := core.NewIncarnation()
 	if err := s.createNetwork(r, incarnation); err != nil {
 		return startError{error: err}
@@ -243,7 +250,7 @@ func (r *run) isFailover() bool { return r.leadership != nil && r.leadership.IsI
 
 // isAwaitingNode is that of core.Options.
 func (r *run) isAwaitingNode(now clock.Time) bool {
-	return r.leadership != nil && (r.leadership.IsHeld(now) || r.transferCount.Load() > 0)
+	return r.hasOwnOrphans.Load() || r.leadership != nil && (r.leadership.IsHeld(now) || r.transferCount.Load() > 0)
 }
 
 // createNetwork also creates the mirror.
