@@ -1,16 +1,55 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // An election with a rolled-back node can split the log into two branches that both have committed entries. Their terms
 // do not order them, because each side may have skipped terms without the other. So no node supports another branch
 // than its own. The branch of a majority then elects the leader, and the other nodes leave theirs (guard.go).
+//
+// If a majority is up, and no branch has one, the outranked nodes yield: they vote as unverified nodes, and copy the new leader's
+// store under their old IDs, because it needs them for its first commit. It serves once it has replayed their records.
+
+// yieldDelay is how long such a majority has no leader before that. Any branch with a majority has elected one by then.
+const yieldDelay = 3 * electionTimeout
+
+// branchConflict is the state of a node that may have to yield.
+type branchConflict struct {
+	// startedAt is zero unless an outranking branch is part of a majority without a leader.
+	startedAt clock.Time
+	// isYielding is set from yieldDelay after that, until the node follows a leader or the conflict ends.
+	isYielding bool
+}
+
+// advance runs at each tick of n.
+func (c *branchConflict) advance(n *Node) {
+	reportCount, majority := n.countReports(n.listVoters())
+	// The leader's first entry commits, and with it its reports begin, only when this node has the copy.
+	isCopying := c.isYielding && n.now.Sub(n.guard.lastLeaderContactAt) < electionTimeout && n.findLeaderPeer() == nil
+	hasConflict := reportCount+1 >= majority && n.countVoters(n.isOnOtherBranch) > 0 && n.countVoters(func(p *peer) bool { return p.report.HasLeader }) == 0
+	if !hasConflict && !isCopying {
+		*c = branchConflict{}
+		return
+	}
+	if c.startedAt = cmp.Or(c.startedAt, n.now); n.now.Sub(c.startedAt) < yieldDelay {
+		return
+	}
+	if !c.isYielding {
+		n.options.Logger.Warn("no branch of the log has a majority, so this node supports the other branch, and will send its leader the records of its own")
+	}
+	if n.guard.clearVerification(); !c.isYielding {
+		n.options.Logger.Warn("no branch of the log has a majority, so this node supports the other branch, and will send its leader the records of its own")
+		c.isYielding, n.guard.isContinuous = true, false
+		n.sendReports() // They precede the vote.
+	}
+}
 
 // getCommittedEntry returns the last entry that the log knows to be committed.
 func (l *raftLog) getCommittedEntry() *pb.LogPosition {
@@ -85,7 +124,7 @@ func (n *Node) describeMissingLeader() string {
 			return "this node reaches no leader, and no majority may include " + describeRefusal(p)
 		case n.isInGroup(p) && (n.isOnOtherBranch(p) || n.outranksBranchOf(p)):
 			return "node " + address + " has another branch of the log since a rollback, and no branch has a majority; " +
-				"start the missing nodes, or if their disks are lost, run `rollcall node detach` on the node that served last"
+				"if that lasts, start the missing nodes"
 		}
 	}
 	return "this node reaches no leader; a majority of the nodes must be up"

@@ -54,6 +54,8 @@ const (
 	minTermGap = 1 << 20
 	// termGapRange makes it unlikely that two branches, each unaware of the other's gaps, end within minTermGap of each other.
 	termGapRange = 1 << 36
+	// maxCatchUpHold bounds extendHold for a node that hears the leader, and yet does not catch up.
+	maxCatchUpHold = 30 * time.Second
 )
 
 func (g *guard) hasTimedOut(now clock.Time) bool {
@@ -115,10 +117,14 @@ func (l *Leadership) extendHold() {
 			continue
 		}
 		// After an earlier election within the hold, inheritedEntry outranks that log.
-		if n.isInGroup(p) && (comparePositions(p.report.LastEntry, l.inheritedEntry) > 0 || !n.log.hasEntry(p.report.LastEntry)) {
-			p.divergedTerm = l.term
+		if p.divergedTerm != l.term && n.isInGroup(p) && (comparePositions(p.report.LastEntry, l.inheritedEntry) > 0 || !n.log.hasEntry(p.report.LastEntry)) {
+			p.divergedTerm, p.divergedAt = l.term, n.now
 		}
-		if p.divergedTerm == l.term && p.report.Problem == "" {
+		timeout := maxCatchUpHold
+		if !p.report.HasLeader {
+			timeout = silenceTimeout // It does not receive, and counts as silent.
+		}
+		if p.divergedTerm == l.term && p.report.Problem == "" && n.now.Sub(p.divergedAt) < timeout {
 			l.holdEndsAt.Store(max(l.holdEndsAt.Load(), int64(now.Add(orphanDelay))))
 		}
 	}
@@ -199,6 +205,7 @@ func (n *Node) rejoinGroup() error {
 
 func (n *Node) advanceGuard() error {
 	g := &n.guard
+	n.conflict.advance(n)
 	if g.floor != nil && g.hasTimedOut(n.now) && n.hasEnoughReports() {
 		_, reachable := n.summarizeReports()
 		if comparePositions(reachable, g.floor) < 0 {
@@ -297,19 +304,29 @@ func (n *Node) leaveGroup() error {
 	n.endLeadership()
 	n.guard.clearVerification()
 	n.raft = nil
+	previous := n.log.state
 	n.log.state, n.group = newEmptyState()
+	if n.conflict.isYielding {
+		previous.TermStarts, previous.LastIndex, previous.CommitIndex = n.log.state.TermStarts, 0, 0
+		n.log.state = previous
+	}
 	n.updateMarker()
-	return n.options.Store.Apply(batch)
+	if err := n.options.Store.Apply(batch); err != nil || !n.conflict.isYielding {
+		return err
+	}
+	return n.startRaft()
 }
 
 // mayCampaign reports whether the node may stand for election. It and mayHandle implement step 3 of the guard.
-func (n *Node) mayCampaign() bool { return n.guard.floor == nil && !n.isStopping }
+func (n *Node) mayCampaign() bool {
+	return n.guard.floor == nil && !n.isStopping && !n.conflict.isYielding
+}
 
 func (n *Node) mayHandle(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate, lastEntry := n.findPeerByID(message.GetFrom()), &pb.LogPosition{Term: message.GetLogTerm(), Index: message.GetIndex()}
-		return comparePositions(lastEntry, n.guard.floor) >= 0 && !n.isOnOtherBranch(candidate)
+		return comparePositions(lastEntry, n.guard.floor) >= 0 && (!n.isOnOtherBranch(candidate) || n.conflict.isYielding)
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()
 	default:

@@ -8,7 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/test/slow"
 )
 
@@ -197,20 +199,52 @@ func TestLateNodeThatCrashesAfterRevealingItsTermKeepsItsRecords(t *testing.T) {
 	})
 }
 
-func TestNodesOfTwoBranchesWithoutAMajorityNameTheCause(t *testing.T) {
-	runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {
-		splitLog(g, late, followers[0], followers[1], []string{"lost"}, []string{"kept"})
-		followers[1].cutPower()
-		late.start()
-		time.Sleep(guardTimeout + maxElectionDuration)
-		for m, other := range map[*machine]*machine{late: followers[0], followers[0]: late} {
-			if reason := m.node.GetStatus().UnreadyReason; !strings.Contains(reason, other.address+" has another branch") {
-				g.t.Errorf("%s is unready because %q", m.name, reason)
+// P8: a majority is up. Each of the two has committed entries that the other lacks.
+func TestNodesOfTwoBranchesElectALeaderThatWaitsForTheOtherRecords(t *testing.T) {
+	for _, rowCounts := range [][2]int{{1, 1}, {1, 15}, {15, 1}, {1, 80}} {
+		runWithGroup(t, 3, func(g *testGroup, late *machine, followers []*machine) {
+			rows := createRows("outranking", rowCounts[0])
+			splitLog(g, late, followers[0], followers[1], rows, nil)
+			leader := findLeader(followers...)
+			batch := leader.getLeadership().Store.NewBatch()
+			batch.AppendLogRecords(store.OwnLog, &store.LogSegment{Incarnation: event.Incarnation{1}}, []byte("outranked record"))
+			requireNoError(g.t, leader.getLeadership().Store.Apply(batch))
+			leader.commitRows(createRows("outranked", rowCounts[1])...)
+			time.Sleep(time.Second)
+			followers[1].cutPower()
+			late.start()
+			elected := g.waitForLeader(guardTimeout+yieldDelay+maxElectionDuration, late).getLeadership()
+			if isHeld := elected.IsHeld(late.node.options.Clock.Now().Add(orphanDelay)); elected.IsIntact || !isHeld {
+				g.t.Errorf("with %v rows IsIntact = %t and IsHeld = %t, expected a leader that waits for the mirrors and the other node", rowCounts, elected.IsIntact, isHeld)
 			}
+			followers[0].requireOrphanedRecord()
+			late.commitRows("later")
+			followers[1].start()
+			g.waitUntilReady(g.machines...)
+			g.requireRows(append([]string{"later"}, rows...), g.machines...)
+		})
+	}
+}
+
+// P8: the reports of the diverged node arrive, and nothing reaches it.
+func TestDivergedNodeThatCannotReceiveDoesNotProlongTheHold(t *testing.T) {
+	runWithGroup(t, 3, func(g *testGroup, leader *machine, _ []*machine) {
+		n, l := leader.node, leader.getLeadership()
+		diverged := &pb.LogPosition{Term: l.term - 1, Index: 1 << 20}
+		l.holdEndsAt.Store(int64(n.options.Clock.Now().Add(orphanDelay)))
+		p := &peer{groupID: l.GroupID, report: &pb.NodeReport{LastEntry: diverged, StoreFormat: storeFormat}}
+		for range (silenceTimeout + 2*orphanDelay) / tickInterval {
+			requireNoError(g.t, n.call(g.t.Context(), func() error {
+				p.heardAt, n.peers["diverged"] = n.now, p
+				l.extendHold()
+				delete(n.peers, "diverged")
+				return nil
+			}))
+			time.Sleep(tickInterval)
 		}
-		followers[1].start()
-		g.waitUntilReady(g.machines...)
-		g.requireRows([]string{"kept"}, g.machines...)
+		if p.divergedTerm != l.term || l.IsHeld(n.options.Clock.Now()) {
+			g.t.Errorf("divergedTerm = %d and IsHeld = %t, expected %d and false", p.divergedTerm, l.IsHeld(n.options.Clock.Now()), l.term)
+		}
 	})
 }
 

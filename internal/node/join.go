@@ -75,7 +75,7 @@ func (n *Node) hasGroupState() bool { return n.group.Applied.Index > 0 }
 
 // advanceJoin starts Raft when the node knows its group.
 func (n *Node) advanceJoin() error {
-	if !n.hasGroupState() && n.findLeaderPeer() == nil {
+	if !n.hasGroupState() && n.findLeaderPeer() == nil && !n.conflict.isYielding {
 		n.raft = nil // The group that it chose may be gone, and the node has acknowledged nothing.
 	}
 	if n.raft != nil {

@@ -110,6 +110,7 @@ type Node struct {
 	// hasOwnDatabase is set for a store that is not blank and belongs to no group.
 	hasOwnDatabase bool
 	guard          guard
+	conflict       branchConflict
 	peers          map[string]*peer
 	// leadership is set from the first entry of its term that this node commits as the leader.
 	leadership *Leadership

@@ -55,5 +55,9 @@ func (n *Node) keepOrphanedRecords() error {
 	if !isRollbackProven && n.raft.BasicStatus().GetTerm() < n.group.Applied.Term+minTermGap/2 {
 		return nil
 	}
+	if n.findLeaderPeer() == nil { // The leader begins its term with this node's answer, and must then wait for the records.
+		n.guard.endsAt = max(n.guard.endsAt, n.now.Add(2*orphanDelay))
+		n.sendReports()
+	}
 	return n.staged.SaveOrphanedRecords(isRollbackProven)
 }

@@ -53,8 +53,9 @@ type peer struct {
 
 	// lostTerm is the term in which the peer lacked an entry that it had acknowledged.
 	lostTerm uint64
-	// divergedTerm is the term in which the peer had a longer log than the one with which this node was elected.
+	// divergedTerm is the term in which the peer had a longer log than the one with which this node was elected, since divergedAt.
 	divergedTerm uint64
+	divergedAt   clock.Time
 	// catchUpIndex is what the leader had applied one tick ago.
 	catchUpIndex uint64
 	// refusedNodeID is the last node at this address that logRefusal has logged.

@@ -71,10 +71,9 @@ func TestShortStallOfTheLeaderBeginsNoGracePeriod(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		getStayDuration := f.startVanishingDevice(1, "vanished")
 		time.Sleep(limits.LeaseDelay - 500*time.Millisecond)
-		// The followers' clocks stop with it for long enough that they start no election.
+		// One follower's clock stops with it, so the other cannot be elected.
 		f.requireNoError(f.nodes[0].Pause())
-		f.pauseNodes(600*time.Millisecond, f.nodes[1])
-		f.pauseNodes(600*time.Millisecond, f.nodes[2])
+		f.pauseNodes(1200*time.Millisecond, f.nodes[1])
 		f.requireNoError(f.nodes[0].Resume())
 		time.Sleep(time.Second)
 		if f.findLeaderNode() != f.nodes[0] {

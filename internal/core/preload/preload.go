@@ -112,7 +112,8 @@ func Start(options graph.Options) *Loader {
 	l := &Loader{store: options.Store, clock: options.Clock, watch: options.Store.WatchRooms(), cancel: cancel, done: make(chan struct{}), rooms: Rooms{Pool: graph.NewPool(options)}}
 	go func() {
 		defer close(l.done)
-		for l.applyChanges(); l.clock.Sleep(ctx, pollInterval) == nil; l.applyChanges() {
+		for ; ctx.Err() == nil; _ = l.clock.Sleep(ctx, pollInterval) {
+			l.applyChanges()
 			l.loadRooms(ctx)
 		}
 	}()
@@ -123,7 +124,9 @@ func Start(options graph.Options) *Loader {
 func (l *Loader) Stop() Rooms {
 	l.cancel()
 	<-l.done
-	l.applyChanges()
+	if l.rooms.ByID != nil {
+		l.applyChanges()
+	}
 	l.watch.Close()
 	return l.rooms
 }
