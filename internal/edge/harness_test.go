@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -115,7 +116,8 @@ type testDevice struct {
 	id      event.MembershipID
 	session *session
 	// omitsVersion omits Join.roster_version.
-	omitsVersion bool
+	omitsVersion   bool
+	prefersSummary bool
 
 	mutex sync.Mutex // guards the fields below
 	// connectionNumber tells the present connection from earlier ones.
@@ -137,10 +139,12 @@ type deviceView struct {
 	shortRecords               []byte
 	frames                     []*pb.ServerFrame
 	snapshotCount, resumeCount int
-	reports                    []*pb.DeliveryReport
-	requests                   []*pb.KeyRequest
-	closeCause                 error
-	confirmedAtByOrigin        map[uint32]int64
+	// summaryCount is zero while the roster is whole.
+	summaryCount        int
+	reports             []*pb.DeliveryReport
+	requests            []*pb.KeyRequest
+	closeCause          error
+	confirmedAtByOrigin map[uint32]int64
 }
 
 // newDevice returns a device that no roster has yet.
@@ -201,6 +205,8 @@ func (d *testDevice) openSession() {
 func (d *testDevice) newJoin(isResume bool) *pb.Join {
 	join := &pb.Join{RoomId: testRoomID, PublicKey: d.entry.Content.PublicKey, IsSender: d.entry.Content.IsSender, IsResume: isResume, DecidedAtUs: 1}
 	join.AcceptsBuckets = d.entry.Content.AcceptsBuckets
+	view := d.getView()
+	join.PrefersSummary = d.prefersSummary && (view.snapshotCount == 0 || view.summaryCount != 0)
 	if !d.omitsVersion {
 		join.RosterVersion = &pb.RosterVersion{}
 		proto.Merge(join.RosterVersion, d.getView().version)
@@ -363,7 +369,9 @@ func (d *testDevice) applyMessage(message *pb.ServerMessage) {
 	if snapshot != nil {
 		d.members, d.version, d.confirmedAtByOrigin = map[uint32]*pb.Member{}, snapshot.Version, map[uint32]int64{}
 		d.snapshotCount++
+		d.summaryCount = int(snapshot.MemberCount)
 	}
+	d.summaryCount = cmp.Or(int(delta.GetMemberCount()), d.summaryCount)
 	for _, removal := range delta.GetRemovals() {
 		if d.members[removal.Handle] == nil {
 			d.server.call.Errorf("%s got the removal of unknown handle %d", d.entry.UserId, removal.Handle)

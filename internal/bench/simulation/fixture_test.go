@@ -86,7 +86,7 @@ func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
 	simulate(t, options, func(f *fixture) { f.verifyScenario(s) })
 }
 
-func (f *fixture) verifyScenario(s *scenario.Scenario) {
+func (f *fixture) verifyScenario(s *scenario.Scenario) *check.Report {
 	result, err := f.Play(f.Context(), s)
 	f.requireNoError(err)
 	report := result.MergeChecks()
@@ -103,6 +103,7 @@ func (f *fixture) verifyScenario(s *scenario.Scenario) {
 			f.Logf("%s in %s at %.3f s: %s\n%s", example.Rule, example.Call, example.AtS, example.Message, strings.Join(example.Timeline, "\n"))
 		}
 	}
+	return report
 }
 
 // simulateScenarioFile is simulateScenario for the content of a scenario file.
