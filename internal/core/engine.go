@@ -90,6 +90,8 @@ type Options struct {
 	KeepsVersion2 bool
 	// ComputeMarkDigest returns the key of EdgeBatch.resume_probes that stands for a device.
 	ComputeMarkDigest func(userID, deviceID string) uint32
+	// AdoptionDelay is zero outside the simulation, where it stands for the time that a large server needs to reach a deferred room.
+	AdoptionDelay time.Duration
 	// GraphTuning is nil outside tests and the simulation.
 	GraphTuning *graph.Tuning
 	Limits      Limits

@@ -120,10 +120,11 @@ func (from *sender) applyOrEnqueue(input inbound.Input) {
 	})
 }
 
-// findInputRoom adopts no deferred room for a summary, unless that begins a bootstrap. A new link begins with one for each shared
-// room, and the peer's events and renewals would otherwise wait until all of them have been adopted.
+// findInputRoom adopts no deferred room for a summary that brings no news. A new link begins with one for each shared room, and
+// the peer's events and renewals would otherwise wait until all of them have been adopted.
 func (e *Engine) findInputRoom(input inbound.Input) (*rooms.Room, error) {
-	if summary := input.Message.GetSummary(); summary != nil && summary.EnteringUserId == "" && e.rooms.Deferred.Has(input.Message.RoomId) {
+	summary, isSummary := input.Body.(inbound.Summary)
+	if isSummary && summary.EnteringUserId == "" && e.rooms.Deferred.HasWatermarks(input.Message.RoomId, summary.WatermarksByOrigin) {
 		return nil, rooms.NewBusyError(input.Message.RoomId)
 	}
 	return e.rooms.FindRoom(input.Message.RoomId)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/core/preload"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 const (
@@ -104,6 +105,11 @@ func (e *Engine) completeTakeover() {
 		if !isServing {
 			_ = e.waitForSignal(context.Background(), changed) // The next stage reports a stop.
 		}
+	}
+	if e.options.AdoptionDelay > 0 {
+		isDue := make(chan struct{})
+		defer clock.AfterFunc(e.options.Clock, e.options.AdoptionDelay, func() { close(isDue) })()
+		_ = e.waitForSignal(context.Background(), isDue) // adoptRooms reports a stop.
 	}
 	if e.adoptRooms() == nil {
 		e.options.Logger.Info("all rooms have been adopted", "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond))

@@ -352,6 +352,7 @@ func (s *server) loadEngine(ctx context.Context, r *run, incarnation event.Incar
 		Store:             r.store,
 		Mirror:            r.mirror,
 		GetLogDepth:       r.mirror.GetDepth,
+		AdoptionDelay:     s.AdoptionDelay,
 		GraphTuning:       s.GraphTuning,
 		HasOtherNodes:     r.leadership != nil,
 		IsAwaitingNode:    r.isAwaitingNode,

@@ -73,6 +73,8 @@ type Options struct {
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	// Directory replaces the configured directory file.
 	Directory *directory.Holder
+	// AdoptionDelay is that of core.Options.
+	AdoptionDelay time.Duration
 	// GraphTuning is nil outside the simulation.
 	GraphTuning *graph.Tuning
 	// MirrorQuota, in bytes, replaces limits.mirror_quota_mib. It is zero outside the simulation, whose logs are under 1 MiB.

@@ -57,6 +57,8 @@ type Options struct {
 	MinimumRoomVersion uint32
 	// LoadDuration, unless it is zero, makes the load of every room a job that takes this long, as that of a large room does.
 	LoadDuration time.Duration
+	// AdoptionDelay is how long a new leader leaves its rooms deferred unless something needs them, as that of a large server does.
+	AdoptionDelay time.Duration
 }
 
 // Federation is a set of simulated servers. It implements driver.Environment.
@@ -68,6 +70,7 @@ type Federation struct {
 
 	hasLowThresholds bool
 	loadDuration     time.Duration
+	adoptionDelay    time.Duration
 	cluster          *cluster.Federation
 	log              runLog
 	// processes counts every server.Run, those of killed servers included.
@@ -85,6 +88,7 @@ func Start(options Options) (*Federation, error) {
 		Network:          memnet.New(memnet.Conditions{Latency: options.RoundTrip / 2}),
 		hasLowThresholds: options.HasLowThresholds,
 		loadDuration:     options.LoadDuration,
+		adoptionDelay:    options.AdoptionDelay,
 		random:           rand.New(rand.NewPCG(uint64(options.Seed), 1)),
 	}
 	f.log.clock = &f.Clock

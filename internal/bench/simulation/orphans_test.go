@@ -5,9 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/node"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -24,9 +30,9 @@ func (f *fixture) verifyBan(server int, reader, userID string) func() error {
 	}
 }
 
-// requireReplayOfALateBan has nodes 0 and 1 commit a ban that no mirror gets, and lose power after delay. One is
-// rolled back and elects a leader with node 2. The other, holderIndex, returns later with the only copy.
-func (f *nodeFixture) requireReplayOfALateBan(holderIndex int, delay time.Duration) {
+// loseBan has nodes 0 and 1 commit a ban that no mirror gets, and lose power after delay. One is rolled back and elects a
+// leader with node 2. The other, holderIndex, stays down with the only copy.
+func (f *nodeFixture) loseBan(holderIndex int, delay time.Duration) (userID string) {
 	holder, rolledBack, userID := f.nodes[holderIndex], f.nodes[1-holderIndex], f.formatUserID(serverA, "banned")
 	for _, node := range f.nodes {
 		f.Network.Cut(node.Name, f.Servers[serverB].Name)
@@ -43,8 +49,12 @@ func (f *nodeFixture) requireReplayOfALateBan(holderIndex int, delay time.Durati
 	f.requireNoError(errors.Join(rolledBack.RestoreData(0), rolledBack.Start(), f.nodes[2].Start()))
 	f.overrideWait(rolledBack)
 	f.requireNoError(rolledBack.WaitUntilReady(30 * time.Second))
+	return userID
+}
 
-	f.requireNoError(holder.Start())
+func (f *nodeFixture) requireReplayOfALateBan(holderIndex int, delay time.Duration) {
+	userID := f.loseBan(holderIndex, delay)
+	f.requireNoError(f.nodes[holderIndex].Start())
 	f.waitUntil(10*time.Second, f.verifyBan(serverA, creatorName, userID))
 	f.Network.HealAll()
 	f.waitUntil(10*time.Second, f.verifyBan(serverB, "b", userID))
@@ -60,6 +70,37 @@ func TestBanOnANodeThatReturnsLateIsReplayed(t *testing.T) {
 			simulateNodes(t, func(f *nodeFixture) { f.requireReplayOfALateBan(holderIndex, 0) })
 		})
 	}
+}
+
+// P1, P3: the holder has copied the store of the others, and leads before it has sent them the ban.
+func TestLeaderAdmitsNoJoinBeforeItHasSubmittedItsOwnRecords(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		f.loseBan(0, 250*time.Millisecond)
+		holder, countCopies := f.nodes[0], func() int { return strings.Count(f.log.format(), "copied the store of the leader") }
+		copyCount := countCopies()
+		for f.requireNoError(holder.Start()); countCopies() == copyCount; {
+			time.Sleep(time.Millisecond)
+		}
+		for _, lost := range f.nodes {
+			lost.Crash()
+		}
+		opened, err := store.Open(store.Options{Directory: holder.identity.Config.DataDirectory, FS: holder.files})
+		f.requireNoError(err)
+		f.requireNoError(errors.Join(node.Detach(opened, true), opened.Close()))
+		f.Network.HealAll()
+		holder.identity.Config.Nodes = config.Nodes{}
+		holder.SetSyncDelay(0)
+		f.requireNoError(holder.Start())
+		f.waitUntil(20*time.Second, func() error {
+			_, err := f.newRoomClient(serverA, "banned").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
+			if err == nil {
+				f.Fatal("the banned user was admitted")
+			} else if connect.CodeOf(err) == connect.CodePermissionDenied {
+				return nil
+			}
+			return err
+		})
+	})
 }
 
 // P3: the ban is only in the log of the leader, which returns after a power failure of all nodes.

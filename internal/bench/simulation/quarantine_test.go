@@ -113,13 +113,6 @@ func TestUncommittedBanOnANodeWithProofOfARollbackHasNoEffect(t *testing.T) {
 
 // P1, P3: a failed ban is only in the log of the leader, which is detached after the loss of the other disks.
 func TestUncommittedBanOnADetachedNodeHasNoEffect(t *testing.T) {
-	// The node looks for its records every 250 ms from its start, and leads once the others have started.
-	for _, startDelay := range []time.Duration{0, 100 * time.Millisecond, 200 * time.Millisecond} {
-		t.Run(startDelay.String(), func(t *testing.T) { simulateDetachedNodeWithAFailedBan(t, startDelay) })
-	}
-}
-
-func simulateDetachedNodeWithAFailedBan(t *testing.T, startDelay time.Duration) {
 	simulateNodes(t, func(f *nodeFixture) {
 		f.commitOnTwoNodes(1)
 		f.requireUnbanOutlastsAFailedBan(func() { f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start())) }, func() {
@@ -130,19 +123,7 @@ func simulateDetachedNodeWithAFailedBan(t *testing.T, startDelay time.Duration) 
 			opened, err := store.Open(store.Options{Directory: f.nodes[0].identity.Config.DataDirectory, FS: f.nodes[0].files})
 			f.requireNoError(err)
 			f.requireNoError(errors.Join(node.Detach(opened, true), opened.Close()))
-			f.requireNoError(f.nodes[0].Start())
-			time.Sleep(startDelay)
-			f.requireNoError(errors.Join(f.nodes[1].Start(), f.nodes[2].Start()))
-			// The detached node admits no join before it has submitted its own records.
-			f.waitUntil(30*time.Second, func() error {
-				_, err := f.newRoomClient(serverA, "banned").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
-				if err == nil {
-					f.Fatal("a join was admitted before the quarantine began")
-				} else if strings.Contains(err.Error(), "quarantine") {
-					return nil
-				}
-				return err
-			})
+			f.requireNoError(errors.Join(f.nodes[0].Start(), f.nodes[1].Start(), f.nodes[2].Start()))
 		})
 	})
 }

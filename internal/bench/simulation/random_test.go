@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/test/slow"
@@ -31,6 +32,10 @@ func TestRandomSchedules(t *testing.T) { simulateSeeds(t, SingleDisk, Options{})
 func TestMultiDiskSchedules(t *testing.T) { simulateSeeds(t, MultiDisk, Options{}) }
 
 func TestNodeSchedules(t *testing.T) { simulateSeeds(t, SeveralNodes, Options{}) }
+
+func TestSlowTakeoverSchedules(t *testing.T) {
+	simulateSeeds(t, SeveralNodes, Options{AdoptionDelay: 2 * time.Second})
+}
 
 func TestCoincidentSchedules(t *testing.T) { simulateSeeds(t, CoincidentActions, Options{}) }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/store"
+	"github.com/rollcall/rollcall/internal/stream"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -34,6 +35,24 @@ func (d *DeferredRooms) Count() int { return len(d.rooms.ByID) }
 
 // Has reports whether a room is deferred.
 func (d *DeferredRooms) Has(roomID string) bool { return d.rooms.ByID[roomID] != nil }
+
+// HasWatermarks reports whether a room is deferred and preloaded, and has as many events in each stream as watermarks.
+func (d *DeferredRooms) HasWatermarks(roomID string, watermarks map[string][]stream.Watermark) bool {
+	deferred, unmatchedCount := d.rooms.ByID[roomID], 0
+	if deferred == nil || deferred.Graph == nil {
+		return false
+	}
+	for _, originMarks := range watermarks {
+		unmatchedCount += len(originMarks)
+	}
+	for _, position := range deferred.Stored.Positions {
+		if stream.FindWatermark(watermarks[position.Stream.Origin], position.Stream).Complete != position.Complete {
+			return false
+		}
+		unmatchedCount--
+	}
+	return unmatchedCount == 0
+}
 
 // RequireNone precedes a request that depends on the memberships or the rosters of all rooms. Its error is a *BusyError.
 func (d *DeferredRooms) RequireNone() error {
