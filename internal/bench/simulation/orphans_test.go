@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/node"
 	"github.com/rollcall/rollcall/internal/store"
@@ -89,7 +90,12 @@ func TestLeaderAdmitsNoJoinBeforeItHasSubmittedItsOwnRecords(t *testing.T) {
 		f.requireNoError(errors.Join(node.Detach(opened, true), opened.Close()))
 		f.Network.HealAll()
 		holder.identity.Config.Nodes = config.Nodes{}
+		// It is then ready long before its first look for such records, after 250 ms.
 		holder.SetSyncDelay(0)
+		for _, peer := range f.Servers[serverB:] {
+			peer.SetSyncDelay(0)
+			f.Network.SetConditions(holder.Name, peer.Name, memnet.Conditions{Latency: time.Millisecond})
+		}
 		f.requireNoError(holder.Start())
 		f.waitUntil(20*time.Second, func() error {
 			_, err := f.newRoomClient(serverA, "banned").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
