@@ -43,7 +43,7 @@ A model reviewer agreed. That path was not built.
 **Failed attempt.** A model developer let a call of any size rotate at once after a leave, at the rate that bounds small calls. The test still failed in 2 of 3 runs, with 252 and 285 missing keys.
 It has three leaves, and only those before the early rotation gain from it. A fault at any time is covered only if every leave starts a rotation, which [a large call cannot afford](key-rotation.md).
 
-**Test.** `test/known-issues/keys-late-after-a-slow-failover`.
+**Test.** `TestKeysThatAreDrawnDuringASlowFailoverArriveInTime`, which passes since [keys need no leader](leaderless-keys.md).
 
 ## Devices need 16 s under a shared packet budget (K27)
 

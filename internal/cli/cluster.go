@@ -13,6 +13,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/demo"
+	"github.com/rollcall/rollcall/internal/node/devicenode"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -30,11 +31,12 @@ func (demoCommand) Run(ctx context.Context, console *Console) error {
 const maxClusterServerCount = 200
 
 type clusterCommand struct {
-	Servers   int    `default:"3" help:"How many servers to start."`
-	Nodes     int    `default:"1" help:"How many nodes each server has: 1, 3 or 5."`
-	Port      uint16 `help:"The first server's device port. The other servers and then the forwarder get the following ones (default: free ports)."`
-	PlainHTTP bool   `name:"plain-http" help:"Use plain HTTP on loopback, so that a browser needs no certificate."`
-	JSON      bool   `help:"Print one line of JSON instead of instructions."`
+	Servers     int    `default:"3" help:"How many servers to start."`
+	Nodes       int    `default:"1" help:"How many voting nodes each server has: 1, 3 or 5."`
+	DeviceNodes int    `help:"How many further nodes each server has that only serve devices."`
+	Port        uint16 `help:"The first server's device port. The other servers and then the forwarder get the following ones (default: free ports)."`
+	PlainHTTP   bool   `name:"plain-http" help:"Use plain HTTP on loopback, so that a browser needs no certificate."`
+	JSON        bool   `help:"Print one line of JSON instead of instructions."`
 }
 
 // Validate implements kong's hook.
@@ -44,6 +46,9 @@ func (c *clusterCommand) Validate() error {
 	}
 	if !slices.Contains([]int{1, 3, 5}, c.Nodes) {
 		return fmt.Errorf("--nodes must be 1, 3 or 5, not %d", c.Nodes)
+	}
+	if c.DeviceNodes < 0 || c.DeviceNodes > devicenode.MaxCount {
+		return fmt.Errorf("--device-nodes must be 0 to %d, not %d", devicenode.MaxCount, c.DeviceNodes)
 	}
 	if int(c.Port)+c.Servers > math.MaxUint16 {
 		return fmt.Errorf("--port must be at most %d with %d servers, not %d", math.MaxUint16-c.Servers, c.Servers, c.Port)
@@ -77,16 +82,20 @@ type serverDescription struct {
 }
 
 type nodeDescription struct {
-	URL        string `json:"url"`
-	PID        int    `json:"pid"`
-	ConfigFile string `json:"config_file"`
-	LogFile    string `json:"log_file"`
+	URL               string `json:"url"`
+	PID               int    `json:"pid"`
+	ConfigFile        string `json:"config_file"`
+	LogFile           string `json:"log_file"`
+	ServesOnlyDevices bool   `json:"serves_only_devices,omitempty"`
 }
 
 func (c *clusterCommand) Run(ctx context.Context, console *Console) (err error) {
 	servers, mediaPort := make([]cluster.ServerOptions, c.Servers), 0
 	for index := range servers {
 		servers[index].OtherNodes = make([]cluster.NodeOptions, c.Nodes-1)
+		for range c.DeviceNodes {
+			servers[index].OtherNodes = append(servers[index].OtherNodes, cluster.NodeOptions{ServesOnlyDevices: true})
+		}
 	}
 	if c.Port != 0 {
 		for index := range servers {
@@ -145,7 +154,7 @@ func describeCluster(deployment *demo.Deployment) (clusterDescription, error) {
 		}
 		var otherNodes []nodeDescription
 		for _, node := range server.Nodes[1:] {
-			otherNodes = append(otherNodes, nodeDescription{URL: node.URL, PID: node.GetPID(), ConfigFile: node.ConfigFile, LogFile: node.LogPath})
+			otherNodes = append(otherNodes, nodeDescription{URL: node.URL, PID: node.GetPID(), ConfigFile: node.ConfigFile, LogFile: node.LogPath, ServesOnlyDevices: node.Config.Nodes.ServesOnlyDevices})
 		}
 		description.Servers = append(description.Servers, serverDescription{
 			Name:       server.Name,
@@ -177,7 +186,11 @@ func (c *clusterCommand) printInstructions(console *Console, description cluster
 	for _, server := range description.Servers {
 		console.printLine("%s  %s  PID %d  log %s", server.Name, server.URL, server.PID, server.LogFile)
 		for _, node := range server.OtherNodes {
-			console.printLine("  Another node:  %s  PID %d  log %s", node.URL, node.PID, node.LogFile)
+			label := "Another node"
+			if node.ServesOnlyDevices {
+				label = "A node that only serves devices"
+			}
+			console.printLine("  %s:  %s  PID %d  log %s", label, node.URL, node.PID, node.LogFile)
 		}
 		printCommand("Join the call as "+server.UserID+", in another terminal",
 			[]string{description.Executable, "join", description.RoomID, "--config", server.ConfigFile, "--as", server.UserID, "--media", description.MediaURL}, joinTrust)

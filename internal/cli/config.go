@@ -31,10 +31,10 @@ func (c *configCheckCommand) Run(console *Console, loaded config.Config, secrets
 	}
 	if entries, err := os.ReadDir(loaded.DataDirectory); errors.Is(err, os.ErrPermission) {
 		console.printNotice("Warning: %v. The server's user must own that directory, also after a restore by root.", err)
-	} else if len(entries) == 0 {
+	} else if len(entries) == 0 && !loaded.Nodes.ServesOnlyDevices {
 		console.printNotice("Warning: %s has no readable database. The server stays unready until it has recovered one from its mirrors.", loaded.DataDirectory)
 	}
-	if len(loaded.Nodes.Addresses) == 2 {
+	if len(loaded.Nodes.Addresses) == 2 && !loaded.Nodes.ServesOnlyDevices {
 		console.printNotice("Warning: nodes.addresses has two nodes, so the loss of either stops the server.")
 	}
 	if !c.Print {

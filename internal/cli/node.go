@@ -46,6 +46,8 @@ func addNodeRows(table terminal.Table, nodes []*pb.NodeStatus) {
 			role = "leader"
 		} else if listed.IsVoter {
 			role = "follower"
+		} else if listed.ServesOnlyDevices {
+			role = "devices"
 		}
 		table.AddRow(listed.Address, role, listed.IsReachable, listed.LagEntryCount, listed.Version, listed.Problem)
 	}

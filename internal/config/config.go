@@ -74,11 +74,13 @@ type Federation struct {
 
 // Nodes configures one node of a server that has several. An empty Address means that the server has one node.
 type Nodes struct {
-	Address          string            `toml:"address" comment:"The host:port at which the other nodes reach this one."`
-	Addresses        []string          `toml:"addresses" comment:"The address of every node, this one included."`
-	DeviceURL        string            `toml:"device_url" comment:"The URL at which devices reach this node. They learn those of all nodes, and turn to another when one fails.\nLeave it empty behind a load balancer."`
-	ListenAddress    string            `toml:"listen_address" comment:"host:port, if it differs from address."`
-	AddressOverrides map[string]string `toml:"address_overrides,inline" comment:"Addresses to dial instead of those of other nodes."`
+	Address   string   `toml:"address" comment:"The host:port at which the other nodes reach this one."`
+	Addresses []string `toml:"addresses" comment:"The address of every voting node, this one included if it votes."`
+	// It is omitted when false, so that the previous release reads a new file.
+	ServesOnlyDevices bool              `toml:"serves_only_devices,omitempty" comment:"This node neither votes nor stores, and is not in addresses."`
+	DeviceURL         string            `toml:"device_url" comment:"The URL at which devices reach this node. They learn those of all nodes, and turn to another when one fails.\nLeave it empty behind a load balancer."`
+	ListenAddress     string            `toml:"listen_address" comment:"host:port, if it differs from address."`
+	AddressOverrides  map[string]string `toml:"address_overrides,inline" comment:"Addresses to dial instead of those of other nodes."`
 }
 
 // OIDC configures the identity provider. An empty Issuer disables it.

@@ -177,8 +177,8 @@ func TestNodeSettings(t *testing.T) {
 	for _, test := range []struct{ address, addresses, expectedError string }{
 		{"a:1", "a:1, b:1,c:1", ""},
 		{"a:1", "a:1,b:1", ""},
-		{"a:1", "a:1", "expected 2 to 7 addresses"},
-		{"a:1", "a:1,b:1,c:1,d:1,e:1,f:1,g:1,h:1", "expected 2 to 7 addresses"},
+		{"a:1", "", "expected 1 to 7 addresses"},
+		{"a:1", "a:1,b:1,c:1,d:1,e:1,f:1,g:1,h:1", "expected 1 to 7 addresses"},
 		{"a:1", "a:1,b:1,b:1", "listed twice"},
 		{"d:1", "a:1,b:1,c:1", "must include nodes.address"},
 		{"0.0.0.0:1", "0.0.0.0:1,b:1,c:1", "that other nodes can dial"},
@@ -187,6 +187,12 @@ func TestNodeSettings(t *testing.T) {
 		_, err := parse("f", []byte(minimalFile), []string{"ROLLCALL_NODES_ADDRESS=" + test.address, addresses + test.addresses})
 		if (err == nil) != (test.expectedError == "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
 			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+	for address, isValid := range map[string]bool{"d:1": true, "a:1": false, "": false} {
+		_, err := parse("f", []byte(minimalFile), []string{"ROLLCALL_NODES_ADDRESS=" + address, addresses + "a:1", "ROLLCALL_NODES_SERVES_ONLY_DEVICES=true"})
+		if (err == nil) != isValid {
+			t.Errorf("a node at %q that only serves devices: got %v", address, err)
 		}
 	}
 	if text, err := NewDefault().Encode(); err != nil || strings.Contains(string(text), "[nodes]") {

@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// minNodeCount is what the removal of one of three nodes leaves.
-	minNodeCount = 2
 	// maxNodeCount allows for five voting nodes, and two more that are about to replace some of them.
 	maxNodeCount = 7
 )
@@ -17,7 +15,7 @@ const (
 func (n Nodes) IsEnabled() bool { return n.Address != "" }
 
 func (n Nodes) findProblems() []problem {
-	if !n.IsEnabled() && len(n.Addresses) == 0 && n.ListenAddress == "" {
+	if !n.IsEnabled() && len(n.Addresses) == 0 && n.ListenAddress == "" && !n.ServesOnlyDevices {
 		return nil
 	}
 	problems := []problem{{"nodes.address", checkNodeAddress(n.Address)}, {"nodes.addresses", n.checkAddresses()}}
@@ -34,8 +32,8 @@ func (n Nodes) findProblems() []problem {
 }
 
 func (n Nodes) checkAddresses() error {
-	if count := len(n.Addresses); count < minNodeCount || count > maxNodeCount {
-		return fmt.Errorf("expected %d to %d addresses, not %d", minNodeCount, maxNodeCount, count)
+	if count := len(n.Addresses); count == 0 || count > maxNodeCount {
+		return fmt.Errorf("expected 1 to %d addresses, not %d", maxNodeCount, count)
 	}
 	for index, address := range n.Addresses {
 		if err := checkNodeAddress(address); err != nil {
@@ -45,8 +43,11 @@ func (n Nodes) checkAddresses() error {
 			return fmt.Errorf("%q is listed twice", address)
 		}
 	}
-	if !slices.Contains(n.Addresses, n.Address) {
-		return fmt.Errorf("it must include nodes.address, %q", n.Address)
+	switch isListed := slices.Contains(n.Addresses, n.Address); {
+	case isListed && n.ServesOnlyDevices:
+		return fmt.Errorf("it lists the voting nodes, so with nodes.serves_only_devices it must not include nodes.address, %q", n.Address)
+	case !isListed && !n.ServesOnlyDevices:
+		return fmt.Errorf("it must include nodes.address, %q, unless nodes.serves_only_devices is set", n.Address)
 	}
 	return nil
 }

@@ -57,16 +57,11 @@ func (m Mesh) Run(ctx context.Context) {
 func (m Mesh) followNode(ctx context.Context, address string) {
 	for dialCount := 0; ; dialCount++ {
 		others := m.ListAddresses()
-		index := slices.Index(others, address)
-		if index < 0 {
+		if !slices.Contains(others, address) {
 			return
 		}
-		var tunnelAddress string
-		if others = slices.Delete(slices.Clone(others), index, index+1); len(others) > 0 {
-			tunnelAddress = others[dialCount%len(others)]
-		}
 		openedAt := m.Clock.Now()
-		if dialed, err := m.Links.DialOrTunnel(ctx, address, tunnelAddress, link.PurposeKeys); err == nil {
+		if dialed, err := m.Links.DialOrTunnel(ctx, address, link.SelectTunnel(others, address, dialCount), link.PurposeKeys); err == nil {
 			m.readNode(ctx, dialed, address, openedAt)
 		}
 		if m.Clock.Sleep(ctx, meshRedialDelay) != nil {

@@ -44,7 +44,7 @@ func (n *nodeState) forwardPeers(ctx context.Context, keys *federation.KeyNetwor
 
 // awaitLeader returns nil if none is known when ctx ends.
 func (n *nodeState) awaitLeader(ctx context.Context) *node.Leader {
-	local := n.current.Load()
+	local := n.getMember()
 	if local == nil {
 		return nil
 	}

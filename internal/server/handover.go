@@ -73,7 +73,7 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 	own := s.describeLeases()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	addresses := s.listOtherNodes()
+	addresses := s.selectOtherNodes(isVoting)
 	replicas, fetchCount := make(chan *pb.LeaseUpdate, len(addresses)), len(addresses)
 	for _, address := range addresses {
 		go func() { replicas <- s.fetchLeases(ctx, link.PurposeLeases, address, leaseFetchTimeout) }()

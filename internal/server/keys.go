@@ -12,6 +12,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/keyroute"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // keyLinkHandOverDelay is how long a new leader keeps the key links of peers. Until then their own links may be down.
@@ -24,7 +25,7 @@ type keyRoutes struct {
 	network *federation.KeyNetwork
 
 	mutex sync.Mutex // guards the fields below
-	// followedAt is the last time at which this node did not lead, and connectedAt at which it was not cut off.
+	// followedAt is the last time at which this node did not lead other voters, and connectedAt at which it was not cut off.
 	followedAt, connectedAt clock.Time
 }
 
@@ -72,7 +73,7 @@ func (k *keyRoutes) run(ctx context.Context) {
 	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
 		status, now := s.getNodeStatus(), s.Clock.Now()
 		k.mutex.Lock()
-		if !status.IsLeader {
+		if !status.IsLeader || len(s.selectOtherNodes(isVoting)) == 0 {
 			k.followedAt = now
 		}
 		if !status.IsCutOff && s.nodes.checkAccepting() == nil {
@@ -84,7 +85,7 @@ func (k *keyRoutes) run(ctx context.Context) {
 
 // listMeshAddresses includes the configured nodes, so that the streams are open before the first leader.
 func (k *keyRoutes) listMeshAddresses() []string {
-	if listed := k.server.listOtherNodes(); len(listed) > 0 {
+	if listed := k.server.selectOtherNodes(func(*pb.NodeStatus) bool { return true }); len(listed) > 0 {
 		return listed
 	}
 	settings := k.server.Config.Nodes

@@ -36,6 +36,7 @@ func (s *server) collectStatus(sink scrape.Sink) {
 	for _, listed := range nodes.Nodes {
 		nodeSink := sink.WithLabel("node", listed.Address)
 		nodeSink.EmitFlag("rollcall_node_reachable", listed.IsReachable, "1 while the leader, or else this node, hears the node.")
+		nodeSink.EmitFlag("rollcall_node_serves_only_devices", listed.ServesOnlyDevices, "1 if the node neither votes nor stores.")
 		nodeSink.EmitGauge("rollcall_node_lag_entries", float64(listed.LagEntryCount), "Committed log entries that the node has not acknowledged.")
 	}
 }

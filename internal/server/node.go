@@ -20,6 +20,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/node"
+	"github.com/rollcall/rollcall/internal/node/devicenode"
 	"github.com/rollcall/rollcall/internal/node/link"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -51,6 +52,9 @@ type nodeState struct {
 	links        *link.Endpoint
 	peerListener net.Listener
 	edgeID       uint64
+	// observer is set if this node only serves devices. Otherwise deviceNodes lists those that do.
+	observer    *devicenode.Observer
+	deviceNodes devicenode.Registry
 	// current is nil while the store is closed.
 	current    atomic.Pointer[node.Node]
 	isDraining atomic.Bool
@@ -86,6 +90,7 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 		return nil, errors.Join(fmt.Errorf("listen for peers: %w", err), nodeListener.Close())
 	}
 	state := &nodeState{links: links, peerListener: peerListener, edgeID: rand.Uint64()}
+	state.observer = s.newObserver(links)
 	state.keyProblem.Store(new(""))
 	s.FS = monitoredFS{cmp.Or(s.FS, vfs.Default), &state.reads}
 	group.Go(func() error { links.Serve(ctx, nodeListener); return nil })
@@ -142,6 +147,10 @@ func (s *server) executeNode(ctx context.Context, opened *store.Store) error {
 	group.Go(func() error { s.predialPeers(ctx, func() bool { return local.GetStatus().IsLeaderSilent }); return nil })
 	group.Go(func() error { s.observeCheckpoints(ctx, opened); return nil })
 	group.Go(func() error { return s.watchAccountOwners(ctx, opened) })
+	group.Go(func() error {
+		s.nodes.deviceNodes.Serve(ctx, s.getDeviceNodeOptions(s.nodes.links), local, s.health.authenticator.GetAccountOwners)
+		return nil
+	})
 	group.Go(func() error { s.probeCore(ctx); return nil })
 	group.Go(func() error { s.watchSigningKey(ctx); return nil })
 	return group.Wait()
@@ -189,7 +198,7 @@ func (s *server) serveTerms(ctx context.Context, local *node.Node, opened *store
 }
 
 // followLeaders links the edge to the core of each leader until this node leads. It returns nil if ctx ends or the node stops first.
-func (s *server) followLeaders(ctx context.Context, local *node.Node) *node.Leader {
+func (s *server) followLeaders(ctx context.Context, local member) *node.Leader {
 	for {
 		leader, err := local.AwaitLeader(ctx)
 		if err != nil {
@@ -199,9 +208,15 @@ func (s *server) followLeaders(ctx context.Context, local *node.Node) *node.Lead
 		if leader.Leadership != nil {
 			return leader
 		}
-		err = edgelink.Follow(leader.Context, s.getEdgeLinkOptions(), leader.Address)
+		term, cancel := context.WithCancel(leader.Context)
+		stop := context.AfterFunc(ctx, cancel)
+		err = edgelink.Follow(term, s.getEdgeLinkOptions(), leader.Address)
 		s.Logger.Debug("the link to the leader has ended", "leader", leader.Address, "error", err)
-		_ = s.Clock.Sleep(leader.Context, relinkDelay) // The next leader needs no delay.
+		_ = s.Clock.Sleep(term, relinkDelay) // The next leader needs no delay.
+		stop()
+		if cancel(); ctx.Err() != nil {
+			return nil
+		}
 	}
 }
 
@@ -223,7 +238,7 @@ func (n *nodeState) checkAccepting() error {
 	switch {
 	case n.isDraining.Load():
 		return errDraining
-	case n.current.Load() == nil:
+	case n.getMember() == nil:
 		return errCutOff
 	default:
 		return nil
@@ -232,7 +247,7 @@ func (n *nodeState) checkAccepting() error {
 
 // drainNode hands over the leadership, and then the devices, while this node still relays their keys.
 func (s *server) drainNode(ctx context.Context) {
-	local := s.nodes.current.Load()
+	local := s.nodes.getMember()
 	if local == nil {
 		return
 	}

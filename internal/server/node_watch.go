@@ -7,7 +7,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/directory"
-	"github.com/rollcall/rollcall/internal/node"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -49,7 +48,7 @@ func (s *server) watchSigningKey(ctx context.Context) {
 
 // watchNode sends the devices to other nodes while this one is cut off, unlinked or stalled, until ctx ends. It still accepts
 // them first, so that their resumes count if no other node is up either. It waits for neither the disk nor the core.
-func (s *server) watchNode(ctx context.Context, local *node.Node) {
+func (s *server) watchNode(ctx context.Context, local member) {
 	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
 	stalledAt, isStalled := s.Clock.Now().Add(-stallMemory), false
 	var endedRunDuration time.Duration

@@ -5,7 +5,7 @@
 // STORAGE_FAILED, and a new run recovers exactly as after a crash once the disk works again.
 //
 // On a server of several nodes only the leader has a run, one for each term (node.go). The other nodes link their edges to
-// it, and pass on API requests and the connections of peers (forward.go).
+// it, and pass on API requests and the connections of peers (forward.go). Some may only do that, and have no store (device_node.go).
 package server
 
 import (
@@ -129,7 +129,7 @@ func (s *server) serve(ctx context.Context) error {
 		budgetOptions.WaitForBacklog = func() { <-monitor.Start(); s.gateway.WaitForFrames() }
 		budgetOptions.WaitForCore = s.waitForCore
 	}
-	if err := s.applyDefaults(); err != nil {
+	if err := cmp.Or(s.createDataDirectory(), s.applyDefaults()); err != nil {
 		return err
 	}
 	var err error
@@ -267,6 +267,9 @@ func (s *server) applyDefaults() error {
 // operator's, unless its disk is full.
 func (s *server) supervise(ctx context.Context) error {
 	defer s.setRun(nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "server %s is shutting down", s.Config.ServerName))
+	if s.Config.Nodes.ServesOnlyDevices {
+		return deviceNode{s}.followServer(ctx)
+	}
 	for isFirst := true; ; isFirst = false {
 		err := s.serveStore(ctx)
 		if ctx.Err() != nil {

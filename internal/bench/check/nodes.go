@@ -11,8 +11,10 @@ type NodeFault struct {
 	Kind       FaultKind
 	Start, End time.Duration
 	Server     int
-	// NodeCount is that of the server.
+	// NodeCount is the number of the server's voters.
 	NodeCount int
+	// ServesOnlyDevices is set if the node is not one of them, so that its loss never costs a majority.
+	ServesOnlyDevices bool
 	// IsFollower is set if the node is known not to lead.
 	IsFollower bool
 	// IsPowerLoss is set if the node's machine stops with its process.
@@ -21,7 +23,14 @@ type NodeFault struct {
 	majorityReturnAt time.Duration
 }
 
-func (f NodeFault) losesMarker() bool { return f.IsPowerLoss || f.Kind == Wipe || f.Kind == Rollback }
+// listVoterFaults returns a copy of faults without those of the nodes that only serve devices.
+func listVoterFaults(faults []NodeFault) []NodeFault {
+	return slices.DeleteFunc(slices.Clone(faults), func(f NodeFault) bool { return f.ServesOnlyDevices })
+}
+
+func (f NodeFault) losesMarker() bool {
+	return !f.ServesOnlyDevices && (f.IsPowerLoss || f.Kind == Wipe || f.Kind == Rollback)
+}
 
 func (f NodeFault) endsProcess() bool { return f.Kind == Kill || f.Kind == Wipe || f.Kind == Rollback }
 
@@ -36,7 +45,7 @@ func (f NodeFault) getRecoveryEnd() time.Duration {
 // lacksMajority reports whether the faults that are in effect at a time must hit so many nodes of server that no majority can vote.
 // A fault may hit none if the others leave no node, or if it needs a follower and they leave only the leader. faults are in the order of their starts.
 func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
-	hitCount := 0
+	faults, hitCount := listVoterFaults(faults), 0
 	for index, f := range faults {
 		if f.Server != server || at < f.Start || at >= f.End {
 			continue
@@ -62,7 +71,7 @@ func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
 // listMajorityLosses returns the times at which a server may lack a majority of voting nodes, as faults of whole servers. No other
 // loss of a node changes the timeline, since it begins no allowance.
 func listMajorityLosses(faults []NodeFault) (losses []Fault) {
-	faults = slices.Clone(faults)
+	faults = listVoterFaults(faults)
 	for _, last := range faults {
 		var ends []time.Duration
 		latestEnd := last.End

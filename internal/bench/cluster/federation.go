@@ -138,7 +138,9 @@ func (f *Federation) deriveServers() (err error) {
 		f.Servers = append(f.Servers, server)
 		entry := directory.Server{Name: server.Name, Address: server.FederationAddress, CurrentKey: server.Secrets.GetPublicKey()}
 		for _, node := range server.Nodes[1:] {
-			entry.OtherAddresses = append(entry.OtherAddresses, node.FederationAddress)
+			if !node.Config.Nodes.ServesOnlyDevices {
+				entry.OtherAddresses = append(entry.OtherAddresses, node.FederationAddress)
+			}
 		}
 		entries = append(entries, entry)
 	}

@@ -17,6 +17,8 @@ type NodeOptions struct {
 	Host, ListenHost                     string
 	DevicePort, FederationPort, NodePort int
 	IsRemote                             bool
+	// ServesOnlyDevices nodes must follow the voters. The directory does not list them.
+	ServesOnlyDevices bool
 }
 
 // newServer returns the first node of a server.
@@ -34,7 +36,7 @@ func (f *Federation) newServer(index int, options ServerOptions) (*Server, error
 			return nil, err
 		}
 		nodes = append(nodes, node)
-		if node.NodeAddress != "" {
+		if node.Config.Nodes.ServesOnlyDevices = nodeOptions.ServesOnlyDevices; node.NodeAddress != "" && !nodeOptions.ServesOnlyDevices {
 			addresses = append(addresses, node.NodeAddress)
 		}
 	}

@@ -32,9 +32,11 @@ func (d *Driver) listNodeLosses() []*fault.NodeFault {
 }
 
 func (d *Driver) convertNodeLoss(f *fault.NodeFault) check.NodeFault {
+	voterCount := d.Plan.Scenario.Servers.GetVoterCount(f.Server)
+	servesOnlyDevices := f.Node == scenario.NodeByIndex && f.NodeIndex >= voterCount
 	return check.NodeFault{
 		Kind: check.FaultKind(f.Kind), Start: f.Start, End: f.End, Server: f.Server,
-		NodeCount: d.Plan.Scenario.Servers.GetNodeCount(f.Server), IsFollower: f.Node == scenario.NodeFollower, IsPowerLoss: f.IsPowerLoss,
+		NodeCount: voterCount, ServesOnlyDevices: servesOnlyDevices, IsFollower: f.Node == scenario.NodeFollower || servesOnlyDevices, IsPowerLoss: f.IsPowerLoss,
 	}
 }
 

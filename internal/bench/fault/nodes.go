@@ -79,11 +79,11 @@ func (s *Schedule) FindNodeLoss(node Node, at time.Duration) *NodeFault {
 type LeaderFinder func(ctx context.Context, server int, candidates []int) int
 
 // SelectTarget returns a node for a fault that names a role, and is due SelectionLead before its start. The faults
-// that precede it in NodeFaults must have their targets. Without a leader, any node has either role.
+// that precede it in NodeFaults must have their targets. Without a leader, any voter has either role.
 func (s *Schedule) SelectTarget(ctx context.Context, faultIndex int, findLeader LeaderFinder) int {
 	f := s.NodeFaults[faultIndex]
 	var candidates []int
-	for index := range s.servers.GetNodeCount(f.Server) {
+	for index := range s.servers.GetVoterCount(f.Server) {
 		isHit := func(other *NodeFault) bool {
 			return other.Start <= f.Start && f.Start < other.End && other.Hits(Node{f.Server, index})
 		}

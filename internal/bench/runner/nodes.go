@@ -19,8 +19,8 @@ func listNodes(servers scenario.Servers) (nodes []fault.Node) {
 	for server := range servers.Count {
 		nodes = append(nodes, fault.Node{Server: server})
 	}
-	for server, nodeCount := range servers.NodeCounts {
-		for index := 1; index < nodeCount; index++ {
+	for server := range servers.Count {
+		for index := 1; index < servers.GetNodeCount(server); index++ {
 			nodes = append(nodes, fault.Node{Server: server, Index: index})
 		}
 	}

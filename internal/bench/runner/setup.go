@@ -98,6 +98,7 @@ func (r *run) deriveFederation() (err error) {
 		if err != nil {
 			return err
 		}
+		options.ServesOnlyDevices = node.Index >= r.plan.Scenario.Servers.GetVoterCount(node.Server)
 		if servers := &r.federationOptions.Servers; node.Index > 0 {
 			(*servers)[node.Server].OtherNodes = append((*servers)[node.Server].OtherNodes, options)
 		} else {
@@ -196,7 +197,7 @@ func (r *run) startProxies() error {
 			address, overrides := proxy.readyMessage.LinkAddresses[position], from.Config.Federation.AddressOverrides
 			if l.From.Server == l.To.Server {
 				from.Config.Nodes.AddressOverrides[to.NodeAddress] = address
-			} else {
+			} else if !to.Config.Nodes.ServesOnlyDevices {
 				overrides[to.Name] = strings.TrimSpace(overrides[to.Name] + " " + address)
 			}
 		}

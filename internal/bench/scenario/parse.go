@@ -22,7 +22,7 @@ const (
 	maxClockOffset  Milliseconds = 100 * 365 * 24 * 3600 * 1000
 	defaultCapacity              = 18_000
 	maxVoterCount                = 7
-	maxEdgeCount                 = 57
+	maxEdgeCount                 = 25
 	minRoomVersion               = 3
 	maxRoomVersion               = 4
 )

@@ -24,6 +24,7 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/fault"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/bench/runclock"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
 const (
@@ -47,8 +48,10 @@ const (
 type Options struct {
 	Seed        int64
 	ServerCount int
-	// NodeCounts has the number of nodes of the first servers. The others have one.
+	// NodeCounts has the number of voting nodes of the first servers. The others have one.
 	NodeCounts []int
+	// EdgeCounts has the number of further nodes of the first servers, which only serve devices.
+	EdgeCounts []int
 	// RoundTrip is that of every link between servers, until a scenario's schedule replaces it.
 	RoundTrip time.Duration
 	// HasLowThresholds makes the small rooms of a scenario take the paths of large ones; see newGraphTuning.
@@ -94,12 +97,14 @@ func Start(options Options) (*Federation, error) {
 	f.log.clock = &f.Clock
 	f.Clock.SetStart(time.Now())
 	servers := make([]cluster.ServerOptions, options.ServerCount)
+	counts := scenario.Servers{NodeCounts: options.NodeCounts, EdgeCounts: options.EdgeCounts}
 	for index := range servers {
 		name := fmt.Sprintf("server%d.test", index)
 		servers[index] = cluster.ServerOptions{Name: name, Host: name, ListenHost: "localhost", DevicePort: devicePort, FederationPort: federationPort, NodePort: nodePort}
-		for nodeIndex := 1; index < len(options.NodeCounts) && nodeIndex < options.NodeCounts[index]; nodeIndex++ {
+		for nodeIndex := 1; nodeIndex < counts.GetNodeCount(index); nodeIndex++ {
 			servers[index].OtherNodes = append(servers[index].OtherNodes, cluster.NodeOptions{
 				Host: fmt.Sprintf("node%d.%s", nodeIndex, name), ListenHost: "localhost", DevicePort: devicePort, FederationPort: federationPort, NodePort: nodePort,
+				ServesOnlyDevices: nodeIndex >= counts.GetVoterCount(index),
 			})
 		}
 	}

@@ -290,7 +290,7 @@ func (g *generator) addPauseRuns() {
 // FormatScenario returns the faults and phases of s, one on each line.
 func FormatScenario(s *scenario.Scenario) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d servers with the node counts %v, round trip %v ms, duration %v s\n", s.Servers.Count, s.Servers.NodeCounts, s.Network.RoundTrip, s.Duration)
+	fmt.Fprintf(&text, "%d servers with the node counts %v and %v, round trip %v ms, duration %v s\n", s.Servers.Count, s.Servers.NodeCounts, s.Servers.EdgeCounts, s.Network.RoundTrip, s.Duration)
 	for _, f := range s.Faults {
 		fmt.Fprintf(&text, "%8.3f s to %.3f s: %s of %v", f.At, f.At+f.For, f.Kind, f.Servers)
 		if f.Node != "" {

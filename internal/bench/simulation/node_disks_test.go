@@ -173,7 +173,7 @@ func TestStatusHasTheProblemOfANode(t *testing.T) {
 }
 
 // TestNodeDiskSchedules turns the node faults of a scenario into faults of one disk at a time. The checker is not told
-// of them, so it grants no exemption.
+// of them, so it grants no exemption. It does know the faults of the nodes that only serve devices.
 func TestNodeDiskSchedules(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
@@ -182,7 +182,8 @@ func TestNodeDiskSchedules(t *testing.T) {
 			s := GenerateScenario(seed, SeveralNodes)
 			nodeFaults := slices.DeleteFunc(slices.Clone(s.Faults), func(f scenario.Fault) bool { return f.Node == "" })
 			s.Faults = nil
-			simulate(t, Options{Seed: seed, ServerCount: s.Servers.Count, NodeCounts: s.Servers.NodeCounts}, func(f *fixture) {
+			AddDeviceNodes(s)
+			simulate(t, Options{Seed: seed, ServerCount: s.Servers.Count, NodeCounts: s.Servers.NodeCounts, EdgeCounts: s.Servers.EdgeCounts}, func(f *fixture) {
 				var injector sync.WaitGroup
 				defer injector.Wait()
 				injector.Go(func() {

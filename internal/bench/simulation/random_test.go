@@ -62,6 +62,7 @@ func simulateSeeds(t *testing.T, profile Profile, options Options) {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			s := GenerateScenario(seed, profile)
 			AddLobbies(s)
+			AddDeviceNodes(s)
 			AddSpeeches(s)
 			s.Network.DeviceRoundTrip = max(s.Network.DeviceRoundTrip, scenario.Milliseconds(*deviceRoundTrip))
 			simulateScenarioWith(t, s, options)

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"math/big"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,6 +37,8 @@ const (
 	PurposeEdge Purpose = "rollcall-node-edge/1"
 	// PurposeKeys joins the key routers of two nodes.
 	PurposeKeys Purpose = "rollcall-node-keys/1"
+	// PurposeDeviceNode carries DeviceNodeMessages between a node that only serves devices, which dials, and a voter.
+	PurposeDeviceNode Purpose = "rollcall-node-device-node/1"
 	// PurposePeer passes another server's connection on to the leader.
 	PurposePeer Purpose = "rollcall-node-peer/1"
 	// PurposeAPI passes HTTP requests on to the leader.
@@ -50,7 +53,7 @@ const (
 
 var purposes = []Purpose{
 	PurposeRaft, PurposeSnapshot, PurposeEdge, PurposePeer, PurposeAPI, PurposeOrphans, PurposeLeases, PurposeKeepAlives, purposeSpare,
-	PurposeKeys, purposeTunnel,
+	PurposeKeys, PurposeDeviceNode, purposeTunnel,
 }
 
 const (
@@ -65,6 +68,12 @@ const (
 
 // ErrOtherServer marks an address at which a node with another key file or server name listens.
 var ErrOtherServer = errors.New("it belongs to another server")
+
+// IsUnknownPurpose reports whether err, which may be nil, is that of a dial to a node whose release lacks the purpose.
+func IsUnknownPurpose(err error) bool {
+	// crypto/tls does not export the type of a received alert.
+	return err != nil && strings.HasSuffix(err.Error(), "tls: no application protocol")
+}
 
 // Options configure an Endpoint.
 type Options struct {

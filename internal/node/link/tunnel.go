@@ -20,6 +20,15 @@ const (
 	tunnelDelay = 400 * time.Millisecond
 )
 
+// SelectTunnel returns another of addresses than address for each dialCount in turn, or "" if there is none.
+func SelectTunnel(addresses []string, address string, dialCount int) string {
+	others := slices.DeleteFunc(slices.Clone(addresses), func(listed string) bool { return listed == address })
+	if len(others) == 0 {
+		return ""
+	}
+	return others[dialCount%len(others)]
+}
+
 // DialOrTunnel is Dial, but also tries a path through the node at tunnelAddress if the direct one is slow or fails. tunnelAddress may be empty.
 func (e *Endpoint) DialOrTunnel(ctx context.Context, address, tunnelAddress string, purpose Purpose) (net.Conn, error) {
 	if tunnelAddress == "" {

@@ -2425,9 +2425,11 @@ type NodeStatus struct {
 	LagEntryCount uint64 `protobuf:"varint,5,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`
 	Version       string `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	// Why the server cannot rely on a reachable node, such as a stalled disk or a missing signing key. It is usually empty.
-	Problem       string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem string `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The node neither votes nor stores.
+	ServesOnlyDevices bool `protobuf:"varint,8,opt,name=serves_only_devices,json=servesOnlyDevices,proto3" json:"serves_only_devices,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2507,6 +2509,13 @@ func (x *NodeStatus) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetServesOnlyDevices() bool {
+	if x != nil {
+		return x.ServesOnlyDevices
+	}
+	return false
 }
 
 type ListNodesRequest struct {
@@ -2834,7 +2843,7 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x18ResolveQuarantineRequest\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.rollcall.v1.QuarantineActionR\x06action\">\n" +
 	"\x19ResolveQuarantineResponse\x12!\n" +
-	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\"\xdd\x01\n" +
+	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\"\x8d\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
@@ -2843,7 +2852,8 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fis_reachable\x18\x04 \x01(\bR\visReachable\x12&\n" +
 	"\x0flag_entry_count\x18\x05 \x01(\x04R\rlagEntryCount\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12\x18\n" +
-	"\aproblem\x18\a \x01(\tR\aproblem\"\x12\n" +
+	"\aproblem\x18\a \x01(\tR\aproblem\x12.\n" +
+	"\x13serves_only_devices\x18\b \x01(\bR\x11servesOnlyDevices\"\x12\n" +
 	"\x10ListNodesRequest\"_\n" +
 	"\x11ListNodesResponse\x12\x1b\n" +
 	"\tis_leader\x18\x01 \x01(\bR\bisLeader\x12-\n" +

@@ -1065,6 +1065,266 @@ func (x *KeyPayload) GetWrittenAtUs() int64 {
 	return 0
 }
 
+// DeviceNodeMessage is one message between a voter and a node that only serves devices. Each sends its kind of report.
+type DeviceNodeMessage struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	VoterReport      *VoterReport           `protobuf:"bytes,1,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	DeviceNodeReport *DeviceNodeReport      `protobuf:"bytes,2,opt,name=device_node_report,json=deviceNodeReport,proto3" json:"device_node_report,omitempty"`
+	DirectoryVersion uint64                 `protobuf:"varint,3,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// A signed directory that the reader lacks.
+	Directory     []byte `protobuf:"bytes,4,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceNodeMessage) Reset() {
+	*x = DeviceNodeMessage{}
+	mi := &file_rollcall_v1_node_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceNodeMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceNodeMessage) ProtoMessage() {}
+
+func (x *DeviceNodeMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_node_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceNodeMessage.ProtoReflect.Descriptor instead.
+func (*DeviceNodeMessage) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DeviceNodeMessage) GetVoterReport() *VoterReport {
+	if x != nil {
+		return x.VoterReport
+	}
+	return nil
+}
+
+func (x *DeviceNodeMessage) GetDeviceNodeReport() *DeviceNodeReport {
+	if x != nil {
+		return x.DeviceNodeReport
+	}
+	return nil
+}
+
+func (x *DeviceNodeMessage) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *DeviceNodeMessage) GetDirectory() []byte {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+type DeviceNodeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The writer's nodes.address.
+	Address   string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Version   string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	DeviceUrl string `protobuf:"bytes,3,opt,name=device_url,json=deviceUrl,proto3" json:"device_url,omitempty"`
+	// As in NodeStatus.
+	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	// The node is shutting down, and leaves the list when its stream closes.
+	IsStopping    bool `protobuf:"varint,5,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeviceNodeReport) Reset() {
+	*x = DeviceNodeReport{}
+	mi := &file_rollcall_v1_node_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceNodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceNodeReport) ProtoMessage() {}
+
+func (x *DeviceNodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_node_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceNodeReport.ProtoReflect.Descriptor instead.
+func (*DeviceNodeReport) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeviceNodeReport) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *DeviceNodeReport) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *DeviceNodeReport) GetDeviceUrl() string {
+	if x != nil {
+		return x.DeviceUrl
+	}
+	return ""
+}
+
+func (x *DeviceNodeReport) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+func (x *DeviceNodeReport) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+type VoterReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Term     uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	IsLeader bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// Empty while the voter knows no leader.
+	LeaderAddress string `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	// The voter hears no majority, or not its leader.
+	IsCutOff      bool            `protobuf:"varint,4,opt,name=is_cut_off,json=isCutOff,proto3" json:"is_cut_off,omitempty"`
+	UnreadyReason string          `protobuf:"bytes,5,opt,name=unready_reason,json=unreadyReason,proto3" json:"unready_reason,omitempty"`
+	Nodes         []*NodeStatus   `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	DeviceUrls    []string        `protobuf:"bytes,7,rep,name=device_urls,json=deviceUrls,proto3" json:"device_urls,omitempty"`
+	AccountOwners []*AccountOwner `protobuf:"bytes,8,rep,name=account_owners,json=accountOwners,proto3" json:"account_owners,omitempty"`
+	// Why the voter does not list the reader, or empty.
+	Refusal       string `protobuf:"bytes,9,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterReport) Reset() {
+	*x = VoterReport{}
+	mi := &file_rollcall_v1_node_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterReport) ProtoMessage() {}
+
+func (x *VoterReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_node_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterReport.ProtoReflect.Descriptor instead.
+func (*VoterReport) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_node_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VoterReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *VoterReport) GetIsLeader() bool {
+	if x != nil {
+		return x.IsLeader
+	}
+	return false
+}
+
+func (x *VoterReport) GetLeaderAddress() string {
+	if x != nil {
+		return x.LeaderAddress
+	}
+	return ""
+}
+
+func (x *VoterReport) GetIsCutOff() bool {
+	if x != nil {
+		return x.IsCutOff
+	}
+	return false
+}
+
+func (x *VoterReport) GetUnreadyReason() string {
+	if x != nil {
+		return x.UnreadyReason
+	}
+	return ""
+}
+
+func (x *VoterReport) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *VoterReport) GetDeviceUrls() []string {
+	if x != nil {
+		return x.DeviceUrls
+	}
+	return nil
+}
+
+func (x *VoterReport) GetAccountOwners() []*AccountOwner {
+	if x != nil {
+		return x.AccountOwners
+	}
+	return nil
+}
+
+func (x *VoterReport) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
@@ -1173,7 +1433,32 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\"\n" +
-	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUsB\xa4\x01\n" +
+	"\rwritten_at_us\x18\x03 \x01(\x03R\vwrittenAtUs\"\xe8\x01\n" +
+	"\x11DeviceNodeMessage\x12;\n" +
+	"\fvoter_report\x18\x01 \x01(\v2\x18.rollcall.v1.VoterReportR\vvoterReport\x12K\n" +
+	"\x12device_node_report\x18\x02 \x01(\v2\x1d.rollcall.v1.DeviceNodeReportR\x10deviceNodeReport\x12+\n" +
+	"\x11directory_version\x18\x03 \x01(\x04R\x10directoryVersion\x12\x1c\n" +
+	"\tdirectory\x18\x04 \x01(\fR\tdirectory\"\xa0\x01\n" +
+	"\x10DeviceNodeReport\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"device_url\x18\x03 \x01(\tR\tdeviceUrl\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12\x1f\n" +
+	"\vis_stopping\x18\x05 \x01(\bR\n" +
+	"isStopping\"\xd6\x02\n" +
+	"\vVoterReport\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12%\n" +
+	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x1c\n" +
+	"\n" +
+	"is_cut_off\x18\x04 \x01(\bR\bisCutOff\x12%\n" +
+	"\x0eunready_reason\x18\x05 \x01(\tR\runreadyReason\x12-\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\x12\x1f\n" +
+	"\vdevice_urls\x18\a \x03(\tR\n" +
+	"deviceUrls\x12@\n" +
+	"\x0eaccount_owners\x18\b \x03(\v2\x19.rollcall.v1.AccountOwnerR\raccountOwners\x12\x18\n" +
+	"\arefusal\x18\t \x01(\tR\arefusalB\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tNodeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -1188,50 +1473,58 @@ func file_rollcall_v1_node_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_node_proto_rawDescData
 }
 
-var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rollcall_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_rollcall_v1_node_proto_goTypes = []any{
-	(*NodeMessage)(nil),     // 0: rollcall.v1.NodeMessage
-	(*LogPosition)(nil),     // 1: rollcall.v1.LogPosition
-	(*NodeReport)(nil),      // 2: rollcall.v1.NodeReport
-	(*NodeState)(nil),       // 3: rollcall.v1.NodeState
-	(*GroupState)(nil),      // 4: rollcall.v1.GroupState
-	(*GroupMember)(nil),     // 5: rollcall.v1.GroupMember
-	(*OrphanedRun)(nil),     // 6: rollcall.v1.OrphanedRun
-	(*EdgeLinkMessage)(nil), // 7: rollcall.v1.EdgeLinkMessage
-	(*KeyPayload)(nil),      // 8: rollcall.v1.KeyPayload
-	nil,                     // 9: rollcall.v1.NodeState.DeviceUrlsEntry
-	(*NodeStatus)(nil),      // 10: rollcall.v1.NodeStatus
-	(*MirrorRun)(nil),       // 11: rollcall.v1.MirrorRun
-	(*Stamp)(nil),           // 12: rollcall.v1.Stamp
-	(*EdgeBatch)(nil),       // 13: rollcall.v1.EdgeBatch
-	(*CoreBatch)(nil),       // 14: rollcall.v1.CoreBatch
-	(*KeyEnvelope)(nil),     // 15: rollcall.v1.KeyEnvelope
-	(*RosterDigests)(nil),   // 16: rollcall.v1.RosterDigests
+	(*NodeMessage)(nil),       // 0: rollcall.v1.NodeMessage
+	(*LogPosition)(nil),       // 1: rollcall.v1.LogPosition
+	(*NodeReport)(nil),        // 2: rollcall.v1.NodeReport
+	(*NodeState)(nil),         // 3: rollcall.v1.NodeState
+	(*GroupState)(nil),        // 4: rollcall.v1.GroupState
+	(*GroupMember)(nil),       // 5: rollcall.v1.GroupMember
+	(*OrphanedRun)(nil),       // 6: rollcall.v1.OrphanedRun
+	(*EdgeLinkMessage)(nil),   // 7: rollcall.v1.EdgeLinkMessage
+	(*KeyPayload)(nil),        // 8: rollcall.v1.KeyPayload
+	(*DeviceNodeMessage)(nil), // 9: rollcall.v1.DeviceNodeMessage
+	(*DeviceNodeReport)(nil),  // 10: rollcall.v1.DeviceNodeReport
+	(*VoterReport)(nil),       // 11: rollcall.v1.VoterReport
+	nil,                       // 12: rollcall.v1.NodeState.DeviceUrlsEntry
+	(*NodeStatus)(nil),        // 13: rollcall.v1.NodeStatus
+	(*MirrorRun)(nil),         // 14: rollcall.v1.MirrorRun
+	(*Stamp)(nil),             // 15: rollcall.v1.Stamp
+	(*EdgeBatch)(nil),         // 16: rollcall.v1.EdgeBatch
+	(*CoreBatch)(nil),         // 17: rollcall.v1.CoreBatch
+	(*KeyEnvelope)(nil),       // 18: rollcall.v1.KeyEnvelope
+	(*RosterDigests)(nil),     // 19: rollcall.v1.RosterDigests
+	(*AccountOwner)(nil),      // 20: rollcall.v1.AccountOwner
 }
 var file_rollcall_v1_node_proto_depIdxs = []int32{
 	2,  // 0: rollcall.v1.NodeMessage.report:type_name -> rollcall.v1.NodeReport
 	1,  // 1: rollcall.v1.NodeMessage.lost:type_name -> rollcall.v1.LogPosition
 	1,  // 2: rollcall.v1.NodeMessage.acknowledged:type_name -> rollcall.v1.LogPosition
 	1,  // 3: rollcall.v1.NodeReport.last_entry:type_name -> rollcall.v1.LogPosition
-	10, // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
+	13, // 4: rollcall.v1.NodeReport.nodes:type_name -> rollcall.v1.NodeStatus
 	1,  // 5: rollcall.v1.NodeReport.term_starts:type_name -> rollcall.v1.LogPosition
 	1,  // 6: rollcall.v1.NodeReport.purged_entry:type_name -> rollcall.v1.LogPosition
 	1,  // 7: rollcall.v1.NodeState.term_starts:type_name -> rollcall.v1.LogPosition
-	9,  // 8: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
+	12, // 8: rollcall.v1.NodeState.device_urls:type_name -> rollcall.v1.NodeState.DeviceUrlsEntry
 	1,  // 9: rollcall.v1.GroupState.applied:type_name -> rollcall.v1.LogPosition
 	5,  // 10: rollcall.v1.GroupState.members:type_name -> rollcall.v1.GroupMember
-	11, // 11: rollcall.v1.OrphanedRun.run:type_name -> rollcall.v1.MirrorRun
-	12, // 12: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
-	13, // 13: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
-	14, // 14: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
+	14, // 11: rollcall.v1.OrphanedRun.run:type_name -> rollcall.v1.MirrorRun
+	15, // 12: rollcall.v1.EdgeLinkMessage.stamp:type_name -> rollcall.v1.Stamp
+	16, // 13: rollcall.v1.EdgeLinkMessage.edge_batch:type_name -> rollcall.v1.EdgeBatch
+	17, // 14: rollcall.v1.EdgeLinkMessage.core_batch:type_name -> rollcall.v1.CoreBatch
 	8,  // 15: rollcall.v1.EdgeLinkMessage.keys:type_name -> rollcall.v1.KeyPayload
-	15, // 16: rollcall.v1.EdgeLinkMessage.key_envelope:type_name -> rollcall.v1.KeyEnvelope
-	16, // 17: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	18, // 16: rollcall.v1.EdgeLinkMessage.key_envelope:type_name -> rollcall.v1.KeyEnvelope
+	19, // 17: rollcall.v1.EdgeLinkMessage.roster_digests:type_name -> rollcall.v1.RosterDigests
+	11, // 18: rollcall.v1.DeviceNodeMessage.voter_report:type_name -> rollcall.v1.VoterReport
+	10, // 19: rollcall.v1.DeviceNodeMessage.device_node_report:type_name -> rollcall.v1.DeviceNodeReport
+	13, // 20: rollcall.v1.VoterReport.nodes:type_name -> rollcall.v1.NodeStatus
+	20, // 21: rollcall.v1.VoterReport.account_owners:type_name -> rollcall.v1.AccountOwner
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_node_proto_init() }
@@ -1264,7 +1557,7 @@ func file_rollcall_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_node_proto_rawDesc), len(file_rollcall_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -57,6 +57,7 @@ export function renderNodes(nodes: NodeStatus[], isReady: boolean): void {
 
 function describeRole(node: NodeStatus): Status {
   if (!node.isReachable) return { severity: "error", label: "Unreachable" };
+  if (node.servesOnlyDevices) return { severity: node.problem ? "warning" : "success", label: "Devices only" };
   if (!node.isVoter) return { severity: "warning", label: "Joining" };
   return { severity: node.problem ? "warning" : "success", label: node.isLeader ? "Leader" : "Follower" };
 }

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"os"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rollcall/rollcall/internal/node"
+	"github.com/rollcall/rollcall/internal/node/devicenode"
+	"github.com/rollcall/rollcall/internal/node/link"
+)
+
+// member is this process's part among the server's nodes: a *node.Node for a voter, and a *devicenode.Observer otherwise.
+type member interface {
+	GetStatus() node.Status
+	AwaitLeader(ctx context.Context) (*node.Leader, error)
+	SetProblem(problem string)
+	HandOver(ctx context.Context)
+}
+
+// getMember returns nil while a voter's store is closed.
+func (n *nodeState) getMember() member {
+	if n.observer != nil {
+		return n.observer
+	}
+	if local := n.current.Load(); local != nil {
+		return local
+	}
+	return nil
+}
+
+func (o Options) getDeviceNodeOptions(links *link.Endpoint) devicenode.Options {
+	return devicenode.Options{Address: o.Config.Nodes.Address, Links: links, Directory: o.Directory, Clock: o.Clock, Logger: o.Logger}
+}
+
+// newObserver returns nil unless this node only serves devices.
+func (o Options) newObserver(links *link.Endpoint) *devicenode.Observer {
+	settings := o.Config.Nodes
+	if !settings.ServesOnlyDevices {
+		return nil
+	}
+	return devicenode.NewObserver(devicenode.ObserverOptions{
+		Options: o.getDeviceNodeOptions(links), Addresses: settings.Addresses, Version: o.Version, DeviceURL: settings.DeviceURL,
+	})
+}
+
+// createDataDirectory is for a node without a store, which keeps only caches and its local socket there.
+func (o Options) createDataDirectory() error {
+	if !o.Config.Nodes.ServesOnlyDevices || o.FS != nil {
+		return nil
+	}
+	return os.MkdirAll(o.Config.DataDirectory, 0o700)
+}
+
+// deviceNode is a server that only serves devices.
+type deviceNode struct{ *server }
+
+// followServer links the edge to each leader until ctx ends. It fails if the server's accounts belong to another OIDC provider.
+func (s deviceNode) followServer(ctx context.Context) error {
+	observer := s.nodes.observer
+	s.setRun(nil, errNoLeader)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { observer.Run(ctx); return nil })
+	group.Go(func() error { s.followLeaders(ctx, observer); return nil })
+	group.Go(func() error { s.watchNode(ctx, observer); return nil })
+	group.Go(func() error { s.watchSigningKey(ctx); return nil })
+	group.Go(func() error { s.exchangeKeepAlives(ctx); return nil })
+	group.Go(func() (err error) {
+		for isListed := s.Config.OIDC.Issuer == ""; !isListed && err == nil && s.Clock.Sleep(ctx, nodePollInterval) == nil; {
+			owners := observer.ListAccountOwners()
+			isListed, err = s.health.authenticator.CheckAccountOwners(owners, len(owners) > 0)
+		}
+		return err
+	})
+	return group.Wait()
+}
