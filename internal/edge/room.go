@@ -219,7 +219,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		if r.edge.isOnlyEdgeOf(changed.origin.server) {
 			r.ensureOutbox(id, now)
 		}
-		summary.hasRecipient, summary.hasSender = true, summary.hasSender || entry.Content.IsSender
+		summary.hasRecipient = true
 	case changed.isUnconfirmed != entry.IsUnconfirmed:
 		changed.movedVersion = r.version
 		summary.hasRecipient = summary.hasRecipient || !entry.IsUnconfirmed

@@ -32,8 +32,6 @@ const (
 	maxJoinerInterval = 4 * time.Millisecond
 	// joinDuration is how long the keys from and for a new member count as part of its join.
 	joinDuration = 2 * time.Second
-	// keyWait delays the entry of a new sender, so that it can share a write with that sender's key.
-	keyWait = 4 * time.Millisecond
 
 	// A batch collects the rotated keys of many senders into one write. It can afford these delays, because a
 	// rotation begins at least 2.5 s before its deadline.
@@ -72,10 +70,9 @@ type schedule struct {
 // changeSummary describes one roster update, as far as that decides which devices need a write and how soon.
 type changeSummary struct {
 	hasChange, hasRemoval bool
-	// hasRecipient is set if a member needs the senders' keys, and hasSender if a member's own key is about to
-	// follow.
-	hasRecipient, hasSender bool
-	hasConfirmation         bool
+	// hasRecipient is set if a member needs the senders' keys.
+	hasRecipient    bool
+	hasConfirmation bool
 	// hasRelink means that a link was replaced within maxBriefOutage of its last confirmation.
 	hasRelink bool
 	// isCritical is set if a member may have been removed by a moderator.
@@ -103,10 +100,10 @@ func (r *room) getAskSpacing(now clock.Time) time.Duration {
 	return spacing
 }
 
-// reserveUrgentTime schedules an urgent round at or after earliest, unless one is scheduled sooner, and returns
+// reserveUrgentTime schedules an urgent round as soon as the round interval allows, unless one is scheduled sooner, and returns
 // its time.
-func (r *room) reserveUrgentTime(earliest clock.Time) clock.Time {
-	r.urgentAt = min(r.urgentAt, max(earliest, r.lastUrgentAt.Add(r.getRoundInterval())))
+func (r *room) reserveUrgentTime(now clock.Time) clock.Time {
+	r.urgentAt = min(r.urgentAt, max(now, r.lastUrgentAt.Add(r.getRoundInterval())))
 	return r.urgentAt
 }
 
@@ -157,12 +154,8 @@ func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
 	if summary.isCritical {
 		r.moderatedAt, r.batchAt = now, 0
 	}
-	earliest := now
-	if summary.hasSender {
-		earliest = now.Add(keyWait)
-	}
 	isUrgentForAll := summary.isCritical || len(r.byHandle) <= maxSmallCallSize
-	r.scheduleSummaryNews(summary, now, earliest)
+	r.scheduleSummaryNews(summary, now)
 	for _, own := range r.outboxes[r.summaryOutboxCount:] {
 		class := budget.Update
 		if own.isSender && (summary.isCritical || summary.hasConfirmation) {
@@ -170,7 +163,7 @@ func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
 		}
 		switch {
 		case isUrgentForAll || (own.isSender && (summary.hasRecipient || summary.hasConfirmation)):
-			own.writeBy(r.reserveUrgentTime(earliest), class, now)
+			own.writeBy(r.reserveUrgentTime(now), class, now)
 		case own.isSender && summary.hasRemoval:
 			own.writeBy(reserveSharedTime(&r.removalAt, removalDelay, now), class, now)
 		default:

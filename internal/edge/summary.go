@@ -175,14 +175,14 @@ func (r *room) expireSummary(now clock.Time) {
 }
 
 // scheduleSummaryNews is scheduleNews for the outboxes that follow the summary.
-func (r *room) scheduleSummaryNews(news changeSummary, now, earliest clock.Time) {
+func (r *room) scheduleSummaryNews(news changeSummary, now clock.Time) {
 	isSmallCall := len(r.byHandle) <= maxSmallCallSize
 	if r.summaryOutboxCount == 0 || !news.hasSummaryChange && (!isSmallCall || !news.hasChange) {
 		return
 	}
 	var dueAt clock.Time
 	if news.isSummaryCritical || isSmallCall {
-		dueAt = r.reserveUrgentTime(earliest)
+		dueAt = r.reserveUrgentTime(now)
 	} else {
 		dueAt = r.reserveIdleTime(now)
 	}
