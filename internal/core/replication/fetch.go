@@ -281,12 +281,13 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 		slices.SortStableFunc(served, func(a, b stream.Watermark) int { return cmp.Compare(a.Stream.Class, b.Stream.Class) })
 		if mayRead {
 			m.openReadLimit(reader)
-			page.Events = m.readEvents(reader, served, MaxPageSize)
+			served, sizeLimit := reader.selectPage(served)
+			page.Events = m.readEvents(reader, served, sizeLimit)
 		} else {
 			page.Events, page.Withheld = m.readFormerEvents(reader, served)
 		}
 		page.Deletions = r.encodeDeletions(cursors)
-		if version := reader.Peer.ProtocolVersion; len(page.Events) >= minPackedEventCount && version != nil && *version > 0 {
+		if len(page.Events) >= minPackedEventCount && reader.Peer.unpacksEvents() {
 			if page.PackedEvents = event.PackEvents(page.Events); page.PackedEvents != nil {
 				page.Events = nil
 			}
@@ -297,6 +298,22 @@ func (m *Machine) ServeHistory(reader *Origin, cursors map[string][]stream.Water
 		effects.HistoryPages = append(effects.HistoryPages, Outgoing{reader.Peer, [][]byte{EncodeFrame(message)}})
 	}
 }
+
+// selectPage returns those of cursors that the next page for o continues, and its size limit. cursors has the control streams first. A
+// server that bootstraps the room waits for all of those. So it gets no call event with them, and packed pages that are about as large
+// on the link as other pages: each request leaves the link idle, and each burst can lose its tail.
+func (o *Origin) selectPage(cursors []stream.Watermark) (_ []stream.Watermark, sizeLimit int) {
+	if o.IsParticipant || len(cursors) == 0 || cursors[0].Stream.Class != event.ClassControl {
+		return cursors, MaxPageSize
+	}
+	cursors = slices.DeleteFunc(cursors, func(cursor stream.Watermark) bool { return cursor.Stream.Class != event.ClassControl })
+	if o.Peer.unpacksEvents() {
+		return cursors, MaxAnswerSize
+	}
+	return cursors, MaxPageSize
+}
+
+func (p *Peer) unpacksEvents() bool { return p.ProtocolVersion != nil && *p.ProtocolVersion > 0 }
 
 // IsAwaitingPeer reports whether a participant has yet to renew the room, or to return an event of this server.
 // isAwaited selects the peers that count.
