@@ -22,10 +22,14 @@ import (
 //	anything else                                       within idleDelay
 const (
 	// A round writes to all of a room's devices that are due. Urgent rounds are roundIntervalPerMember apart for
-	// each member, which bounds a call to 62,500 urgent writes a second. A join waits for one such interval.
+	// each member, which bounds a call to 62,500 urgent writes a second. A joiner's key waits for one such interval.
 	roundIntervalPerMember = 16 * time.Microsecond
 	minRoundInterval       = time.Millisecond
 	maxRoundInterval       = 32 * time.Millisecond
+	// A new member's entry starts a round trip to every sender, so its round waits only for an interval by this edge's own
+	// devices. That holds for up to promptJoinsPerRound joins in each round interval, after a burst of promptJoinBurst. A
+	// faster series shares rounds. See journal/cold-join.md.
+	promptJoinsPerRound, promptJoinBurst = 2, 16
 	// A join waits for the last write of a round, and each takes 25 to 50 µs. So several goroutines share a large round.
 	minWriterShare, maxWriterCount = 64, 4
 	// maxJoinerInterval replaces the round interval for the keys that converge on one joiner.
@@ -63,6 +67,8 @@ type schedule struct {
 	// urgentAt is the next urgent round, and lastUrgentAt the previous one.
 	urgentAt, lastUrgentAt     clock.Time
 	batchAt, removalAt, idleAt clock.Time
+	// joinBacklogUntil is when the recent joins would have ended at the rate of promptJoinsPerRound.
+	joinBacklogUntil clock.Time
 	// moderatedAt is the time of the last changeSummary with isCritical.
 	moderatedAt clock.Time
 }
@@ -105,6 +111,19 @@ func (r *room) getAskSpacing(now clock.Time) time.Duration {
 func (r *room) reserveUrgentTime(now clock.Time) clock.Time {
 	r.urgentAt = min(r.urgentAt, max(now, r.lastUrgentAt.Add(r.getRoundInterval())))
 	return r.urgentAt
+}
+
+// advanceRoundForJoin moves the next urgent round forward, as far as the rate of joins allows.
+func (r *room) advanceRoundForJoin(now clock.Time) {
+	interval := r.getRoundInterval()
+	cost := interval / promptJoinsPerRound
+	backlog := min(max(r.joinBacklogUntil.Sub(now), 0)+cost, 2*promptJoinBurst*cost)
+	r.joinBacklogUntil = now.Add(backlog)
+	if backlog <= promptJoinBurst*cost {
+		localInterval := min(time.Duration(len(r.outboxes)-r.summaryOutboxCount)*roundIntervalPerMember, interval)
+		r.urgentAt = min(r.urgentAt, max(now, r.lastUrgentAt.Add(localInterval)))
+		r.wakeBy(r.urgentAt, now) // A round resets urgentAt, even if no device is due.
+	}
 }
 
 func (r *room) reserveBatchTime(now clock.Time) clock.Time {
@@ -153,6 +172,9 @@ func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
 	}
 	if summary.isCritical {
 		r.moderatedAt, r.batchAt = now, 0
+	}
+	if summary.hasRecipient && len(r.byHandle) > maxSmallCallSize {
+		r.advanceRoundForJoin(now)
 	}
 	isUrgentForAll := summary.isCritical || len(r.byHandle) <= maxSmallCallSize
 	r.scheduleSummaryNews(summary, now)
