@@ -40,11 +40,11 @@ func (c *serveCommand) Run(ctx context.Context, console *Console, loaded config.
 	return group.Wait()
 }
 
-// newGarbagePolicy allows half of Go's default garbage, because most of a large heap is idle connections, which stay
+// newGarbagePolicy allows a third of Go's default garbage, because most of a large heap is idle connections, which stay
 // live. It allows more in a small heap, and after three collections within busyDuration, as in a recovery. A large
 // call's rotation causes at most two.
 func newGarbagePolicy() governor.GarbagePolicy {
-	const minGarbageSize, busyDuration = 80 << 20, 6 * time.Second
+	const minGarbageSize, busyDuration = 64 << 20, 3 * time.Second
 	collectionTimes := slices.Repeat([]time.Time{time.Now()}, 3)
 	return func(liveSize int64) int64 {
 		isBusy := time.Since(collectionTimes[0]) < busyDuration
@@ -52,6 +52,6 @@ func newGarbagePolicy() governor.GarbagePolicy {
 		if isBusy {
 			return max(liveSize, minGarbageSize)
 		}
-		return max(liveSize/2, minGarbageSize)
+		return max(liveSize/3, minGarbageSize)
 	}
 }

@@ -14,12 +14,12 @@ func TestOnlySustainedAllocationRaisesTheGarbageSize(t *testing.T) {
 			interval     time.Duration
 			expectedSize int64
 		}{
-			{time.Second, liveSize},
-			{time.Minute, liveSize / 2},
-			{time.Second, liveSize / 2},
-			{time.Second, liveSize / 2},
-			{time.Second, liveSize},
-			{5 * time.Second, liveSize / 2},
+			{time.Second / 2, liveSize},
+			{time.Minute, liveSize / 3},
+			{time.Second / 2, liveSize / 3},
+			{time.Second / 2, liveSize / 3},
+			{time.Second / 2, liveSize},
+			{5 * time.Second, liveSize / 3},
 		} {
 			time.Sleep(step.interval)
 			if size := policy(liveSize); size != step.expectedSize {

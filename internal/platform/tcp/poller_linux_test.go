@@ -143,7 +143,10 @@ func TestReaderSeesAnEndThatArrivesWithItsLastInput(t *testing.T) {
 	timeout := time.After(10 * time.Second)
 	for index, e := range echoes {
 		select {
-		case <-e.ended:
+		case err := <-e.ended:
+			if !errors.Is(err, io.EOF) {
+				t.Errorf("reader %d ended with %v, expected EOF", index, err)
+			}
 		case <-timeout:
 			t.Fatalf("reader %d is still parked", index)
 		}
