@@ -75,8 +75,8 @@ func (h heldMembers) holdKeys(records []byte) {
 	}
 	for record := range keyrecord.ListRecords(records) {
 		if held, isHeld := h[record.Handle]; isHeld {
-			keys := append(held.keys, record.AppendTo(nil))
-			h[record.Handle] = heldMember{held.member, keys[max(len(keys)-maxHeldKeyCount, 0):]}
+			held.keys = append(held.keys, record.AppendTo(nil))
+			h[record.Handle] = heldMember{held.member, held.keys[max(len(held.keys)-maxHeldKeyCount, 0):]}
 		}
 	}
 }

@@ -25,7 +25,7 @@ func listCiphertexts(bundle *pb.KeyRouteMessage) map[uint64]string {
 	described, cursor := map[uint64]string{}, NewCursor(bundle)
 	for _, target := range bundle.Targets {
 		kind, ciphertext := cursor.ReadNext()
-		described[target] = fmt.Sprint(kind, ciphertext)
+		described[target] = fmt.Sprintf("%d %x", kind, ciphertext)
 	}
 	return described
 }
