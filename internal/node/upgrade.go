@@ -13,16 +13,16 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// The first Leadership of this release migrates the store to format 6, which release 0.3 would misread. No node of that release
-// ever stores that entry: a leader whose log may have it sends its messages in a field that release 0.3 drops. Once the entry
+// The first Leadership of this release migrates the store to storeFormat, which earlier ones would misread. No node of those
+// ever stores that entry: a leader whose log may have it sends its messages in a field that they drop. Once the entry
 // is committed, Raft therefore elects no such node.
 //
 // Until a majority of the voters are upgraded, the entry could not be committed. An upgraded node that wins an election then
 // starts no Leadership. It replicates its log, and transfers the leadership to a node of release 0.3.
 
 const (
-	// storeFormat is the first format that release 0.3 cannot read.
-	storeFormat = 6
+	// storeFormat is store.FormatVersion. Each new format needs its own field in wrapRaftMessage.
+	storeFormat = 7
 	// minRoomVersion is the NodeReport.room_version of release 0.3. Earlier releases do not report the branch of their logs.
 	minRoomVersion = 3
 
@@ -31,7 +31,7 @@ const (
 	minorityProblem = "it leads only once a majority of the nodes are upgraded"
 )
 
-// isOutdated reports whether p has reported release 0.3.
+// isOutdated reports whether p has reported an earlier store format.
 func (p *peer) isOutdated() bool { return p.report != nil && p.report.StoreFormat < storeFormat }
 
 // mayHaveNewFormat reports whether the log may have an entry of storeFormat, including one that is not stored yet.
@@ -69,7 +69,7 @@ func (n *Node) lacksUpgradedMajority() bool {
 func (n *Node) wrapRaftMessage(message *raftpb.Message) *pb.NodeMessage {
 	wrapped := n.newMessage()
 	if (isFromLeader(message) || message.GetType() == raftpb.MsgTimeoutNow) && n.mayHaveNewFormat() {
-		wrapped.Body = &pb.NodeMessage_Format6RaftMessage{Format6RaftMessage: wire.Encode(message)}
+		wrapped.Body = &pb.NodeMessage_Format7RaftMessage{Format7RaftMessage: wire.Encode(message)}
 	} else {
 		wrapped.Body = &pb.NodeMessage_RaftMessage{RaftMessage: wire.Encode(message)}
 	}
@@ -78,7 +78,10 @@ func (n *Node) wrapRaftMessage(message *raftpb.Message) *pb.NodeMessage {
 
 // unwrapRaftMessage returns an empty message if wrapped has another body.
 func unwrapRaftMessage(wrapped *pb.NodeMessage) (*raftpb.Message, error) {
-	message, encoded := &raftpb.Message{}, wrapped.GetRaftMessage()
+	message, encoded := &raftpb.Message{}, wrapped.GetFormat7RaftMessage()
+	if encoded == nil {
+		encoded = wrapped.GetRaftMessage()
+	}
 	if encoded == nil {
 		encoded = wrapped.GetFormat6RaftMessage()
 	}

@@ -35,6 +35,7 @@ type NodeMessage struct {
 	//	*NodeMessage_Lost
 	//	*NodeMessage_Directory
 	//	*NodeMessage_IsWaitingForDisk
+	//	*NodeMessage_Format7RaftMessage
 	//	*NodeMessage_Format6RaftMessage
 	Body isNodeMessage_Body `protobuf_oneof:"body"`
 	// With a leader's raft_message: the last entry that the recipient has acknowledged. The term is zero if it is compacted.
@@ -147,6 +148,15 @@ func (x *NodeMessage) GetIsWaitingForDisk() bool {
 	return false
 }
 
+func (x *NodeMessage) GetFormat7RaftMessage() []byte {
+	if x != nil {
+		if x, ok := x.Body.(*NodeMessage_Format7RaftMessage); ok {
+			return x.Format7RaftMessage
+		}
+	}
+	return nil
+}
+
 func (x *NodeMessage) GetFormat6RaftMessage() []byte {
 	if x != nil {
 		if x, ok := x.Body.(*NodeMessage_Format6RaftMessage); ok {
@@ -219,8 +229,13 @@ type NodeMessage_IsWaitingForDisk struct {
 	IsWaitingForDisk bool `protobuf:"varint,20,opt,name=is_waiting_for_disk,json=isWaitingForDisk,proto3,oneof"`
 }
 
+type NodeMessage_Format7RaftMessage struct {
+	// Replaces raft_message for a leader whose log may have store format 7. A node that lacks that format drops it, and so never stores that log.
+	Format7RaftMessage []byte `protobuf:"bytes,27,opt,name=format7_raft_message,json=format7RaftMessage,proto3,oneof"`
+}
+
 type NodeMessage_Format6RaftMessage struct {
-	// Replaces raft_message for a leader whose log may have store format 6. Release 0.3 drops it, and so never stores that log.
+	// The same from a leader of store format 6.
 	Format6RaftMessage []byte `protobuf:"bytes,24,opt,name=format6_raft_message,json=format6RaftMessage,proto3,oneof"`
 }
 
@@ -233,6 +248,8 @@ func (*NodeMessage_Lost) isNodeMessage_Body() {}
 func (*NodeMessage_Directory) isNodeMessage_Body() {}
 
 func (*NodeMessage_IsWaitingForDisk) isNodeMessage_Body() {}
+
+func (*NodeMessage_Format7RaftMessage) isNodeMessage_Body() {}
 
 func (*NodeMessage_Format6RaftMessage) isNodeMessage_Body() {}
 
@@ -1329,7 +1346,7 @@ var File_rollcall_v1_node_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\x1a\x1brollcall/v1/key_route.proto\x1a\x18rollcall/v1/mirror.proto\"\xa3\x04\n" +
+	"\x16rollcall/v1/node.proto\x12\vrollcall.v1\x1a\x1frollcall/v1/admin_service.proto\x1a\x18rollcall/v1/common.proto\x1a\x16rollcall/v1/edge.proto\x1a\x1brollcall/v1/key_route.proto\x1a\x18rollcall/v1/mirror.proto\"\xd7\x04\n" +
 	"\vNodeMessage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x06R\agroupId\x121\n" +
@@ -1338,6 +1355,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04lost\x18\x05 \x01(\v2\x18.rollcall.v1.LogPositionH\x00R\x04lost\x12\x1e\n" +
 	"\tdirectory\x18\x06 \x01(\fH\x00R\tdirectory\x12/\n" +
 	"\x13is_waiting_for_disk\x18\x14 \x01(\bH\x00R\x10isWaitingForDisk\x122\n" +
+	"\x14format7_raft_message\x18\x1b \x01(\fH\x00R\x12format7RaftMessage\x122\n" +
 	"\x14format6_raft_message\x18\x18 \x01(\fH\x00R\x12format6RaftMessage\x12<\n" +
 	"\facknowledged\x18\a \x01(\v2\x18.rollcall.v1.LogPositionR\facknowledged\x12\x1f\n" +
 	"\vis_verified\x18\b \x01(\bR\n" +
@@ -1543,6 +1561,7 @@ func file_rollcall_v1_node_proto_init() {
 		(*NodeMessage_Lost)(nil),
 		(*NodeMessage_Directory)(nil),
 		(*NodeMessage_IsWaitingForDisk)(nil),
+		(*NodeMessage_Format7RaftMessage)(nil),
 		(*NodeMessage_Format6RaftMessage)(nil),
 	}
 	file_rollcall_v1_node_proto_msgTypes[7].OneofWrappers = []any{
