@@ -18,7 +18,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-const erasurePollInterval = 250 * time.Millisecond
+const erasurePollInterval = 100 * time.Millisecond
 
 type roomsCommand struct {
 	adminFlags

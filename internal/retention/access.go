@@ -34,7 +34,7 @@ func ListRooms(ctx context.Context, source *store.Store, pageToken []byte) (*pb.
 		return nil, err
 	}
 	response := &pb.ListRoomsResponse{}
-	err := scanRooms(source, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
+	err := scanRooms(source, source.FindNextRoom, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
 		described, err := describeRoom(ctx, source, room, positions)
 		if described.RoomId != "" {
 			response.Rooms = append(response.Rooms, described)
@@ -96,8 +96,16 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 	}
 	page.IsDeletedByOrigin = map[event.MembershipID]bool{}
 	scannedCount, foldedID := 0, event.FoldUserID(userIDs[0])
-	err = scanRooms(source, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
-		err := scanStreams(ctx, source, room, groupCallStreams(positions)[event.GetServerName(userIDs[0])], func(scanned *event.Event) bool {
+	users := []UserHash{HashUserID(foldedID)}
+	for _, userID := range userIDs {
+		users = append(users, HashUserID(userID))
+	}
+	index, err := store.OpenUserIndex(source, users...)
+	if err != nil {
+		return page, err
+	}
+	err = scanRooms(source, index.FindNextRoom, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
+		err := scanIndex(ctx, index, room, event.GetServerName(userIDs[0]), func(scanned *event.Event) error {
 			scannedCount++
 			switch sender := scanned.Body.Sender; {
 			case slices.Contains(userIDs, sender):
@@ -108,7 +116,7 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 			case event.FoldUserID(sender) == foldedID:
 				page.SimilarUserID = sender
 			}
-			return true
+			return nil
 		})
 		scannedCount += len(positions)
 		if scannedCount >= maxScannedCount || len(page.Events) >= maxListedCount {

@@ -1,14 +1,13 @@
 // Package retention deletes membership records that have expired or whose user is erased. A membership record, which the
 // manual calls a stay, is the call events of one membership: its join, its updates and its leave.
 //
-// A Worker runs cycles of three steps. The sweep scans the store, outside the core's event loop, and asks the core
+// A Worker runs cycles of three steps. The sweep scans the store, or for an erasure its index by user, outside the core's event loop, and asks the core
 // to delete the membership records that it finds. The compaction removes them from the mirrored log, and the purge from the
 // store's files. docs/retention.md has the operator's view, and journal/retention.md the design.
 package retention
 
 import (
 	"context"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -54,10 +53,10 @@ type Batch struct {
 }
 
 // UserHash names a user in an erasure.
-type UserHash [sha256.Size]byte
+type UserHash = store.UserHash
 
 // HashUserID returns the UserHash of userID.
-func HashUserID(userID string) UserHash { return sha256.Sum256([]byte("rollcall.v1 erasure" + userID)) }
+func HashUserID(userID string) UserHash { return store.HashUserID(userID) }
 
 // IsCovered reports whether erasure, which is that of the event's sender or nil, covers a call event.
 func IsCovered(candidate *event.Event, erasure *pb.Erasure) bool {
@@ -83,10 +82,10 @@ type sweep struct {
 	unfinished map[*pb.Erasure]bool
 }
 
-// scanRooms visits each room whose hash is greater than after, until visit returns false.
-func scanRooms(source *store.Store, after []byte, visit func(store.RoomHash, []*stream.Position) (bool, error)) error {
+// scanRooms visits each room of findNextRoom whose hash is greater than after, until visit returns false.
+func scanRooms(source *store.Store, findNextRoom func(after []byte) (*store.RoomHash, error), after []byte, visit func(store.RoomHash, []*stream.Position) (bool, error)) error {
 	for {
-		room, err := source.FindNextRoom(after)
+		room, err := findNextRoom(after)
 		if room == nil {
 			return err
 		}
@@ -137,14 +136,21 @@ func scanStreams(ctx context.Context, source *store.Store, room store.RoomHash, 
 }
 
 func (s *sweep) run(ctx context.Context) error {
-	return scanRooms(s.store, nil, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
-		for origin, streams := range groupCallStreams(positions) {
-			for hasMore := s.expiredBeforeMs != 0 || s.erasures[origin] != nil; hasMore; {
-				var err error
-				hasMore, err = s.sweepOrigin(ctx, room, origin, streams)
-				if err != nil {
-					return false, err
+	if s.expiredBeforeMs == 0 {
+		for _, erasures := range s.erasures {
+			for _, erasure := range erasures {
+				if err := s.eraseUser(ctx, erasure); err != nil {
+					return err
 				}
+			}
+		}
+		return nil
+	}
+	return scanRooms(s.store, s.store.FindNextRoom, nil, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
+		for origin, streams := range groupCallStreams(positions) {
+			scan := func(visit func(*event.Event) bool) error { return scanStreams(ctx, s.store, room, streams, visit) }
+			if err := s.sweepOrigin(ctx, room, origin, streams, scan); err != nil {
+				return false, err
 			}
 		}
 		return true, nil
@@ -186,11 +192,22 @@ func (s *sweep) isExpired(candidate *event.Event, followsRecent bool) bool {
 	return elapsed.Epoch < s.arrivedBefore || isDateExpired && !followsRecent
 }
 
-// sweepOrigin deletes up to maxPlanSize membership records, and reports whether there may be more.
-func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin string, streams []event.Stream) (hasMore bool, err error) {
+// eventScan is scanStreams for one origin's call events in a room, or for a part of them. The part must have all or none of the events
+// with one sequence number, and every event of each membership record that the sweep deletes.
+type eventScan func(visit func(*event.Event) bool) error
+
+func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin string, streams []event.Stream, scan eventScan) (err error) {
+	for hasMore := true; hasMore && err == nil; {
+		hasMore, err = s.sweepPart(ctx, room, origin, streams, scan)
+	}
+	return err
+}
+
+// sweepPart deletes up to maxPlanSize membership records, and reports whether there may be more.
+func (s *sweep) sweepPart(ctx context.Context, room store.RoomHash, origin string, streams []event.Stream, scan eventScan) (hasMore bool, err error) {
 	template, recordsByID := Batch{Origin: origin}, map[event.MembershipID]*MembershipRecord{}
 	hasRecentEvent := map[event.Stream]bool{}
-	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
+	err = scan(func(scanned *event.Event) bool {
 		isErased, isExpired := s.findErasure(scanned) != nil, s.isExpired(scanned, hasRecentEvent[scanned.Stream])
 		hasRecentEvent[scanned.Stream] = hasRecentEvent[scanned.Stream] || !isExpired
 		if (isErased || isExpired) && recordsByID[scanned.MembershipID] == nil {
@@ -204,7 +221,7 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	if err != nil || len(recordsByID) == 0 {
 		return false, err
 	}
-	forks, err := s.collectEvents(ctx, room, streams, recordsByID)
+	forks, err := s.collectEvents(room, scan, recordsByID)
 	if err != nil {
 		return false, err
 	}
@@ -231,10 +248,10 @@ func (s *sweep) sweepOrigin(ctx context.Context, room store.RoomHash, origin str
 	return len(recordsByID) >= maxPlanSize && s.deletedCount > previousCount, err
 }
 
-// collectEvents fills in the events of the membership records. It reads every event of the origin, because a leave must never
+// collectEvents fills in the events of the membership records. It scans again, because a leave must never
 // be deleted while one of its entries remains. It returns each group of events that share a sequence number,
 // if one of them belongs to recordsByID.
-func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams []event.Stream, recordsByID map[event.MembershipID]*MembershipRecord) (forks [][]forkedEvent, err error) {
+func (s *sweep) collectEvents(room store.RoomHash, scan eventScan, recordsByID map[event.MembershipID]*MembershipRecord) (forks [][]forkedEvent, err error) {
 	stored, err := s.store.ReadRoomWithoutGraph(room)
 	if err != nil {
 		return nil, err
@@ -252,7 +269,7 @@ func (s *sweep) collectEvents(ctx context.Context, room store.RoomHash, streams 
 		}
 		group = group[:0]
 	}
-	err = scanStreams(ctx, s.store, room, streams, func(scanned *event.Event) bool {
+	err = scan(func(scanned *event.Event) bool {
 		key, membership := store.GetEventKey(scanned), recordsByID[scanned.MembershipID]
 		if len(group) > 0 && (key.Stream != group[0].key.Stream || key.Sequence != group[0].key.Sequence) {
 			endGroup()

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -43,6 +44,8 @@ type Engine interface {
 	// ListPendingErasures returns the erasures that are not done, and fails unless the server is ready. An erasure
 	// that has changed since an earlier call is returned as a new pointer.
 	ListPendingErasures() ([]*pb.Erasure, error)
+	// GetErasureSignal returns a channel that is readable after an erasure has begun.
+	GetErasureSignal() <-chan struct{}
 	// FinishErasures confirms those of erasures that have not changed since.
 	FinishErasures(erasures []*pb.Erasure) error
 	// TakeOldestArrivalMs returns the earliest confirmed date of the call events that were stored since the last call, or nil.
@@ -73,6 +76,7 @@ type Worker struct {
 	warnAt clock.Time
 	// boundedArrival is the latest arrival for which this run has stored a bound.
 	boundedArrival elapsed.Time
+	isIndexed      bool
 	// unfinished is the result of the last sweep.
 	unfinished map[*pb.Erasure]bool
 	retryDelay time.Duration
@@ -90,7 +94,7 @@ type purgedErasures struct {
 
 // Run returns nil when ctx ends. It logs and retries a cycle that fails, because every step can be repeated.
 func (w *Worker) Run(ctx context.Context) error {
-	for delay := pollInterval; w.Clock.Sleep(ctx, delay) == nil; {
+	for delay := pollInterval; clock.WaitForSignal(ctx, w.Clock, w.Engine.GetErasureSignal(), delay) == nil; {
 		err := w.runCycle(ctx)
 		if err == nil {
 			err = w.finishErasures(ctx)
@@ -126,6 +130,9 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	if isBehind && w.Period != 0 {
 		w.Logger.Warn("no mirror confirms the wall clock, so stays expire by an earlier time", "confirmed_time", now, "wall_time", w.Clock.WallTime())
 	}
+	if err := w.continueMigration(ctx, len(pending) > 0); err != nil {
+		return err
+	}
 	s, err := w.planSweep(pending, now)
 	if err != nil {
 		return err
@@ -146,7 +153,7 @@ func (w *Worker) runCycle(ctx context.Context) error {
 	// An erasure needs a purge even if this sweep deleted nothing, because an earlier run may have deleted its
 	// events and crashed before this point.
 	if s.deletedCount > 0 || len(s.erasures) > 0 && len(pending) > len(s.unfinished) {
-		batch.RequestPurge()
+		batch.RequestScopedPurge()
 	}
 	if err := errors.Join(w.Store.Apply(batch), w.Store.Sync()); err != nil {
 		return err
@@ -173,6 +180,15 @@ func (w *Worker) runCycle(ctx context.Context) error {
 		w.purged = append(w.purged, purgedErasures{finished, checkPurge})
 	}
 	return nil
+}
+
+// continueMigration indexes the events of an earlier release for up to pollInterval in each cycle, or with isUrgent to the end.
+func (w *Worker) continueMigration(ctx context.Context, isUrgent bool) (err error) {
+	for deadline := w.Clock.Now().Add(pollInterval); !w.isIndexed && err == nil && (isUrgent || w.Clock.Now() < deadline); {
+		w.isIndexed, err = store.ContinueMigration(w.Store)
+		err = cmp.Or(err, ctx.Err())
+	}
+	return err
 }
 
 // finishErasures confirms those of w.purged whose membership records no node's files can have. It does not wait, so a node that is down

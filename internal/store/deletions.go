@@ -17,11 +17,14 @@ type EventKey struct {
 	Stream   event.Stream
 	Sequence uint64
 	ID       event.ID
+	SenderID string
+	// HasArrival is set if the event may have a row of PutArrival.
+	HasArrival bool
 }
 
 // GetEventKey returns the EventKey of stored.
 func GetEventKey(stored *event.Event) EventKey {
-	return EventKey{Stream: stored.Stream, Sequence: stored.Body.Sequence, ID: stored.ID}
+	return EventKey{Stream: stored.Stream, Sequence: stored.Body.Sequence, ID: stored.ID, SenderID: stored.Body.Sender, HasArrival: !stored.Body.IsDateConfirmed}
 }
 
 func encodeSequenceKey(room RoomHash, named event.Stream, sequence uint64) []byte {
@@ -32,15 +35,20 @@ func (k EventKey) encode(room RoomHash) []byte {
 	return append(encodeSequenceKey(room, k.Stream, k.Sequence), k.ID[:len(k.ID)/2]...)
 }
 
-// DeleteEvent deletes a call event.
+// DeleteEvent deletes a call event, and adds it to the next purge.
 func (b *Batch) DeleteEvent(room RoomHash, key EventKey) {
-	b.deleteRow(key.encode(room))
-	b.DeleteArrival(key.ID)
-}
-
-// DeleteEventRange deletes the events of a call stream in deleted.
-func (b *Batch) DeleteEventRange(room RoomHash, named event.Stream, deleted stream.Range) {
-	_ = b.batch.DeleteRange(encodeSequenceKey(room, named, deleted.First), encodeSequenceKey(room, named, deleted.Last+1), nil)
+	eventKey := key.encode(room)
+	b.deleteRow(eventKey)
+	b.purge.addKey(eventKey)
+	for _, userID := range listCallUsers(key.SenderID) {
+		indexKey := encodeUserEventKey(HashUserID(userID), eventKey[1:])
+		b.deleteRow(indexKey)
+		b.purge.addKey(indexKey)
+	}
+	if key.HasArrival {
+		b.DeleteArrival(key.ID)
+		b.purge.addKey(encodeArrivalKey(key.ID))
+	}
 }
 
 // ScanEventRange visits the events of a call stream in scanned.
@@ -60,6 +68,7 @@ func (s *Store) ScanEventRange(room RoomHash, named event.Stream, scanned stream
 // DeleteLiveEntry deletes a membership's live entry, and leaves no tombstone.
 func (b *Batch) DeleteLiveEntry(room RoomHash, id event.MembershipID) {
 	b.deleteRow(encodeMembershipKey(prefixLive, room, id))
+	b.PurgeMembership(room, id, nil)
 }
 
 // DeleteTombstones deletes a membership's Leave, its LocalTombstone, and the Expiry that was restored from its leave.

@@ -62,6 +62,7 @@ func encodeEventKey(room RoomHash, stored *event.Event) []byte {
 func (b *Batch) PutEvent(room RoomHash, stored *event.Event) {
 	key := encodeEventKey(room, stored)
 	b.putSignedEvent(key, stored)
+	indexEvent(b, key, stored)
 	if stored.Stream.Class == event.ClassControl {
 		b.putRow(append(encodeRoomKey(prefixControl, room), stored.ID[:]...), key)
 	}

@@ -19,6 +19,8 @@ const (
 // interrupted. No event is rewritten, and no step may scan them all: a server of several nodes has no leader meanwhile.
 type migrationStep struct {
 	name, prefix string
+	// isDeferred leaves the step to ContinueMigration, so it may scan the events.
+	isDeferred bool
 	// convertRow adds its writes to m.batch, and may read m.store, which lacks the writes of that batch. key and value are valid
 	// only during the call. It must not add a later key with prefix.
 	convertRow func(m migration, key, value []byte) error
@@ -37,12 +39,12 @@ var formatSteps = [FormatVersion + 1][]migrationStep{6: format6Steps, 7: format7
 
 var format6Steps = []migrationStep{
 	arrivalStep,
-	{"removal-times", string(prefixLastRemoval), convertLastRemoval},
-	{"join-times", string(prefixExpiry), deleteJoinTimes},
-	{"join-readings", string(prefixJoinRecord), deleteJoinReadings},
+	{name: "removal-times", prefix: string(prefixLastRemoval), convertRow: convertLastRemoval},
+	{name: "join-times", prefix: string(prefixExpiry), convertRow: deleteJoinTimes},
+	{name: "join-readings", prefix: string(prefixJoinRecord), convertRow: deleteJoinReadings},
 }
 
-var format7Steps = []migrationStep{}
+var format7Steps = []migrationStep{userIndexStep, purgeScopeStep}
 
 // Migrate converts a store of an earlier format, or completes an interrupted conversion. It must precede each run. Its first
 // batch sets FormatVersion, which earlier releases refuse. On a server of several nodes only the leader calls it, on its overlay.
@@ -70,7 +72,7 @@ func (s *Store) buildMigrationBatch(wallTime time.Time) (*Batch, error) {
 		if err != nil {
 			return nil, err
 		}
-		if start != nil {
+		if start != nil && !step.isDeferred {
 			m := migration{store: s, batch: s.NewBatch(), wallTime: wallTime}
 			return m.batch, m.continueStep(step, start)
 		}

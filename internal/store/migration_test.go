@@ -24,8 +24,8 @@ func TestInterruptedMigrationVisitsEachRowOnce(t *testing.T) {
 		return nil
 	}
 	formatSteps = [len(steps)][]migrationStep{
-		oldestFormatVersion: {{"applied", "i/a", appendMark}},
-		FormatVersion:       {{"first", "i/a", appendMark}, {"empty", "i/b", appendMark}, {"second", "i/a", appendMark}},
+		oldestFormatVersion: {{name: "applied", prefix: "i/a", convertRow: appendMark}},
+		FormatVersion:       {{name: "first", prefix: "i/a", convertRow: appendMark}, {name: "empty", prefix: "i/b", convertRow: appendMark}, {name: "second", prefix: "i/a", convertRow: appendMark}},
 	}
 	for version := oldestFormatVersion; version < FormatVersion; version++ {
 		fileSystem := vfs.NewCrashableMem()

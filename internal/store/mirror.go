@@ -107,8 +107,10 @@ func (b *Batch) DeleteLog(owner string) {
 // DeleteLogSegment deletes one segment of owner's log, and has it purged.
 func (b *Batch) DeleteLogSegment(owner string, incarnation event.Incarnation) {
 	b.deleteRow(encodeLogKey(logSummaryPrefix, owner, incarnation[:]))
-	_ = b.batch.DeleteRange(encodeLogRecordKey(owner, incarnation, 0), encodeLogRecordKey(owner, incarnation, math.MaxUint64), nil)
-	b.RequestPurge()
+	start, end := encodeLogRecordKey(owner, incarnation, 0), encodeLogRecordKey(owner, incarnation, math.MaxUint64)
+	_ = b.batch.DeleteRange(start, end, nil)
+	b.purge.addRange(start, end)
+	b.RequestScopedPurge()
 }
 
 // ListLogs returns the summary of every log, by owner.

@@ -29,17 +29,26 @@ const (
 	// purgeRepetitionKey has a random value for each time that this node must serve the last request again.
 	purgeRepetitionKey = "N/purge-repetition"
 
-	// PurgePollInterval is how often RunPurges looks for a request.
+	// PurgePollInterval is how often RunPurges looks for a request that came from the replicated log.
 	PurgePollInterval = time.Second
 )
 
 // purgedPrefixes has the first byte of every key whose row describes a stay.
 var purgedPrefixes = []byte{
-	nodeEntryPrefix[0], FetchedRecords[0], prefixEvent, arrivalPrefix[0], prefixJoinRecord, prefixTombstone, prefixLive, logRecordPrefix, prefixLeave, prefixExpiry,
+	nodeEntryPrefix[0], FetchedRecords[0], prefixEvent, arrivalPrefix[0], prefixUserEvent, prefixJoinRecord, prefixTombstone, prefixLive, logRecordPrefix, prefixLeave, prefixExpiry,
 }
 
 // RequestPurge asks every node to purge what is deleted up to this batch.
-func (b *Batch) RequestPurge() { b.putRow([]byte(purgeRequestKey), []byte(rand.Text())) }
+func (b *Batch) RequestPurge() {
+	b.WidenPurge()
+	b.RequestScopedPurge()
+}
+
+// RequestScopedPurge is RequestPurge for the rows that this batch and earlier ones have added to the next purge.
+func (b *Batch) RequestScopedPurge() {
+	b.putRow([]byte(purgeRequestKey), []byte(rand.Text()))
+	b.purge.hasRequest = true
+}
 
 // FindLatestPurgeRequest returns the latest request, served or not, or nil if there has never been one.
 func (s *Store) FindLatestPurgeRequest() ([]byte, error) { return s.getRow([]byte(purgeRequestKey)) }
@@ -77,7 +86,7 @@ func (c PurgeCheck) Wait(ctx context.Context, timer clock.Clock) error {
 		if isDone, _, err := c(ctx); isDone || err != nil {
 			return err
 		}
-		if err := timer.Sleep(ctx, PurgePollInterval/4); err != nil {
+		if err := timer.Sleep(ctx, PurgePollInterval/20); err != nil {
 			return err
 		}
 	}
@@ -87,6 +96,7 @@ func (c PurgeCheck) Wait(ctx context.Context, timer clock.Clock) error {
 type purgeProgress struct {
 	lastPoll, lastServedPoll atomic.Uint64
 	space                    spaceGuard
+	requested                chan struct{}
 }
 
 // NewPurgeCheck returns the check of this node's files. If s is the result of NewOverlay, the requests must be synced.
@@ -103,7 +113,7 @@ func (s *Store) NewPurgeCheck() PurgeCheck {
 func (s *Store) RunPurges(ctx context.Context, timer clock.Clock, prepare func() error) error {
 	space := &s.purges.space
 	defer space.resetState()
-	for timer.Sleep(ctx, PurgePollInterval) == nil {
+	for clock.WaitForSignal(ctx, timer, s.purges.requested, PurgePollInterval) == nil {
 		space.isExhausted.Store(false)
 		poll := s.purges.lastPoll.Add(1)
 		request, err := s.FindPurgeRequest()
@@ -143,21 +153,31 @@ func (s *Store) purge(ctx context.Context, timer clock.Clock, request []byte) er
 	if err := space.checkSpace(); err != nil {
 		return err
 	}
-	if err := s.rewriteFiles(ctx, timer); err != nil {
+	// A repetition follows rows that came without their scopes.
+	done, doneError := s.getRow([]byte(purgeDoneKey))
+	repetition, repetitionError := s.getRow([]byte(purgeRepetitionKey))
+	ranges, scopeKeys, scopeError := readPurgeScope(s, !bytes.HasSuffix(done, repetition))
+	if err := errors.Join(doneError, repetitionError, scopeError); err != nil {
+		return err
+	}
+	if err := s.rewriteFiles(ctx, timer, ranges); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	batch := s.NewBatch()
+	for _, key := range scopeKeys {
+		batch.deleteRow(key)
+	}
 	batch.putRow([]byte(purgeDoneKey), request)
 	return s.Apply(batch)
 }
 
-func (s *Store) rewriteFiles(ctx context.Context, timer clock.Clock) error {
+func (s *Store) rewriteFiles(ctx context.Context, timer clock.Clock, ranges []keyRange) error {
 	if err := s.replaceLogs(ctx); err != nil {
 		return fmt.Errorf("replace the write-ahead logs: %w", err)
 	}
-	for _, prefix := range purgedPrefixes {
-		if err := s.db.Compact(ctx, []byte{prefix}, []byte{prefix + 1}, true); err != nil {
-			return fmt.Errorf("compact the prefix %c: %w", prefix, err)
+	for _, compacted := range ranges {
+		if err := s.db.Compact(ctx, compacted.Start, compacted.End, true); err != nil {
+			return fmt.Errorf("compact a range of the prefix %c: %w", compacted.Start[0], err)
 		}
 	}
 	if err := s.waitForTableRemoval(ctx, timer); err != nil {

@@ -52,7 +52,7 @@ func TestPurgeRewritesTheTablesOfEveryRowOfAStay(t *testing.T) {
 			if !hasTableWithValue(t, s, value) {
 				t.Fatalf("no table has the value before its deletion; the error is %v", err)
 			}
-			if err = errors.Join(err, s.db.Delete(key, nil), s.db.Flush(), s.rewriteFiles(t.Context(), clock.NewRuntime())); err != nil {
+			if err = errors.Join(err, s.db.Delete(key, nil), s.db.Flush(), s.rewriteFiles(t.Context(), clock.NewRuntime(), listPurgedRanges())); err != nil {
 				t.Fatal(err)
 			}
 			if hasTableWithValue(t, s, value) {

@@ -57,7 +57,7 @@ func TestPurgeWaitsForDiskSpace(t *testing.T) {
 			for range recordCount - 1 {
 				requireNoError(t, appendTestRecord(s, &segment, recordSize))
 			}
-			requireNoError(t, s.rewriteFiles(t.Context(), clock.NewRuntime()))
+			requireNoError(t, s.rewriteFiles(t.Context(), clock.NewRuntime(), listPurgedRanges()))
 			// A table with the first and the last record overlaps all others, so the purge rewrites them at once.
 			requireNoError(t, errors.Join(appendTestRecord(s, &LogSegment{}, recordSize), appendTestRecord(s, &segment, recordSize)))
 			batch := s.NewBatch()
@@ -94,7 +94,7 @@ func TestPurgeResumesAfterATransientLackOfSpace(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := openTestStore(t, newBoundedDisk())
 				var segment LogSegment
-				requireNoError(t, errors.Join(appendTestRecord(s, &segment, 2*spaceCheckSize), s.rewriteFiles(t.Context(), clock.NewRuntime())))
+				requireNoError(t, errors.Join(appendTestRecord(s, &segment, 2*spaceCheckSize), s.rewriteFiles(t.Context(), clock.NewRuntime(), listPurgedRanges())))
 				batch := s.NewBatch()
 				batch.RequestPurge()
 				requireNoError(t, errors.Join(appendTestRecord(s, &LogSegment{}, 2*spaceCheckSize), s.Apply(batch), s.Sync()))
@@ -110,7 +110,7 @@ func TestPurgeResumesAfterATransientLackOfSpace(t *testing.T) {
 				go func() { result <- s.RunPurges(ctx, clock.NewRuntime(), nil) }()
 				defer func() { cancel(); requireNoError(t, <-result) }()
 
-				time.Sleep(5 * PurgePollInterval / 2)
+				time.Sleep(3 * PurgePollInterval / 2) // The request starts the first attempt at once.
 				if s.CheckPurge() == nil {
 					t.Fatal("CheckPurge returned nil after the first attempt, expected a postponed purge")
 				}

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 )
 
@@ -116,7 +117,7 @@ func openStore(options Options) (*Store, error) {
 }
 
 func openDatabase(options Options, mustBeNew bool) (_ *Store, err error) {
-	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}, purges: &purgeProgress{}}
+	s := &Store{options: options, failure: newFailure(options.Logger), recycling: &logRecycling{}, purges: &purgeProgress{requested: make(chan struct{}, 1)}}
 	s.temporary = &temporaryDirectories{byName: map[string]*temporaryDirectory{}}
 	s.purges.space.getFreeSize = s.GetFreeSize
 	s.pages.store, s.pages.writerProgress.L = s, &s.pages.mutex
@@ -189,6 +190,7 @@ type Batch struct {
 	// pin has the written rows that the store's RowCache serves.
 	pin        Pin
 	signatures []pendingSignature
+	purge      purgeScope
 	// buffer is reused for each row's encoding.
 	buffer []byte
 }
@@ -205,6 +207,7 @@ func (s *Store) Apply(batch *Batch) error {
 	if err := batch.copySignatures(); err != nil {
 		return err
 	}
+	writePurgeScope(batch)
 	if s.overlay != nil {
 		return s.runWrite(func() error { return s.overlay.addBatch(batch.batch) })
 	}
@@ -212,6 +215,9 @@ func (s *Store) Apply(batch *Batch) error {
 	encoded := batch.batch.Repr()
 	err := s.runWrite(func() error { return s.db.Apply(batch.batch, pebble.NoSync) })
 	s.watch.Load().recordBatch(encoded)
+	if batch.purge.hasRequest {
+		clock.RaiseSignal(s.purges.requested)
+	}
 	return err
 }
 

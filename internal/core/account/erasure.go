@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/retention"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -50,11 +51,14 @@ type Erasures struct {
 	askedDirectory *directory.Directory
 	// oldestArrivalMs is the result of TakeOldestArrivalMs.
 	oldestArrivalMs *int64
+	// Started is raised by each new erasure. Any goroutine may read it.
+	Started chan struct{}
 }
 
 // NewErasures returns a table with the stored erasures.
 func NewErasures(options ErasureOptions, stored []*pb.Erasure) *Erasures {
 	t := &Erasures{options: options, byKey: make(map[erasureKey]*pb.Erasure), pending: make(map[erasureKey]*pb.Erasure), latestBeforeMs: make(map[string]int64)}
+	t.Started = make(chan struct{}, 1)
 	for _, erasure := range stored {
 		t.addErasure(erasure)
 	}
@@ -157,6 +161,7 @@ func (t *Erasures) ApplyErasure(requested *pb.Erasure) bool {
 	t.addErasure(erasure)
 	t.askServers(erasure)
 	t.options.Pipeline.GetWrites().PutErasure(erasure)
+	clock.RaiseSignal(t.Started)
 	return true
 }
 

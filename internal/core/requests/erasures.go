@@ -61,3 +61,6 @@ func (s *Service) GetErasure(ctx context.Context, userIDs []string) (response *p
 	})
 	return response, err
 }
+
+// GetErasureSignal implements retention.Engine.
+func (s *Service) GetErasureSignal() <-chan struct{} { return s.rooms.Erasures.Started }

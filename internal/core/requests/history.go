@@ -30,8 +30,14 @@ func (s *Service) ListEvents(ctx context.Context, userID string, request *pb.Lis
 	request = proto.CloneOf(request)
 	request.PageToken = token
 	err = s.readHistory(ctx, request, func() (*Room, error) { return s.findMemberRoom(request.RoomId, userID) }, func(r *Room) {
-		response = s.readEventPage(request)
-		response.IsRestricted = !r.isModerator(userID)
+		if r.isModerator(userID) {
+			response = s.readEventPage(s.rooms.GetStore().ListEvents, request)
+			return
+		}
+		index, err := store.OpenUserIndex(s.rooms.GetStore(), store.HashUserID(userID), store.HashUserID(store.AllUsers))
+		s.rooms.CheckStore(err)
+		response = s.readEventPage(index.ListEvents, request)
+		response.IsRestricted = true
 	})
 	if err != nil {
 		return nil, err
@@ -50,7 +56,8 @@ func newPageTokenError() error {
 	return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "page_token is not valid for this reader: list again from the first page")
 }
 
-// isReadableByMember reports whether body shows nothing about the attendance of a user other than userID.
+// isReadableByMember reports whether body shows nothing about the attendance of a user other than userID. store.UserIndex
+// must have each such event under userID or store.AllUsers.
 func isReadableByMember(body *pb.Event, userID string) bool {
 	switch content := body.Content.(type) {
 	case *pb.Event_Create, *pb.Event_PowerLevels, *pb.Event_Name, *pb.Event_RoomSetting:
@@ -83,7 +90,7 @@ func (s *Service) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequ
 	}
 	readPage := func(r *Room) {
 		if response = new(pb.ListEventsResponse); r != nil {
-			response = s.readEventPage(request)
+			response = s.readEventPage(s.rooms.GetStore().ListEvents, request)
 		}
 	}
 	if err := s.readHistory(ctx, request, findRoom, readPage); err != nil {
@@ -123,9 +130,12 @@ func (s *Service) readHistory(ctx context.Context, request *pb.ListEventsRequest
 	}
 }
 
-func (s *Service) readEventPage(request *pb.ListEventsRequest) *pb.ListEventsResponse {
+// eventLister is store.Store.ListEvents, for all events or a part of them.
+type eventLister func(room store.RoomHash, pageToken []byte, countLimit, sizeLimit int) ([]*event.Event, []byte, error)
+
+func (s *Service) readEventPage(listEvents eventLister, request *pb.ListEventsRequest) *pb.ListEventsResponse {
 	pageSize := min(cmp.Or(request.PageSize, maxEventPageCount), maxEventPageCount)
-	events, nextToken, err := s.rooms.GetStore().ListEvents(store.HashRoomID(request.RoomId), request.PageToken, int(pageSize), maxEventPageSize)
+	events, nextToken, err := listEvents(store.HashRoomID(request.RoomId), request.PageToken, int(pageSize), maxEventPageSize)
 	s.rooms.CheckStore(err)
 	response := &pb.ListEventsResponse{NextPageToken: nextToken}
 	if err != nil {

@@ -81,8 +81,15 @@ func (t *Table) deleteRecord(view originView, membership *retention.MembershipRe
 			t.dropEntry(view.loaded, membership.ID)
 		}
 	}
+	var lastJoinKey []byte
 	if view.isOwn {
 		t.deleteJoinTimes(view.roomID, membership.UserID, membership.DeviceID, membership.ID)
+		lastJoinKey = new(admission.ComputeLastJoinKey(view.roomID, membership.UserID, membership.DeviceID))[:]
+	}
+	if membership.IsErased {
+		t.GetWrites().PurgeMembership(room, membership.ID, lastJoinKey)
+	} else {
+		t.GetWrites().WidenPurge()
 	}
 	// The tombstone stays while an entry of the membership could still arrive, or a delayed request of a recent membership record.
 	hasEveryStream := view.streams.IsComplete() && (view.isOwn || view.loaded != nil && view.loaded.Entries.IsCovered())
@@ -142,10 +149,9 @@ func (t *Table) replayDeletion(encoded *pb.StreamDeletion) error {
 		t.GetWrites().RequestPurge()
 	}
 	for _, deleted := range stored {
-		if err := r.deleteJoinTimesInRange(deletion.Stream, deleted); err != nil {
+		if err := r.deleteEventRange(deletion.Stream, deleted); err != nil {
 			return err
 		}
-		t.GetWrites().DeleteEventRange(r.Hash, deletion.Stream, deleted)
 	}
 	t.Replication.AddDeletion(r.Own, position, deletion.Ranges, deletion.Anchor)
 	t.GetWrites().PutDeletion(r.ID, position)
@@ -200,13 +206,10 @@ func (t *Table) deleteJoinTimesOfEvent(deleted *event.Event) {
 	t.deleteJoinTimes(deleted.RoomID, deleted.Body.Sender, deviceID, deleted.MembershipID)
 }
 
-// deleteJoinTimesInRange is deleteJoinTimes for each stored leave in the range deleted of the local stream named. It also
-// deletes the events' arrival times.
-func (r *Room) deleteJoinTimesInRange(named event.Stream, deleted stream.Range) error {
+// deleteEventRange deletes the stored events in the range deleted of the local stream named, with their join times.
+func (r *Room) deleteEventRange(named event.Stream, deleted stream.Range) error {
 	return r.table.Store.ScanEventRange(r.Hash, named, deleted, func(stored *event.Event) {
-		if !stored.Body.IsDateConfirmed {
-			r.table.GetWrites().DeleteArrival(stored.ID)
-		}
+		r.table.GetWrites().DeleteEvent(r.Hash, store.GetEventKey(stored))
 		if stored.Body.GetCallLeave() != nil {
 			r.table.deleteJoinTimesOfEvent(stored)
 		}
