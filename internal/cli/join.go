@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strings"
 
@@ -19,10 +20,14 @@ type joinCommand struct {
 	Device      string `placeholder:"ID" help:"The device ID (default: a random one)."`
 	Name        string `help:"A display name."`
 	Listen      bool   `help:"Only receive frames, until Ctrl-C."`
+	Summary     bool   `help:"With --listen: list only the senders and the moderators, which costs far less in a large call."`
 	IdentityKey string `placeholder:"FILE" help:"The device's persistent identity key, created if it is missing."`
 }
 
 func (c *joinCommand) Run(ctx context.Context, console *Console) error {
+	if c.Summary && !c.Listen {
+		return errors.New("--summary needs --listen, because a sender needs the whole roster")
+	}
 	device, err := c.newDevice()
 	if err != nil {
 		return err
@@ -38,7 +43,7 @@ func (c *joinCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer connection.Close()
-	call, err := device.StartJoin(c.Room, client.JoinOptions{IsSender: !c.Listen, ApplicationData: []byte(c.Name)})
+	call, err := device.StartJoin(c.Room, client.JoinOptions{IsSender: !c.Listen, PrefersSummary: c.Summary, ApplicationData: []byte(c.Name)})
 	if err != nil {
 		return err
 	}

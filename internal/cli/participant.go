@@ -18,11 +18,8 @@ import (
 
 const (
 	// maxLineSize leaves room in a media message for the sender ID and SFrame's header and tag.
-	maxLineSize = media.MaxMessageSize - 1024
-	// keyTimeout is how long a frame waits for its key, which takes another path than the frame.
-	keyTimeout       = time.Second
-	keyRetryInterval = 10 * time.Millisecond
-	hangUpTimeout    = 5 * time.Second
+	maxLineSize   = media.MaxMessageSize - 1024
+	hangUpTimeout = 5 * time.Second
 )
 
 // terminalParticipant connects a call to a console. Only the goroutine of run prints.
@@ -156,33 +153,17 @@ func describeMember(member client.Member) string {
 
 // receiveFrames prints the received messages. It goes on reading while frames wait for their keys.
 func (p *terminalParticipant) receiveFrames(ctx context.Context, emit emitFunc) error {
-	frames, failure := make(chan client.Frame), make(chan error, 1)
-	go func() {
-		for {
-			sender, data, err := p.connection.Receive(ctx)
-			if err != nil {
-				failure <- fmt.Errorf("receive from the media forwarder: %w", err)
-				return
-			}
-			frames <- client.Frame{Sender: sender, Data: data}
-		}
-	}()
-	printer := newFramePrinter(p.call, emit)
+	printer := newFramePrinter(p.call.GetMember, emit)
 	watchCtx, cancelWatch := context.WithCancel(ctx)
 	defer cancelWatch()
 	// The watcher of reportRosterChanges waits for the console, so frames can overtake it.
 	go printer.names.recordChanges(p.call.WatchRoster(watchCtx))
-	retries := time.NewTicker(keyRetryInterval)
-	defer retries.Stop()
 	for {
-		select {
-		case frame := <-frames:
-			printer.addFrame(frame, time.Now())
-		case <-retries.C:
-			printer.retryFrames(time.Now())
-		case err := <-failure:
-			return err
+		sender, data, err := p.connection.Receive(ctx)
+		if err != nil {
+			return fmt.Errorf("receive from the media forwarder: %w", err)
 		}
+		p.call.DecryptOrHold(client.Frame{Sender: sender, Data: data}, func(text []byte, err error) { printer.printResult(sender, text, err) })
 	}
 }
 
@@ -201,6 +182,7 @@ func (p *terminalParticipant) sendLines(ctx context.Context, emit emitFunc) erro
 			return errInputEnded
 		case "/code":
 			emit("* safety code %s", p.call.GetSafetyCode())
+			emit("* sender code %s", p.call.GetSenderCode())
 		case "/roster":
 			for _, member := range p.call.GetRoster() {
 				emit("= %s", describeMember(member))

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -28,39 +27,14 @@ func newLetterMember(letter byte) client.Member {
 	return client.Member{ID: client.MembershipID{letter}, UserID: string(letter), DeviceID: "laptop"}
 }
 
-// scriptedDecryptor has the texts whose keys are missing. Its frames are not encrypted.
-type scriptedDecryptor map[string]bool
-
-func (scriptedDecryptor) GetMember(id client.MembershipID) (client.Member, bool) {
-	return newLetterMember(id[0]), true
-}
-
-func (d scriptedDecryptor) Decrypt(frame client.Frame) ([]byte, error) {
-	if d[string(frame.Data)] {
-		return nil, client.ErrMissingKey
-	}
-	return frame.Data, nil
-}
-
-func TestFrameWithoutAKeyDelaysOnlyItsOwnSender(t *testing.T) {
+func TestFailingSenderIsReportedOnceUntilItDecrypts(t *testing.T) {
 	var lines recordedLines
-	decryptor, start := scriptedDecryptor{"old": true, "early": true}, time.Now()
-	printer := newFramePrinter(decryptor, lines.emit)
-	for _, frame := range []string{"a:old", "a:old", "a:new", "b:early", "b:second", "c:hello"} {
-		printer.addFrame(client.Frame{Sender: client.MembershipID{frame[0]}, Data: []byte(frame[2:])}, start)
+	printer := newFramePrinter(func(id client.MembershipID) (client.Member, bool) { return newLetterMember(id[0]), true }, lines.emit)
+	for _, err := range []error{client.ErrMissingKey, client.ErrMissingKey, nil, client.ErrMissingKey} {
+		printer.printResult(client.MembershipID{'a'}, []byte("new"), err)
 	}
-	lines.requireLines(t, "<c> hello")
-	delete(decryptor, "early")
-	printer.retryFrames(start.Add(keyTimeout / 2))
-	lines.requireLines(t, "<b> early", "<b> second")
-	printer.retryFrames(start.Add(keyTimeout))
-	lines.requireLines(t, "? frames from a do not decrypt: "+client.ErrMissingKey.Error(), "<a> new")
-	for range 2 * maxWaitingFrameCount {
-		printer.addFrame(client.Frame{Data: []byte("old")}, start)
-	}
-	if count := len(printer.queues[client.MembershipID{}]); count != maxWaitingFrameCount {
-		t.Errorf("%d frames wait, expected %d", count, maxWaitingFrameCount)
-	}
+	failure := "? frames from a do not decrypt: " + client.ErrMissingKey.Error()
+	lines.requireLines(t, failure, "<a> new", failure)
 }
 
 func TestLeaveDuringARosterResetIsPrinted(t *testing.T) {
@@ -74,16 +48,9 @@ func TestLeaveDuringARosterResetIsPrinted(t *testing.T) {
 	lines.requireLines(t, "+ a (laptop)", "+ b (laptop)", "- b (laptop): no longer in the roster", "+ a (laptop)")
 }
 
-// emptyRosterDecryptor is a call whose senders have all left.
-type emptyRosterDecryptor struct{ scriptedDecryptor }
-
-func (emptyRosterDecryptor) GetMember(client.MembershipID) (client.Member, bool) {
-	return client.Member{}, false
-}
-
 func TestFrameOfADepartedSenderIsPrintedWithItsName(t *testing.T) {
 	var lines recordedLines
-	printer := newFramePrinter(emptyRosterDecryptor{}, lines.emit)
+	printer := newFramePrinter(func(client.MembershipID) (client.Member, bool) { return client.Member{}, false }, lines.emit)
 	printer.names.recordChanges(slices.Values([]client.RosterChange{
 		{Kind: client.MemberAdded, Member: newLetterMember('a')}, {Kind: client.MemberRemoved, Member: newLetterMember('a')},
 		{Kind: client.MemberAdded, Member: newLetterMember('b')}, {Kind: client.RosterReset},
@@ -91,7 +58,7 @@ func TestFrameOfADepartedSenderIsPrintedWithItsName(t *testing.T) {
 	}))
 	printFrames := func(senders ...byte) {
 		for _, sender := range senders {
-			printer.addFrame(client.Frame{Sender: client.MembershipID{sender}, Data: []byte("bye")}, time.Now())
+			printer.printResult(client.MembershipID{sender}, []byte("bye"), nil)
 		}
 	}
 	printFrames('a', 'b', 'c', 'd')

@@ -12,6 +12,8 @@ export class Speaker {
   isPaused = false;
   /** Exists while a caller waits for the device to be a sender that may encrypt. */
   #readiness: Deferred<void> | undefined;
+  /** The update that `#readiness` waits for, until it has settled. */
+  #update: object | undefined;
   readonly #retentionTimer: Timer;
 
   constructor(
@@ -47,7 +49,7 @@ export class Speaker {
       this.#settleReadiness(session.error ?? new Error("the device left the call"));
     } else if (session.membership?.canSend && session.willBeSender && !session.hasQueuedListenerUpdate) {
       this.#settleReadiness();
-    } else if (!session.willBeSender) {
+    } else if (!session.willBeSender && !this.#update) {
       this.#settleReadiness(new Error("a later update has made the device a listener"));
     }
   }
@@ -58,9 +60,15 @@ export class Speaker {
     this.#retentionTimer.stop();
     const readiness = (this.#readiness ??= new Deferred());
     if (!session.willBeSender) {
-      session
-        .update({ isSender: true })
-        .promise.catch((error: unknown) => this.#settleReadiness(convertToError(error)));
+      const update = (this.#update = session.update({ isSender: true }));
+      void update.promise
+        .then(() => undefined, convertToError)
+        .then((refusal) => {
+          if (this.#update !== update) return;
+          this.#update = undefined;
+          if (refusal) this.#settleReadiness(refusal);
+          else this.handleChange();
+        });
       // This overlaps the update's round trip.
       session.membership?.ring.agreeWithMembers();
     }
@@ -71,7 +79,7 @@ export class Speaker {
   #settleReadiness(error?: Error): void {
     if (error) this.#readiness?.reject(error);
     else this.#readiness?.resolve();
-    this.#readiness = undefined;
+    this.#readiness = this.#update = undefined;
     this.session.skipsFirstKeyWait = false;
   }
 }

@@ -6,6 +6,8 @@ export interface CallLink {
   readonly roomId: string;
   readonly token: string;
   readonly mediaUrl: URL;
+  /** The page joins muted, with a summary of the roster. */
+  readonly isListener: boolean;
 }
 
 /** Returns the link that opened this tab, or throws a NoticeError. */
@@ -26,6 +28,7 @@ export function takeCallLink(): CallLink {
     roomId: getParameter("room", "a room ID", (value) => value !== ""),
     token: getParameter("token", "a token", isWellFormedToken),
     mediaUrl: new URL(getParameter("media", "a wss: URL, or a ws: URL on 127.0.0.1 or localhost", isMediaUrl)),
+    isListener: getParameter("role", '"listener"', (value) => value === "" || value === "listener") !== "",
   };
 }
 

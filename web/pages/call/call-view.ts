@@ -6,9 +6,12 @@ import {
   LeaveReason,
   type Member,
   parseFrameHeader,
+  type RosterSize,
 } from "@rollcall/client";
+import { convertToError } from "../../src/errors.js";
 import { formatCount, getElement, setBadge, setText, setVisible } from "../dom.js";
 import type { PageContext } from "./context.js";
+import { ListenerPages } from "./listeners.js";
 import { showMemberDialog } from "./member-dialog.js";
 import { showNotice } from "./notice.js";
 import { FrameReceiver, type Reception } from "./receiver.js";
@@ -17,6 +20,8 @@ import { describeCall } from "./status.js";
 
 /** A sender with no frame for this long is shown as silent. */
 const silenceTimeoutMs = 5_000;
+
+const unmuteTimeoutMs = 5_000;
 
 /** The phases in which the roster is not current. */
 const rosterLabels: Partial<Record<CallState["phase"], string>> = {
@@ -27,10 +32,15 @@ const rosterLabels: Partial<Record<CallState["phase"], string>> = {
 
 /** Shows one call, from its join until the user joins again. */
 export class CallView {
+  readonly listenerPages: ListenerPages;
   readonly #receiver: FrameReceiver;
   readonly #roster: RosterView;
   #hasRosterChanged = true;
   #sentKeyIndex: KeyIndex | undefined;
+  /** Resolves once the last unmute has taken effect or failed. */
+  #unmuting: Promise<void> | undefined;
+  /** The size of the roster while the call last had one. */
+  #size: RosterSize = { memberCount: 0, isSummary: false };
 
   constructor(
     readonly call: Call,
@@ -38,6 +48,11 @@ export class CallView {
     private readonly context: PageContext,
   ) {
     this.#roster = new RosterView((member) => showMemberDialog(context, call, member));
+    this.listenerPages = new ListenerPages(call, () => (this.#hasRosterChanged = true));
+    call.on("rosterSize", (size) => {
+      this.#hasRosterChanged ||= size.isSummary !== this.#size.isSummary;
+      if (size.memberCount > 0) this.#size = size;
+    });
     this.#receiver = new FrameReceiver(call, (sender, text) =>
       context.messages.add({
         name: sender ? getDisplayName(sender) : "Unknown sender",
@@ -61,8 +76,27 @@ export class CallView {
     this.#receiver.handleFrame(frame);
   }
 
+  toggleMute(): void {
+    const { context } = this;
+    context.isMutedByUser = !context.isMutedByUser;
+    if (context.isMutedByUser) {
+      this.call.stopSpeaking();
+      return;
+    }
+    const unmuting = this.call.startSpeaking().catch((error: unknown) => {
+      if (this.#unmuting !== unmuting || context.isMutedByUser || isOver(this.call.getState())) return;
+      context.isMutedByUser = true;
+      const author = { name: this.name || "You", userId: context.client.getUserId() };
+      context.messages.add({ ...author, text: `Not unmuted: ${convertToError(error).message}.`, isError: true });
+    });
+    this.#unmuting = unmuting;
+  }
+
   /** Sends `text` as one frame, and returns whether it was sent. Empty text stands in for silence. */
   async sendFrame(text: string): Promise<boolean> {
+    // A message that is typed at once waits for the unmute, but not through an outage.
+    if (text && this.#unmuting)
+      await Promise.race([this.#unmuting, new Promise((resolve) => setTimeout(resolve, unmuteTimeoutMs))]);
     const { client, media, messages, isMutedByUser } = this.context;
     if (isMutedByUser) return false;
     const author = { name: this.name || "You", userId: client.getUserId() };
@@ -107,13 +141,22 @@ export class CallView {
 
   async renderSafetyCode(): Promise<void> {
     setText("safety-code", (await this.call.getSafetyCode()) || "Not in the call");
+    const disclosure = getElement("sender-code-disclosure", HTMLDetailsElement);
+    if (this.#size.isSummary) disclosure.open = true;
+    setText("sender-code", disclosure.open ? (await this.call.getSenderCode()) || "No senders" : "");
+    setVisible("whole-roster-code", !this.#size.isSummary);
   }
 
   #renderRoster(phase: CallState["phase"]): void {
     const { members, receptions } = this.#receiver;
+    const { isSummary, memberCount } = this.#size;
+    const canQuery = isSummary && phase === "joined";
+    if (canQuery) this.listenerPages.refresh(getElement("search", HTMLInputElement).value.trim());
+    setVisible("show-listeners", canQuery && this.listenerPages.hasMore);
     if (this.#hasRosterChanged) {
       this.#hasRosterChanged = false;
-      this.#roster.setMembers(members.values());
+      const listeners = isSummary ? this.listenerPages.members.filter(({ id }) => !members.has(id)) : [];
+      this.#roster.setMembers([...members.values(), ...listeners]);
       if (getElement("safety-dialog", HTMLDialogElement).open) void this.renderSafetyCode();
     }
     this.#roster.render((member) => ({
@@ -122,7 +165,7 @@ export class CallView {
     }));
     let decryptedCount = 0;
     for (const reception of receptions.values()) if (reception.isDecrypted && isRecent(reception)) decryptedCount++;
-    const total = `${members.size.toLocaleString("en")} ${rosterLabels[phase] ?? "in the call"}`;
+    const total = `${(isSummary ? memberCount : members.size).toLocaleString("en")} ${rosterLabels[phase] ?? "in the call"}`;
     setText("roster-summary", `${total} · you decrypt ${decryptedCount.toLocaleString("en")}`);
   }
 

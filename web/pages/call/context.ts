@@ -13,5 +13,7 @@ export interface PageContext {
   readonly media: MediaConnection;
   readonly messages: MessageLog;
   readonly departedUsers: DepartedUsers;
+  /** The link asks for a listener's summary of the roster. */
+  readonly isListener: boolean;
   isMutedByUser: boolean;
 }

@@ -1,4 +1,4 @@
-import type { RosterChange } from "@rollcall/client";
+import { LeaveReason, type RosterChange } from "@rollcall/client";
 import { getDisplayName } from "./roster-view.js";
 
 const maxUserCount = 2_000;
@@ -14,9 +14,11 @@ export class DepartedUsers {
   readonly #names = new Map<string, string>();
 
   applyChanges(changes: readonly RosterChange[]): void {
-    for (const { kind, member } of changes) {
+    for (const change of changes) {
+      const { member } = change;
       this.#names.delete(member.userId);
-      if (kind === "removed") this.#names.set(member.userId, getDisplayName(member));
+      if (change.kind === "removed" && change.reason !== LeaveReason.OUT_OF_VIEW)
+        this.#names.set(member.userId, getDisplayName(member));
     }
     for (const userId of this.#names.keys()) {
       if (this.#names.size <= maxUserCount) break;

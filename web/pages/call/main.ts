@@ -54,7 +54,7 @@ async function startPage(): Promise<void> {
 
   nameInput.value = sessionStorage.getItem("name") ?? localStorage.getItem("name") ?? "";
   const interrupted = takeInterruptedCall(link);
-  context.isMutedByUser = interrupted?.isMuted ?? false;
+  context.isMutedByUser = interrupted?.isMuted ?? link.isListener;
   if (interrupted?.rejoinState) {
     joinCall(context, interrupted.rejoinState);
     return;
@@ -68,7 +68,7 @@ async function startPage(): Promise<void> {
   await showLobby(context);
 }
 
-async function createContext({ roomId, token, mediaUrl }: CallLink): Promise<PageContext> {
+async function createContext({ roomId, token, mediaUrl, isListener }: CallLink): Promise<PageContext> {
   const device = await loadOrCreateDevice();
   const server = { serverUrl: getServerUrl(), token };
   const client = new Client({ ...server, deviceId: device.id, identityKey: device.identityKey, clock });
@@ -83,15 +83,16 @@ async function createContext({ roomId, token, mediaUrl }: CallLink): Promise<Pag
     }),
     messages,
     departedUsers: new DepartedUsers(),
+    isListener,
     isMutedByUser: false,
   };
 }
 
 /** Asks for a name. Meanwhile the server checks the link and enters the room, and the page agrees keys with the members. */
-async function showLobby({ client, room }: PageContext): Promise<void> {
+async function showLobby({ client, room, isListener }: PageContext): Promise<void> {
   setVisible("join-form", true);
   nameInput.focus();
-  const lobby = client.openLobby(room.roomId, { isSender: true });
+  const lobby = client.openLobby(room.roomId, { isSender: !isListener });
   lobby.on("preview", (preview) => setText("call-preview", describePreview(preview)));
   try {
     setText("room-summary", await lobby.waitConnected());
@@ -106,13 +107,15 @@ async function showLobby({ client, room }: PageContext): Promise<void> {
 }
 
 function joinCall(context: PageContext, rejoinState?: RejoinState): void {
-  const { client, room } = context;
+  const { client, room, isListener, isMutedByUser } = context;
   const name = nameInput.value.trim();
   for (const storage of [sessionStorage, localStorage]) storage.setItem("name", name);
   view?.call.close();
-  const options = { isSender: true, applicationData: new TextEncoder().encode(name), ...rejoinState };
+  const role = { isSender: !isListener || !isMutedByUser, prefersSummary: isListener };
+  const options = { ...role, applicationData: new TextEncoder().encode(name), ...rejoinState };
   const call = client.startJoin(room.roomId, options);
   view = new CallView(call, name, context);
+  if (isMutedByUser) call.stopSpeaking();
   call.on("state", () => pollRoom(room));
   context.media.setRedialsPaused(true);
   call.on("state", ({ phase }) => context.media.setRedialsPaused(phase === "joining" || phase === "reconnecting"));
@@ -134,7 +137,8 @@ function bindControls(context: PageContext): void {
     pendingSends = Promise.all([pendingSends, sendMessage()]);
   });
   addClickListener("rejoin", () => joinCall(context));
-  addClickListener("mute", () => (context.isMutedByUser = !context.isMutedByUser));
+  addClickListener("mute", () => view?.toggleMute());
+  addClickListener("show-listeners", () => view?.listenerPages.showMore());
   addClickListener("hang-up", async () => {
     await pendingSends;
     void hangUp();
@@ -143,6 +147,7 @@ function bindControls(context: PageContext): void {
     getElement("notice", HTMLElement).focus();
   });
   addClickListener("show-moderation", () => moderationDialog.open());
+  getElement("sender-code-disclosure", HTMLElement).addEventListener("toggle", () => void view?.renderSafetyCode());
   addClickListener("show-safety-code", async () => {
     await view?.renderSafetyCode();
     getElement("safety-dialog", HTMLDialogElement).showModal();

@@ -15,15 +15,15 @@ import {
 } from "@rollcall/client";
 import { decodeHeader } from "../../src/sframe.js";
 
-/** How long a frame waits for its key, which takes another path than the frame. */
-const keyTimeoutMs = 2_000;
+/** How long a frame waits for its key, which takes another path than the frame. P5 gives a new sender's key 5 s. */
+const keyTimeoutMs = 5_000;
 /** How long the SDK keeps the keys of a sender that has left. */
 const departedRetentionMs = 10_000;
 /** How long a message waits for its sender to enter the roster. It covers an outage that this device's membership outlasts. */
 const senderTimeoutMs = 60_000;
 const maxUnattributedFrameCount = 200;
 const maxPendingSenderCount = 16_384;
-const maxPendingFramesPerSender = 4;
+const maxPendingFramesPerSender = 10;
 const maxMessageIdCount = 16_384;
 
 /** The decrypted messages, oldest first. A call's replay windows cover neither its exported keys nor the next call. */
