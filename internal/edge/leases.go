@@ -28,6 +28,8 @@ const (
 type leaseReplica struct {
 	// sealedAt is the clock.Time of the last update by a core that had every lease.
 	sealedAt atomic.Int64
+	// graceEndsAt is the clock.Time at which the last grace period ends.
+	graceEndsAt atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	byID  map[event.MembershipID]*replicatedLease
@@ -131,6 +133,7 @@ func (r *leaseReplica) applyUpdate(update *pb.LeaseUpdate, isCurrent bool, conve
 		AsOfUs: r.sealedAt.Load(), StartedAtUs: convert(update.StartedAtUs), RenewedAtUs: convert(update.RenewedAtUs),
 		GraceStartedAtUs: convert(update.GraceStartedAtUs), GraceDurationUs: update.GraceDurationUs, IsGraceAfterFailovers: update.IsGraceAfterFailovers,
 	}
+	r.graceEndsAt.Store(r.timeline.GraceStartedAtUs + r.timeline.GraceDurationUs)
 	return lagging
 }
 

@@ -255,6 +255,10 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	r.byPrefix.removeMember(removed)
 	removed.origin.memberCount--
 	summary.hasChange, summary.hasRemoval = true, true
+	isExpiry := removal.Reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || removal.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
+	if isExpiry && removed.origin == r.origins[0] && now.Sub(clock.Time(r.edge.leases.graceEndsAt.Load())) < idleDelay {
+		summary.isOverdue = true
+	}
 	if event.IsByModerator(removal.Reason) {
 		removal.ArrivedAtUs, summary.isCritical = int64(now), true
 	}

@@ -83,6 +83,8 @@ type changeSummary struct {
 	hasRelink bool
 	// isCritical is set if a member may have been removed by a moderator.
 	isCritical bool
+	// isOverdue is set if the grace period has delayed a removal, which leaves under 1 s of the allowance for its write (P2).
+	isOverdue bool
 	// hasSummaryChange and isSummaryCritical are hasChange and isCritical for the members of room.summary.
 	hasSummaryChange, isSummaryCritical bool
 }
@@ -176,7 +178,7 @@ func (r *room) scheduleNews(summary changeSummary, now clock.Time) {
 	if summary.hasRecipient && len(r.byHandle) > maxSmallCallSize {
 		r.advanceRoundForJoin(now)
 	}
-	isUrgentForAll := summary.isCritical || len(r.byHandle) <= maxSmallCallSize
+	isUrgentForAll := summary.isCritical || summary.isOverdue || len(r.byHandle) <= maxSmallCallSize
 	r.scheduleSummaryNews(summary, now)
 	for _, own := range r.outboxes[r.summaryOutboxCount:] {
 		class := budget.Update

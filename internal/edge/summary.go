@@ -181,7 +181,7 @@ func (r *room) scheduleSummaryNews(news changeSummary, now clock.Time) {
 		return
 	}
 	var dueAt clock.Time
-	if news.isSummaryCritical || isSmallCall {
+	if news.isSummaryCritical || news.isOverdue || isSmallCall {
 		dueAt = r.reserveUrgentTime(now)
 	} else {
 		dueAt = r.reserveIdleTime(now)
