@@ -55,7 +55,9 @@ func (d *Device) findRosterMember(now time.Duration, id MembershipID) *membershi
 
 func (d *Device) addToRoster(now time.Duration, m *membership) {
 	own := d.current.Load()
-	d.call.recordRosterProgress(now, own, m)
+	if m.isSender || d.roster.summary.memberCount == 0 { // A speaker enters a summary long after the join.
+		d.call.recordRosterProgress(now, own, m)
+	}
 	if d.roster.present.contains(m.index) {
 		return
 	}

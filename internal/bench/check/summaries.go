@@ -41,7 +41,7 @@ func (s *roomServer) countChange(options *CallOptions, now time.Duration, additi
 func (d *Device) RecordSummaryCount(now time.Duration, memberCount int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if memberCount == 0 || d.roster.summary.memberCount == 0 {
+	if memberCount == 0 {
 		d.checkRoster(now)
 	} else {
 		d.checkCount(d.getCheckedInterval(now))
