@@ -16,13 +16,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// BenchmarkFirstJoins drives a real engine and store, without edge, peers or mirrors. Each join also joins its room. loop-ns/op is
+// BenchmarkFirstJoins drives a real engine and store, without edge, peers or mirrors. Each join is an attendee's. loop-ns/op is
 // the CPU time of the event loop, which bounds a server's join rate. Run it with -benchtime 28000x.
 func BenchmarkFirstJoins(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
@@ -95,6 +96,7 @@ func startStandaloneEngine(t testing.TB) *Engine {
 	opened := must(store.Open(store.Options{Directory: t.TempDir()}))
 	key, runtimeClock := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), clock.NewRuntime()
 	servers := must(directory.Create(key, directory.Server{Name: "a", Address: "a:1", CurrentKey: key.Public().(ed25519.PublicKey)}))
+	servers = must(servers.RaiseMinimumRoomVersion(key, event.RoomVersion4))
 	e := must(New(Options{
 		ServerName: "a", Incarnation: NewIncarnation(), StartedAt: runtimeClock.Now(), Directory: directory.NewHolder(servers, nil), Store: opened, Mirror: absentMirror{},
 		Limits: Limits{MaxCallSize: 1000, MaxDeviceCount: 1 << 20, MaxDevicesPerUser: 8, MaxRoomsPerUser: 8},

@@ -28,8 +28,11 @@ const (
 // summaries, whose watermarks include those events. proofs may be nil, and is sent after the room's Outgoing
 // events.
 func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
-	outgoing, pushes := r.Outgoing, encodePushes(r, r.Outgoing)
-	r.Outgoing = nil
+	outgoing := r.Outgoing
+	if r.Outgoing = nil; len(r.ListRemoteOrigins()) == 0 {
+		return
+	}
+	pushes := encodePushes(r, outgoing)
 	if proofs != nil {
 		pushes = append(pushes, EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: proofs}}))
 	}
