@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/rollcall/rollcall/internal/directory"
-	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
@@ -96,7 +95,6 @@ func startStandaloneEngine(t testing.TB) *Engine {
 	opened := must(store.Open(store.Options{Directory: t.TempDir()}))
 	key, runtimeClock := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), clock.NewRuntime()
 	servers := must(directory.Create(key, directory.Server{Name: "a", Address: "a:1", CurrentKey: key.Public().(ed25519.PublicKey)}))
-	servers = must(servers.RaiseMinimumRoomVersion(key, event.RoomVersion4))
 	e := must(New(Options{
 		ServerName: "a", Incarnation: NewIncarnation(), StartedAt: runtimeClock.Now(), Directory: directory.NewHolder(servers, nil), Store: opened, Mirror: absentMirror{},
 		Limits: Limits{MaxCallSize: 1000, MaxDeviceCount: 1 << 20, MaxDevicesPerUser: 8, MaxRoomsPerUser: 8},
