@@ -1,11 +1,14 @@
 package core
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/rooms"
@@ -75,6 +78,23 @@ func TestAttendeesWriteOneControlEventForEachServer(t *testing.T) {
 		if expected := []string{"@owner:a", "@u:b", "@u:c"}; !slices.Equal(memberIDs, expected) {
 			f.t.Errorf("the members are %v, expected %v", memberIDs, expected)
 		}
+	})
+}
+
+// Erasure deletes only call events from the log.
+func TestEntryOfAServerLogsItsAttendeeOnlyInCallEvents(t *testing.T) {
+	runHall(t, abc[:2], func(f *testFederation, roomID string) {
+		b := f.servers["b"]
+		b.observeLogRecord = func(payload []byte) {
+			record := &pb.LogRecord{}
+			must(0, proto.Unmarshal(payload, record))
+			record.Events = slices.DeleteFunc(record.Events, func(signed *pb.SignedEvent) bool { return must(event.Decode(signed)).Stream.Class == event.ClassCall })
+			if bytes.Contains(must(proto.Marshal(record)), []byte("@zoe:b")) {
+				f.t.Errorf("the log names the attendee in %v", record)
+			}
+		}
+		b.visitCall("zoe", roomID)
+		f.expectCallEventCounts(roomID, "@zoe:b", map[string]int{"a": 2})
 	})
 }
 

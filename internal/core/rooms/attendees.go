@@ -72,6 +72,14 @@ func (a *Attendees) mayBeReadmitted(userID string) bool {
 		(a.hasServerUser(serverUserID) || a.room.GetState().HasDroppedJoin(serverUserID) && !a.room.Control.HasWaitingExclusion(serverUserID))
 }
 
+// selectEnteringUser returns the user whose join takes userID into the call: the server user, or userID itself.
+func (a *Attendees) selectEnteringUser(userID string) string {
+	if a.isEligible(userID) && a.room.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED {
+		return roomgraph.GetServerUserID(userID)
+	}
+	return userID
+}
+
 // AdmitToCall precedes the entry of a local user. It commits the join of that user, or of the server user, if one is needed. An
 // invited user accepts the invite.
 func (a *Attendees) AdmitToCall(userID string, request roomsync.Request) error {
@@ -79,7 +87,7 @@ func (a *Attendees) AdmitToCall(userID string, request roomsync.Request) error {
 	if err := cmp.Or(r.checkJoin(userID, request), r.GetSettings().CheckSupport()); err != nil {
 		return err
 	}
-	if !a.isEligible(userID) || r.GetState().GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED {
+	if a.selectEnteringUser(userID) == userID {
 		_, err := r.commitJoin(userID)
 		return err
 	}

@@ -147,7 +147,7 @@ func (t *Table) ConfirmBootstraps() (hasConfirmed bool) {
 func (r *Room) FinishBootstrap(result replication.BootstrapResult) {
 	if result.Err == nil {
 		r.table.joiningRooms[r] = struct{}{}
-		r.Backlog.setEntryMarker(result.UserID)
+		r.Backlog.setEntryMarker(r.Attendees.selectEnteringUser(result.UserID))
 		r.StartSync(roomsync.Entries)
 	}
 	for _, request := range result.Requests {
