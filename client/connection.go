@@ -42,8 +42,11 @@ var overloadRefusal = &pb.Error{
 // connection is one WebSocket, from its dial on. One goroutine dials it, and then one reads it. Another
 // exists only while there is something to write.
 type connection struct {
-	owner *connector
-	ctx   context.Context
+	// acceptsRedirect is set if the call has had no connection before. isRedirected is set when the server has used that.
+	acceptsRedirect bool
+	isRedirected    atomic.Bool
+	owner           *connector
+	ctx             context.Context
 	// close ends the dial or the connection, and never blocks.
 	close     context.CancelCauseFunc
 	startedAt clock.Time
@@ -110,7 +113,9 @@ func (c *connection) dial() error {
 	if c.detachSocket() {
 		context.AfterFunc(c.ctx, c.closeWebSocket)
 	}
-	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true}}})
+	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{
+		Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true, AcceptsRedirect: c.acceptsRedirect,
+	}}})
 	return nil
 }
 

@@ -100,6 +100,7 @@ type connector struct {
 	hungDialCount int
 	// mayHaveLease is true from a connection on, unless its Join is shed. Without a lease to lose, dials can be rare.
 	mayHaveLease bool
+	hasConnected bool
 	// queuedDuration is how long the server has left this call's first dials without an answer.
 	queuedDuration time.Duration
 	// firstQueuedDialEndedAt is when queuedDuration last rose from zero.
@@ -216,6 +217,7 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	c.cancelSignalWait()
 	urls := c.addresses.ListURLs(c.history...)
 	dialled := &connection{owner: c, serverURL: urls[0], history: c.history, hasAlternative: len(urls) > 1, startedAt: now, replaceableAt: never, echo: clock.NewEcho(now)}
+	dialled.acceptsRedirect = !c.hasConnected
 	c.avoidNode(dialled)
 	dialled.ctx, dialled.close = context.WithCancelCause(c.ctx)
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
@@ -449,7 +451,7 @@ func (c *connector) activateConnection(opened *connection) bool {
 	c.dials = removeElement(c.dials, opened)
 	c.cancelDials()
 	replaced := c.active
-	c.mayHaveLease = true
+	c.mayHaveLease, c.hasConnected = true, true
 	if replaced != nil {
 		opened.silence.startBackoff(opened.startedAt)
 	}
@@ -571,7 +573,9 @@ func (c *connector) forgetConnection(ended *connection, cause error) (wasActive 
 		if c.ctx.Err() == nil {
 			c.avoidNode(ended)
 		}
-		if len(c.dials) == 0 {
+		if ended.isRedirected.Load() {
+			c.dialAt, c.mayHaveLease = now, false
+		} else if len(c.dials) == 0 {
 			c.dialAt = max(c.dialAt, now.Add(rand.N(firstRedialJitter)))
 		}
 	}

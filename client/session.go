@@ -222,6 +222,11 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_RejoinContext:
 		c.rejoinContext = body.RejoinContext
 	case *pb.ServerMessage_Error:
+		if redirect := body.Error.Redirect; redirect != nil && c.connection.acceptsRedirect {
+			c.client.addresses.SetNodeURLs(redirect.NodeUrls)
+			c.client.addresses.SetAnsweringNode(c.connection.serverURL, redirect.OwnNodeUrl)
+			c.connection.isRedirected.Store(true)
+		}
 		return c.applyError(decodeError(body.Error), now)
 	case *pb.ServerMessage_Reply:
 		c.lobby.applyReply(body.Reply, now)

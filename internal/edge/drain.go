@@ -16,6 +16,8 @@ const (
 	minDrainGroupSize = 40
 	// minShedShare ends a handover within about 3 s at the lowest budget (P8).
 	minShedShare = 0.1
+	// noticeablePace is well below the pace at which joins are shed.
+	noticeablePace = 100 * time.Millisecond
 )
 
 // DrainConnections is CloseConnections spread over at most maxDuration. The caller must refuse new sessions.
@@ -44,4 +46,11 @@ func (e *Edge) ShedConnections(interval time.Duration, cause error) {
 	for _, open := range sessions[max(len(sessions)-count, 0):] {
 		open.closeConnection(cause)
 	}
+}
+
+// GetLoad returns the number of connections, and whether their writes wait or joins are shed.
+func (e *Edge) GetLoad() (sessionCount int, isBehind bool) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return len(e.sessions), e.overload.isOverloaded.Load() || time.Duration(e.overload.pace.Load()) > noticeablePace
 }

@@ -2,6 +2,7 @@ package edgelink
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -11,12 +12,15 @@ import (
 
 // Options are what both ends need of their node.
 type Options struct {
-	ServerName string
-	Edge       *edge.Edge
+	Edge *edge.Edge
 	// EdgeID is random, and constant while the process runs.
 	EdgeID uint64
 	Links  *link.Endpoint
 	Clock  clock.Clock
+	// Load is this node's EdgeLinkMessage.load_percent.
+	Load *atomic.Uint32
+	// ServesOnlyDevices is that of EdgeBatch.
+	ServesOnlyDevices bool
 }
 
 // Follow links the edge to the core of the leader at address, until that link fails or ctx ends. The devices stay connected afterwards.
@@ -28,6 +32,7 @@ func Follow(ctx context.Context, options Options, address string) error {
 	}
 	s, stop := startStream(ctx, dialed, options.Clock, openedAt, &pb.EdgeLinkMessage{EdgeId: options.EdgeID, RosterDigests: options.Edge.DigestRosters()})
 	defer stop()
+	s.load.Store(options.Load)
 	// The leader answers when its core has loaded.
 	message, dating, err := s.readMessage()
 	if err != nil {
@@ -35,6 +40,7 @@ func Follow(ctx context.Context, options Options, address string) error {
 	}
 	local := options.Edge.Connect(edge.Core{
 		SendBatch: func(batch *pb.EdgeBatch) {
+			batch.ServesOnlyDevices = options.ServesOnlyDevices
 			s.sendMessage(&pb.EdgeLinkMessage{Body: &pb.EdgeLinkMessage_EdgeBatch{EdgeBatch: batch}})
 		},
 		SendKeys: func(serverName string, payload []byte) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -39,6 +40,8 @@ type followerStream struct {
 	cancel   context.CancelFunc
 	// detached is closed when the core no longer has the stream's sessions.
 	detached chan struct{}
+	// load is the last EdgeLinkMessage.load_percent.
+	load atomic.Uint32
 }
 
 // KeepTime is the conversion between two users of one clock.
@@ -58,6 +61,16 @@ func NewHub(options Options, core Core) *Hub {
 func (h *Hub) Run(ctx context.Context) {
 	defer h.local.Close(nil)
 	h.options.Links.HandleConnections(ctx, link.PurposeEdge, func(accepted net.Conn) { h.serveFollower(ctx, accepted) })
+}
+
+// GetFollowerLoad returns the number of linked followers, and the highest load that one of them states.
+func (h *Hub) GetFollowerLoad() (linkedCount int, highestLoad uint32) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, linked := range h.streams {
+		highestLoad = max(highestLoad, linked.load.Load())
+	}
+	return len(h.streams), highestLoad
 }
 
 func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
@@ -90,6 +103,7 @@ func (h *Hub) serveFollower(ctx context.Context, accepted net.Conn) {
 	})
 	for {
 		message, dating, err := s.readMessage()
+		opened.load.Store(message.GetLoadPercent())
 		if batch := message.GetEdgeBatch(); batch != nil {
 			err = batches.addBatch(batch, dating.ConvertTime)
 		}

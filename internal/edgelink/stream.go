@@ -9,6 +9,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -27,6 +28,8 @@ type stream struct {
 	clock  clock.Clock
 	reader *bufio.Reader
 	writer *link.Writer
+	// load, unless it is nil, is stated in each message.
+	load atomic.Pointer[atomic.Uint32]
 
 	// mutex guards echo, and keeps the stamps in order.
 	mutex sync.Mutex
@@ -70,6 +73,9 @@ func (s *stream) sendMessage(message *pb.EdgeLinkMessage) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	message.Stamp = s.echo.CreateStamp(s.clock.Now())
+	if load := s.load.Load(); load != nil {
+		message.LoadPercent = load.Load()
+	}
 	s.writer.Send(message)
 }
 

@@ -49,6 +49,8 @@ type Options struct {
 	LacksMembership func(ctx context.Context, userID, deviceID string) (bool, error)
 	// RefuseSupersededWrite returns writeepoch.ErrSuperseded only if no earlier process or leader has executed the write of ctx.
 	RefuseSupersededWrite func(ctx context.Context) error
+	// ShouldRedirect, if set, reports whether a new device should dial another of Nodes.
+	ShouldRedirect func() bool
 	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader.
 	IsDeviceListed func(userID, deviceID string) bool
 	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume.

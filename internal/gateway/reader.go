@@ -273,6 +273,12 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	if err := event.ValidateDeviceID(hello.GetDeviceId()); err != nil {
 		return newInvalidError("%v", err)
 	}
+	if hello.GetAcceptsRedirect() && options.ShouldRedirect != nil && options.ShouldRedirect() {
+		redirect := apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "this node leads, and leaves further devices to the other nodes")
+		redirect.Redirect = &pb.Redirect{NodeUrls: options.Nodes.ListURLs(), OwnNodeUrl: options.Config.Nodes.DeviceURL}
+		r.beginClose(reasonBackend, redirect)
+		return redirect
+	}
 	r.userID, r.identity = identity.UserID, identity
 	r.markDigest = r.gateway.marks.computeDeviceDigest(r.userID, hello.GetDeviceId())
 	if err := r.countConnection(ctx, hello.GetDeviceId(), pipelined); err != nil {

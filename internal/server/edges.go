@@ -18,7 +18,11 @@ func (s *server) connectEdges(r *run) (serve func(ctx context.Context)) {
 			return r.engine.AttachEdge(digests, send)
 		},
 	})
-	return hub.Run
+	return func(ctx context.Context) {
+		s.nodes.steering.hub.Store(hub)
+		defer s.nodes.steering.hub.Store(nil)
+		hub.Run(ctx)
+	}
 }
 
 // connectOnlyEdge is for a server of one node. No other core can take over, so every device is told why the run has ended.

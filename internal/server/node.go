@@ -59,6 +59,7 @@ type nodeState struct {
 	current    atomic.Pointer[node.Node]
 	isDraining atomic.Bool
 	majority   majorityHistory
+	steering   deviceSteering
 	// forwarding is where API requests go, for the latest leader that got one.
 	forwarding atomic.Pointer[forwardingRoute]
 	// reads are those of the store, and probes those of the core.
@@ -104,7 +105,10 @@ func (s *server) startNodeListeners(ctx context.Context, group *errgroup.Group) 
 }
 
 func (s *server) getEdgeLinkOptions() edgelink.Options {
-	return edgelink.Options{ServerName: s.Config.ServerName, Edge: s.edge, EdgeID: s.nodes.edgeID, Links: s.nodes.links, Clock: s.Clock}
+	return edgelink.Options{
+		Edge: s.edge, EdgeID: s.nodes.edgeID, Links: s.nodes.links, Clock: s.Clock,
+		Load: &s.nodes.steering.load, ServesOnlyDevices: s.Config.Nodes.ServesOnlyDevices,
+	}
 }
 
 // executeNode takes part in the server's nodes until ctx ends or the store fails.

@@ -79,6 +79,8 @@ type Options struct {
 	GraphTuning *graph.Tuning
 	// MirrorQuota, in bytes, replaces limits.mirror_quota_mib. It is zero outside the simulation, whose logs are under 1 MiB.
 	MirrorQuota uint64
+	// LeaderDeviceCount is the number of devices from which a leader steers others away. It is zero outside the simulation.
+	LeaderDeviceCount int
 }
 
 // server is the part that outlives runs.
@@ -176,6 +178,7 @@ func (s *server) serve(ctx context.Context) error {
 		Registerer:     registry,
 
 		ReportResumeProbe: s.edge.ReportResumeProbe,
+		ShouldRedirect:    func() bool { return s.nodes != nil && s.nodes.steering.isRedirecting.Load() },
 		IsDeviceListed:    s.edge.IsDeviceListed,
 		LacksMembership: func(ctx context.Context, userID, deviceID string) (bool, error) {
 			current, err := s.peekRun()
@@ -201,8 +204,8 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
-		limitConnections(sockets)
-		if s.nodes != nil {
+		if limit := limitConnections(sockets); s.nodes != nil {
+			s.nodes.steering.connectionLimit = limit
 			sockets.RefuseExcess()
 		}
 	}
@@ -220,6 +223,9 @@ func (s *server) serve(ctx context.Context) error {
 	group.Go(func() error { packets.Run(groupContext); return nil })
 	group.Go(func() error { s.edge.Run(groupContext); return nil })
 	group.Go(func() error { s.keys.run(groupContext); return nil })
+	if s.nodes != nil {
+		group.Go(func() error { s.nodes.steering.run(groupContext, s); return nil })
+	}
 	group.Go(func() error { return s.gateway.Serve(groupContext, listener) })
 	group.Go(func() error { return s.supervise(groupContext) })
 	group.Go(func() error { s.monitorHealth(groupContext); return nil })

@@ -144,6 +144,9 @@ export class Transport implements ConnectionListener {
   /** What the last frame stated, or 0. The first refusal after it draws a phase. */
   #statedRedialInterval = 0;
   #hasRedialPhase = false;
+  #connectionCount = 0;
+  /** Set from a redirect, which only the first connection accepts, until the next dial. */
+  #isRedirected = false;
 
   constructor(
     private readonly options: TransportOptions,
@@ -255,6 +258,7 @@ export class Transport implements ConnectionListener {
         acceptsFragments,
         acceptsHeartbeats: true,
         acceptsFragmentsWithHeartbeats: true,
+        acceptsRedirect: ++this.#connectionCount === 1,
       },
     });
     this.#silenceTimer.stop();
@@ -266,6 +270,12 @@ export class Transport implements ConnectionListener {
   handleFrame(connection: Connection, frame: ServerFrame, dates: FrameDates, size: number): void {
     if (connection !== this.active) return;
     for (const { body } of frame.messages) {
+      if (body.case === "error" && body.value.redirect && this.#connectionCount === 1) {
+        this.options.serverUrls.setNodeUrls(body.value.redirect.nodeUrls);
+        this.options.serverUrls.recordWelcome(this.#activeUrl, body.value.redirect);
+        this.#isRedirected = true;
+        this.#mayHaveLease = false;
+      }
       if (body.case !== "welcome") continue;
       this.options.serverUrls.recordWelcome(this.#activeUrl, body.value);
       connection.hasFragments = body.value.sendsFragments;
@@ -374,14 +384,14 @@ export class Transport implements ConnectionListener {
   }
 
   #scheduleDial(): void {
-    this.#redialTimer.start(
-      Math.max(this.#earliestDialTime - this.options.clock.getTime(), Math.random() * 250 * millisecond),
-    );
+    const delay = Math.max(this.#earliestDialTime - this.options.clock.getTime(), Math.random() * 250 * millisecond);
+    this.#redialTimer.start(this.#isRedirected ? 0 : delay);
   }
 
   #startNextDial(): void {
     const { clock, serverUrls } = this.options;
     const nodeUrl = serverUrls.getFirst(this.#history);
+    this.#isRedirected = false;
     this.#avoidNode(nodeUrl);
     const hasUntriedUrl = !this.#history.includes(serverUrls.getFirst(this.#history));
     this.#earliestDialTime = clock.getTime() + (hasUntriedUrl ? 0 : ((1 + Math.random()) * maxRedialInterval) / 2);

@@ -52,6 +52,8 @@ type Options struct {
 	NodeCounts []int
 	// EdgeCounts has the number of further nodes of the first servers, which only serve devices.
 	EdgeCounts []int
+	// LeaderDeviceCount is that of server.Options.
+	LeaderDeviceCount int
 	// RoundTrip is that of every link between servers, until a scenario's schedule replaces it.
 	RoundTrip time.Duration
 	// HasLowThresholds makes the small rooms of a scenario take the paths of large ones; see newGraphTuning.
@@ -71,11 +73,12 @@ type Federation struct {
 	// Clock is the time of the run. Its start is set by whoever plays one.
 	Clock runclock.Clock
 
-	hasLowThresholds bool
-	loadDuration     time.Duration
-	adoptionDelay    time.Duration
-	cluster          *cluster.Federation
-	log              runLog
+	hasLowThresholds  bool
+	loadDuration      time.Duration
+	leaderDeviceCount int
+	adoptionDelay     time.Duration
+	cluster           *cluster.Federation
+	log               runLog
 	// processes counts every server.Run, those of killed servers included.
 	processes sync.WaitGroup
 
@@ -88,11 +91,12 @@ type Federation struct {
 // Start returns a Federation whose servers are ready. The caller must call Close.
 func Start(options Options) (*Federation, error) {
 	f := &Federation{
-		Network:          memnet.New(memnet.Conditions{Latency: options.RoundTrip / 2}),
-		hasLowThresholds: options.HasLowThresholds,
-		loadDuration:     options.LoadDuration,
-		adoptionDelay:    options.AdoptionDelay,
-		random:           rand.New(rand.NewPCG(uint64(options.Seed), 1)),
+		Network:           memnet.New(memnet.Conditions{Latency: options.RoundTrip / 2}),
+		hasLowThresholds:  options.HasLowThresholds,
+		loadDuration:      options.LoadDuration,
+		leaderDeviceCount: options.LeaderDeviceCount,
+		adoptionDelay:     options.AdoptionDelay,
+		random:            rand.New(rand.NewPCG(uint64(options.Seed), 1)),
 	}
 	f.log.clock = &f.Clock
 	f.Clock.SetStart(time.Now())

@@ -15,7 +15,7 @@ import (
 
 // readMetric returns the sum of the series of node whose names and labels start with prefix.
 func (f *fixture) readMetric(node *Server, prefix string) (sum float64) {
-	for _, match := range regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(prefix)+`.* (\S+)$`).FindAllStringSubmatch(f.readPage(node, "/metrics"), -1) {
+	for _, match := range regexp.MustCompile(`(?m)^`+regexp.QuoteMeta(prefix)+`(?:.* )?(\S+)$`).FindAllStringSubmatch(f.readPage(node, "/metrics"), -1) {
 		value, err := strconv.ParseFloat(match[1], 64)
 		f.requireNoError(err)
 		sum += value

@@ -65,6 +65,8 @@ func simulateSeeds(t *testing.T, profile Profile, options Options) {
 			AddDeviceNodes(s)
 			AddSpeeches(s)
 			s.Network.DeviceRoundTrip = max(s.Network.DeviceRoundTrip, scenario.Milliseconds(*deviceRoundTrip))
+			options := options
+			options.LeaderDeviceCount = int(seed % 3) // Zero is the default, which no scenario reaches.
 			simulateScenarioWith(t, s, options)
 		})
 	}

@@ -133,18 +133,19 @@ func (s *Server) Start() error {
 		s.boot()
 	}
 	options := server.Options{
-		Boot:          elapsed.Boot{ID: s.bootID, UptimeAtEpoch: time.Since(s.bootedAt) - started.clock.Now().Sub(clock.Epoch)},
-		Config:        s.identity.Config,
-		Marker:        s.marker,
-		Secrets:       s.identity.Secrets,
-		Logger:        s.logger,
-		Clock:         started.clock,
-		FS:            s.disk.wrapFileSystem(ctx, s.files, started.clock),
-		Directory:     directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
-		GraphTuning:   f.newGraphTuning(started.clock),
-		AdoptionDelay: f.adoptionDelay,
-		MirrorQuota:   s.mirrorQuota,
-		Terminate:     termination.Done(),
+		Boot:              elapsed.Boot{ID: s.bootID, UptimeAtEpoch: time.Since(s.bootedAt) - started.clock.Now().Sub(clock.Epoch)},
+		Config:            s.identity.Config,
+		Marker:            s.marker,
+		Secrets:           s.identity.Secrets,
+		Logger:            s.logger,
+		Clock:             started.clock,
+		FS:                s.disk.wrapFileSystem(ctx, s.files, started.clock),
+		Directory:         directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
+		GraphTuning:       f.newGraphTuning(started.clock),
+		AdoptionDelay:     f.adoptionDelay,
+		MirrorQuota:       s.mirrorQuota,
+		LeaderDeviceCount: f.leaderDeviceCount,
+		Terminate:         termination.Done(),
 		Dial: func(dialContext context.Context, network, address string) (net.Conn, error) {
 			if err := ctx.Err(); err != nil {
 				return nil, err

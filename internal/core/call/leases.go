@@ -135,13 +135,32 @@ func (m *Machine) markLeaseChanged(member *membership) {
 	}
 }
 
-func (m *Machine) takeChangedLeases() []*pb.Lease {
-	leases := slices.Grow(m.extendedLeases, len(m.changedLeases))
+// takeChangedLeases returns all changes, which each node that may lead needs. Other edges need only common and their ownLeases,
+// so a keep-alive is copied to the voters and to one edge, however many nodes there are.
+func (m *Machine) takeChangedLeases() (all, common []*pb.Lease) {
+	all, common = slices.Grow(m.extendedLeases, len(m.changedLeases)), slices.Clip(m.extendedLeases)
 	for _, member := range m.changedLeases {
-		member.isLeaseChanged, leases = false, append(leases, m.describeLease(member))
+		described := m.describeLease(member)
+		member.isLeaseChanged, all = false, append(all, described)
+		switch isRunning := described.KeepAliveAtUs != 0 && !described.HasEnded; {
+		case !isRunning || !member.isLeaseListed:
+			member.isLeaseListed, common = isRunning, append(common, described)
+		case member.session != nil && member.session.edge.servesOnlyDevices:
+			member.session.edge.ownLeases = append(member.session.edge.ownLeases, described)
+		}
 	}
 	m.changedLeases, m.extendedLeases = nil, nil
-	return leases
+	return all, common
+}
+
+// selectLeases returns the part of update that e needs, given the second result of takeChangedLeases.
+func (e *Edge) selectLeases(update *pb.LeaseUpdate, common []*pb.Lease, newLeaseUpdate func() *pb.LeaseUpdate) *pb.LeaseUpdate {
+	if !e.servesOnlyDevices || update == nil {
+		return update
+	}
+	selected := newLeaseUpdate()
+	selected.Leases = slices.Concat(e.ownLeases, common) // The end of a lease must come last.
+	return selected
 }
 
 func (m *Machine) listLeases() []*pb.Lease {

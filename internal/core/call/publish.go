@@ -81,6 +81,9 @@ func (m *Machine) attachJoiners(r *Room) {
 		entry := s.membership.entry
 		attachment := &pb.Attachment{RoomId: r.ID, MembershipId: entry.ID[:], RequestId: j.requestID, RejoinContext: s.membership.encodeRejoinContext(j)}
 		m.setState(j, joinAttached)
+		if s.edge.servesOnlyDevices {
+			m.markLeaseChanged(s.membership) // The edge has not followed it elsewhere.
+		}
 		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: attachment}})
 		m.addEffect(Acknowledge{Edge: s.edge, Session: s.edgeNumber, RequestID: j.requestID, EventID: bytes.Clone(entry.EventID[:])})
 		return true
@@ -104,20 +107,27 @@ type EdgeBatch struct {
 func (m *Machine) TakeBatches(position *pb.BatchPosition, listRenewals func(isComplete bool) []*pb.ServerRenewal, newLeaseUpdate func() *pb.LeaseUpdate) (batches []EdgeBatch) {
 	var renewals []*pb.ServerRenewal
 	var leases, allLeases *pb.LeaseUpdate
+	var commonLeases []*pb.Lease
 	var allRooms []*pb.RoomUpdate
 	isServing, cache := m.recovery.IsServing(), digestCache{}
 	if isServing {
 		renewals, leases = listRenewals(false), newLeaseUpdate()
-		leases.Leases = m.takeChangedLeases()
+		leases.Leases, commonLeases = m.takeChangedLeases()
+	}
+	// Any edge may get the devices that have no session.
+	unconnectedCount := m.CountMemberships()
+	for edge := range m.edges {
+		unconnectedCount -= len(edge.sessions)
 	}
 	for edge := range m.edges {
 		// It is rounded up, because a single absent device may dial any edge.
 		absentCount := (m.CountAbsentMemberships() + len(m.edges) - 1) / len(m.edges)
-		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(m.CountMemberships()/len(m.edges) + 1), AbsentCount: uint32(absentCount), HasDeferredRooms: m.options.Deferred.Count() > 0}
+		deviceCount := min(len(edge.sessions)+max(unconnectedCount, 0)/len(m.edges), m.CountMemberships()) + 1
+		batch := &pb.CoreBatch{Outputs: edge.outputs, DeviceCount: uint32(deviceCount), AbsentCount: uint32(absentCount), HasDeferredRooms: m.options.Deferred.Count() > 0}
 		batch.AcceptsDormantSessions = m.options.LeaseReplica != nil && m.now >= m.recovery.GetGraceEndTime()
 		switch {
 		case edge.isSynchronized:
-			batch.Rooms, batch.Renewals, batch.Leases = edge.selectUpdates(m.roomUpdates, cache), renewals, leases
+			batch.Rooms, batch.Renewals, batch.Leases = edge.selectUpdates(m.roomUpdates, cache), renewals, edge.selectLeases(leases, commonLeases, newLeaseUpdate)
 		case isServing:
 			if allLeases == nil {
 				allRooms, allLeases = listRooms(m.rooms), newLeaseUpdate()
@@ -131,7 +141,7 @@ func (m *Machine) TakeBatches(position *pb.BatchPosition, listRenewals func(isCo
 				edge.digests = nil
 			}
 		}
-		edge.outputs, edge.isSynchronized = nil, edge.isSynchronized || isServing
+		edge.outputs, edge.ownLeases, edge.isSynchronized = nil, nil, edge.isSynchronized || isServing
 		if len(batch.Rooms)+len(batch.Outputs)+len(batch.Renewals)+len(batch.Leases.GetLeases()) > 0 || !isServing {
 			batches = append(batches, EdgeBatch{edge, batch})
 		}

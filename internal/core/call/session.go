@@ -30,6 +30,9 @@ type Edge struct {
 	// isSynchronized is set once the edge has been sent every room.
 	isSynchronized bool
 	isOverloaded   bool
+	// servesOnlyDevices is that of EdgeBatch. ownLeases then has the changed leases of its devices.
+	servesOnlyDevices bool
+	ownLeases         []*pb.Lease
 	// lateSince is zero unless the edge's inputs have been late since then, and isBacklogged is set if that is too long (backlog.go).
 	lateSince    clock.Time
 	isBacklogged bool
@@ -96,7 +99,7 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 // batch's two lists of keep-alives must have equal lengths. convertTime returns a lower bound, on the machine's
 // clock, of a time on the edge's.
 func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(clock.Time) clock.Time) {
-	edge.isOverloaded = batch.IsOverloaded
+	edge.isOverloaded, edge.servesOnlyDevices = batch.IsOverloaded, batch.ServesOnlyDevices
 	if batch.HasWaitingHandshakes || edge.isBacklogged {
 		m.resumesDelayedAt = m.now
 		m.addEffect(ResumesDelayed)
@@ -113,7 +116,9 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 	for _, keepAlive := range batch.DormantKeepAlives {
 		id, writtenAt := event.MembershipID(keepAlive.MembershipId), convertTime(clock.Time(keepAlive.KeepAliveAtUs))
 		if member := m.memberships[id]; member != nil {
-			m.extendLease(member, writtenAt)
+			if m.extendLease(member, writtenAt); edge.servesOnlyDevices {
+				edge.ownLeases = append(edge.ownLeases, m.describeLease(member)) // No session names the edge.
+			}
 		} else {
 			m.extendInheritedLease(id, writtenAt, m.options.LeaseReplica)
 		}

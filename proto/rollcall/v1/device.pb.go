@@ -335,8 +335,10 @@ type Hello struct {
 	AcceptsHeartbeats bool `protobuf:"varint,4,opt,name=accepts_heartbeats,json=acceptsHeartbeats,proto3" json:"accepts_heartbeats,omitempty"`
 	// Sets `accepts_fragments` if the server sends heartbeats, since a large frame would look like a missed one.
 	AcceptsFragmentsWithHeartbeats bool `protobuf:"varint,5,opt,name=accepts_fragments_with_heartbeats,json=acceptsFragmentsWithHeartbeats,proto3" json:"accepts_fragments_with_heartbeats,omitempty"`
-	unknownFields                  protoimpl.UnknownFields
-	sizeCache                      protoimpl.SizeCache
+	// Lets a busy leader answer with `Error.redirect`. Set it only on the first connection of a call.
+	AcceptsRedirect bool `protobuf:"varint,20,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -400,6 +402,13 @@ func (x *Hello) GetAcceptsHeartbeats() bool {
 func (x *Hello) GetAcceptsFragmentsWithHeartbeats() bool {
 	if x != nil {
 		return x.AcceptsFragmentsWithHeartbeats
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsRedirect() bool {
+	if x != nil {
+		return x.AcceptsRedirect
 	}
 	return false
 }
@@ -2964,13 +2973,14 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\rlobby_request\x18\v \x01(\v2\x19.rollcall.v1.LobbyRequestH\x00R\flobbyRequest\x12=\n" +
 	"\flobby_bundle\x18\f \x01(\v2\x18.rollcall.v1.LobbyBundleH\x00R\vlobbyBundle\x12=\n" +
 	"\froster_query\x18\x1e \x01(\v2\x18.rollcall.v1.RosterQueryH\x00R\vrosterQueryB\x06\n" +
-	"\x04body\"\xe1\x01\n" +
+	"\x04body\"\x8c\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
 	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
-	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\"\xb2\x06\n" +
+	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\x12)\n" +
+	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\"\xb2\x06\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +

@@ -30,6 +30,8 @@ type EdgeBatch struct {
 	KeepAliveTimesUs  []int64  `protobuf:"varint,3,rep,packed,name=keep_alive_times_us,json=keepAliveTimesUs,proto3" json:"keep_alive_times_us,omitempty"`
 	// The edge sheds joins.
 	IsOverloaded bool `protobuf:"varint,4,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// The edge's node never leads, so it needs the keep-alive times of only its own sessions.
+	ServesOnlyDevices bool `protobuf:"varint,30,opt,name=serves_only_devices,json=servesOnlyDevices,proto3" json:"serves_only_devices,omitempty"`
 	// When the edge began to fill this batch.
 	CreatedAtUs int64 `protobuf:"varint,5,opt,name=created_at_us,json=createdAtUs,proto3" json:"created_at_us,omitempty"`
 	// Connections wait for their handshakes, and may be devices that want to resume.
@@ -96,6 +98,13 @@ func (x *EdgeBatch) GetKeepAliveTimesUs() []int64 {
 func (x *EdgeBatch) GetIsOverloaded() bool {
 	if x != nil {
 		return x.IsOverloaded
+	}
+	return false
+}
+
+func (x *EdgeBatch) GetServesOnlyDevices() bool {
+	if x != nil {
+		return x.ServesOnlyDevices
 	}
 	return false
 }
@@ -1643,12 +1652,13 @@ var File_rollcall_v1_edge_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
-	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\x92\x04\n" +
+	"\x16rollcall/v1/edge.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x18rollcall/v1/device.proto\x1a\x17rollcall/v1/event.proto\x1a\x1drollcall/v1/replication.proto\"\xc2\x04\n" +
 	"\tEdgeBatch\x121\n" +
 	"\x06inputs\x18\x01 \x03(\v2\x19.rollcall.v1.SessionInputR\x06inputs\x12.\n" +
 	"\x13keep_alive_sessions\x18\x02 \x03(\x04R\x11keepAliveSessions\x12-\n" +
 	"\x13keep_alive_times_us\x18\x03 \x03(\x03R\x10keepAliveTimesUs\x12#\n" +
-	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12\"\n" +
+	"\ris_overloaded\x18\x04 \x01(\bR\fisOverloaded\x12.\n" +
+	"\x13serves_only_devices\x18\x1e \x01(\bR\x11servesOnlyDevices\x12\"\n" +
 	"\rcreated_at_us\x18\x05 \x01(\x03R\vcreatedAtUs\x124\n" +
 	"\x16has_waiting_handshakes\x18\x06 \x01(\bR\x14hasWaitingHandshakes\x12M\n" +
 	"\rresume_probes\x18\t \x03(\v2(.rollcall.v1.EdgeBatch.ResumeProbesEntryR\fresumeProbes\x12B\n" +

@@ -892,6 +892,8 @@ type EdgeLinkMessage struct {
 	EdgeId uint64 `protobuf:"fixed64,6,opt,name=edge_id,json=edgeId,proto3" json:"edge_id,omitempty"`
 	// Set in a follower's first message.
 	RosterDigests *RosterDigests `protobuf:"bytes,7,opt,name=roster_digests,json=rosterDigests,proto3" json:"roster_digests,omitempty"`
+	// In each of a follower's messages: the percentage of its scarcest resource that is in use.
+	LoadPercent   uint32 `protobuf:"varint,31,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -988,6 +990,13 @@ func (x *EdgeLinkMessage) GetRosterDigests() *RosterDigests {
 		return x.RosterDigests
 	}
 	return nil
+}
+
+func (x *EdgeLinkMessage) GetLoadPercent() uint32 {
+	if x != nil {
+		return x.LoadPercent
+	}
+	return 0
 }
 
 type isEdgeLinkMessage_Body interface {
@@ -1434,7 +1443,7 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\vOrphanedRun\x12(\n" +
 	"\x03run\x18\x01 \x01(\v2\x16.rollcall.v1.MirrorRunR\x03run\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12!\n" +
-	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\x85\x03\n" +
+	"\fis_committed\x18\x03 \x01(\bR\visCommitted\"\xa8\x03\n" +
 	"\x0fEdgeLinkMessage\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x127\n" +
 	"\n" +
@@ -1444,7 +1453,8 @@ const file_rollcall_v1_node_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x01(\v2\x17.rollcall.v1.KeyPayloadH\x00R\x04keys\x12=\n" +
 	"\fkey_envelope\x18\x1e \x01(\v2\x18.rollcall.v1.KeyEnvelopeH\x00R\vkeyEnvelope\x12\x17\n" +
 	"\aedge_id\x18\x06 \x01(\x06R\x06edgeId\x12A\n" +
-	"\x0eroster_digests\x18\a \x01(\v2\x1a.rollcall.v1.RosterDigestsR\rrosterDigestsB\x06\n" +
+	"\x0eroster_digests\x18\a \x01(\v2\x1a.rollcall.v1.RosterDigestsR\rrosterDigests\x12!\n" +
+	"\fload_percent\x18\x1f \x01(\rR\vloadPercentB\x06\n" +
 	"\x04bodyJ\x04\b\x05\x10\x06\"k\n" +
 	"\n" +
 	"KeyPayload\x12\x1f\n" +
