@@ -13,8 +13,8 @@ import (
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 const (
@@ -357,7 +357,7 @@ func TestAttendeeJoinsTheRoomWithItsFirstPermittedControlAction(t *testing.T) {
 
 func TestErasureAndRetentionLeaveNoEventOfAnAttendee(t *testing.T) {
 	runHall(t, abc[:2], func(f *testFederation, roomID string) {
-		f.setRetention(map[string]time.Duration{"a": limits.MinRetentionPeriod, "b": limits.MinRetentionPeriod})
+		f.setRetention(map[string]time.Duration{"a": shortPeriod, "b": shortPeriod})
 		a, b := f.servers["a"], f.servers["b"]
 		expectNoEventOf := func(userID string) {
 			for _, stored := range slices.Concat(a.listHistory(roomID), b.listHistory(roomID)) {
@@ -372,7 +372,7 @@ func TestErasureAndRetentionLeaveNoEventOfAnAttendee(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectNoEventOf("@erased:b")
 		f.expectCallEventCounts(roomID, "@expired:b", map[string]int{"a": 2, "b": 2})
-		time.Sleep(3 * limits.MinRetentionPeriod)
+		time.Sleep(3 * shortPeriod)
 		expectNoEventOf("@expired:b")
 	})
 }
@@ -426,6 +426,7 @@ func (s *attendeeSchedule) hasEnded(userID string) bool {
 
 // P3 and P4: all servers show exactly the devices that are still in the call, and no kicked or banned one.
 func TestRandomModerationOfAttendeesConverges(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runHall(t, abc, func(f *testFederation, roomID string) {

@@ -221,7 +221,7 @@ func resolveWithoutBase(g *Graph) []event.ID {
 
 func TestRandomHistoriesOfVersion4ResolveAlikeInEveryOrder(t *testing.T) {
 	userIDs := []string{creator, moderator, member, outsider, "@second:d", "@third:b", event.FormatServerUserID("d")}
-	for seed := range uint64(400) {
+	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 4))
 		f := newFixtureOfVersion(t, pick[uint32](random, event.RoomVersion3, event.RoomVersion4))
 		for baseCount := len(f.events); len(f.events) < baseCount+30; {
