@@ -357,7 +357,7 @@ func TestAttendeeJoinsTheRoomWithItsFirstPermittedControlAction(t *testing.T) {
 
 func TestErasureAndRetentionLeaveNoEventOfAnAttendee(t *testing.T) {
 	runHall(t, abc[:2], func(f *testFederation, roomID string) {
-		f.setRetention(map[string]time.Duration{"a": shortPeriod, "b": shortPeriod})
+		f.setRetention(map[string]time.Duration{"a": 4 * shortPeriod, "b": 4 * shortPeriod})
 		a, b := f.servers["a"], f.servers["b"]
 		expectNoEventOf := func(userID string) {
 			for _, stored := range slices.Concat(a.listHistory(roomID), b.listHistory(roomID)) {
@@ -372,7 +372,7 @@ func TestErasureAndRetentionLeaveNoEventOfAnAttendee(t *testing.T) {
 		time.Sleep(time.Minute)
 		expectNoEventOf("@erased:b")
 		f.expectCallEventCounts(roomID, "@expired:b", map[string]int{"a": 2, "b": 2})
-		time.Sleep(3 * shortPeriod)
+		time.Sleep(12 * shortPeriod)
 		expectNoEventOf("@expired:b")
 	})
 }

@@ -124,7 +124,7 @@ func TestInviteLevelDecidesWhoInvites(t *testing.T) {
 		must(0, setLevel("@owner:a", "75"))
 		expectErrorCode(f.t, setLevel("@chair:a", ""), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "needs 75 to change invite_level")
 		expectErrorCode(f.t, setLevel("@owner:a", "high"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "expected a power level")
-		_, err := a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", "invite_levle", "0")
+		_, err := a.engine.SetRoomSetting(f.t.Context(), roomID, "@owner:a", "invite_rank", "0")
 		expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "expected one of: invite_level")
 		if room := must(b.engine.GetRoom(f.t.Context(), roomID, "@u:b")); room.RoomVersion != event.RoomVersion4 || room.Settings["invite_level"] != "75" {
 			f.t.Errorf("the room has version %d and the settings %v, expected 4 and invite_level 75", room.RoomVersion, room.Settings)
