@@ -1,5 +1,7 @@
 # Waits on the path of a join
 
+[A later entry](cold-join.md#rounds) shortens the rounds that carry a joiner's entry.
+
 ## Problem
 
 The town hall's join p99 was 228 to 1,204 ms on separate machines, and `one-server`'s median 7 ms against a floor of 3. The waits were found by logging

@@ -96,8 +96,9 @@ func (s *session) appendLobbyRoster(frame *frameBuffer, now clock.Time) {
 	if r := s.edge.findRoom(grant.Request.GetRoomId()); r != nil && grant.IsKnown {
 		body = r.describeForLobby(body, roster, grant.Request, now)
 	}
-	frame.scratch = append(body, wire.Encode(roster)...)
-	frame.appendBody(lobbyRosterField, frame.scratch)
+	body = append(body, wire.Encode(roster)...)
+	frame.appendBody(lobbyRosterField, body)
+	frame.scratch = body
 }
 
 // describeForLobby appends the members of roster to body, and sets its other fields.
