@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
 	"sync"
@@ -33,10 +34,11 @@ type assignment struct {
 	Federation     cluster.Options
 	Links          []link
 	CallIndexes    []int
-	// Split is set for a process of a split call, which needs Start before it is ready. The checker
-	// inherits its host's listener as listenerDescriptor.
+	// Split is set for a process of a split call, which needs time 0 before it prepares. Without Start, it prepares after it is ready.
+	// The checker inherits listener as listenerDescriptor.
 	Split    *driver.Split
 	Start    time.Time
+	listener *net.TCPListener
 	Previous Previous
 	// HeapSize is how many bytes a worker makes resident before time 0. Zero leaves its heap to GOGC.
 	HeapSize int64
@@ -92,7 +94,7 @@ func RunChild(input io.Reader, output io.Writer) error {
 	}
 	parent := &parentConnection{started: make(chan struct{}), encoder: json.NewEncoder(output)}
 	parent.schedule, parent.externalSchedule = fault.NewSchedule(task.Scenario, task.Scenario.Faults), fault.NewSchedule(task.Scenario, task.ExternalFaults)
-	if task.Split != nil {
+	if !task.Start.IsZero() {
 		parent.clock.SetStart(task.Start)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -110,7 +112,7 @@ func RunChild(input io.Reader, output io.Writer) error {
 	if err := decoder.Decode(&start); err != nil {
 		return fmt.Errorf("read the start time: %w", err)
 	}
-	if task.Split == nil {
+	if task.Start.IsZero() {
 		parent.clock.SetStart(start)
 	}
 	close(parent.started)
@@ -179,7 +181,7 @@ func (r *run) startChild(name string, environment []string, task assignment) (*c
 	// In its own process group, the child does not get the terminal's Ctrl-C.
 	c.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if task.isChecker() {
-		listenerFile, err := r.listener.File()
+		listenerFile, err := task.listener.File()
 		if err != nil {
 			return nil, err
 		}

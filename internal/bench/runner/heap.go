@@ -34,8 +34,7 @@ func planHeapSizes(workers []*shard, availableSize int64) []int64 {
 	var totalSize int64
 	for index, worker := range workers {
 		for _, call := range worker.calls {
-			deviceCount := int64(len(call.Slots))
-			sizes[index] += deviceCount*(heapSizePerDevice+deviceCount*heapSizePerRosterEntry) + int64(countPairs(call))*heapSizePerPair
+			sizes[index] += int64(len(call.Slots))*heapSizePerDevice + int64(countRosterEntries(call))*heapSizePerRosterEntry + int64(countPairs(call))*heapSizePerPair
 		}
 		totalSize += sizes[index]
 	}

@@ -55,9 +55,16 @@ func (s *shard) getNiceness() int {
 
 func countPairs(call *plan.Call) int { return len(call.Slots) * call.CountSenders() }
 
+// countRosterEntries sums the sizes of the devices' rosters.
+func countRosterEntries(call *plan.Call) int {
+	if call.Group.HasSummaryRoster {
+		return 2 * countPairs(call)
+	}
+	return len(call.Slots) * len(call.Slots)
+}
+
 func estimateCost(call *plan.Call) int {
-	deviceCount := len(call.Slots)
-	return deviceCount + countPairs(call)/pairsPerDevice + deviceCount*deviceCount/rosterEntriesPerDevice
+	return len(call.Slots) + countPairs(call)/pairsPerDevice + countRosterEntries(call)/rosterEntriesPerDevice
 }
 
 // estimateConnectionCount includes the connections that churn's vanished devices leave open.

@@ -163,7 +163,7 @@ func (r *run) startProcesses() error {
 	if err := r.startWorkers(); err != nil {
 		return err
 	}
-	start := time.Now().Add(startDelay)
+	start := time.Now().Add(max(startDelay, computeSplitDelay(r.load.calls)))
 	if r.Hosts != nil {
 		start = r.Hosts.Start
 	}

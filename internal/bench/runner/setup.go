@@ -298,6 +298,12 @@ func (r *run) startWorkers() error {
 			task.CallIndexes = append(task.CallIndexes, call.Index)
 		}
 		environment := []string{formatThreadCount(share.threadCount), fmt.Sprintf("GOGC=%d", workerGCPercent), lazyReleaseSetting}
+		if partCount := countLocalParts(share.calls[0]); partCount > 0 && r.load.partCount == 0 {
+			if err := r.startLocalSplit(share, environment, task, partCount); err != nil {
+				return err
+			}
+			continue
+		}
 		worker, err := r.startChild(name, environment, task)
 		if err != nil {
 			return err
@@ -317,7 +323,7 @@ func (r *run) startWorkers() error {
 // returns that process's name.
 func (r *run) assignSplit(task *assignment, share *shard) string {
 	load, callIndex := r.load, share.calls[0].Index
-	task.Start, task.Split = r.Hosts.Start, &driver.Split{PartCount: load.partCount, Secret: r.federationOptions.Secret}
+	task.Start, task.listener, task.Split = r.Hosts.Start, r.listener, &driver.Split{PartCount: load.partCount, Secret: r.federationOptions.Secret}
 	if load.checkerHost == r.Hosts.Index {
 		task.HeapSize, share.deviceCount = 0, 0
 		return fmt.Sprintf("call%d-checker", callIndex)

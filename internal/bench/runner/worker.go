@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"os"
 	"time"
@@ -55,8 +56,11 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	}
 	// The other workers' calls would only add to this heap.
 	wholePlan.Calls = nil
-	if err := callDriver.Prepare(ctx); err != nil {
-		return err
+	preparesLate := task.Split != nil && task.Start.IsZero()
+	if !preparesLate {
+		if err := callDriver.Prepare(ctx); err != nil {
+			return err
+		}
 	}
 	runtimeOptions := governor.Options{KeepsGCPercent: true}
 	if task.HeapSize > 0 {
@@ -65,6 +69,14 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	go governor.Run(ctx, runtimeOptions)
 	parent.sendMessage(childMessage{IsReady: true})
 	<-parent.started
+	if preparesLate {
+		if err := callDriver.Prepare(ctx); err != nil {
+			return err
+		}
+		if delay := parent.clock.GetElapsed(); delay > 0 {
+			return fmt.Errorf("the split call was ready %v after time 0: use --hosts with a later --start", delay.Round(time.Millisecond))
+		}
+	}
 	go func() {
 		for runclock.Sleep(ctx, progressInterval) == nil {
 			<-monitor.Start()
