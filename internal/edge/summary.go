@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -26,6 +27,10 @@ import (
 // summaryRetention is how long a former sender or moderator stays in the summary. Its last frames decrypt meanwhile, and a
 // ban still erases its keys. Its removal from the summary then erases them.
 const summaryRetention = 20 * time.Second
+
+// One resume that reports a departure repairs its loss with the server's disk. So each goes to witnessCount to twice that of the summary's
+// outboxes, whatever their number. maxLoggedDepartureCount covers the leaves of an edge's devices between two keep-alives.
+const witnessCount, maxLoggedDepartureCount = 64, 16 * limits.MaxDepartureCount
 
 // summaryView exists from the first outbox that follows it. The room's mutex guards it.
 type summaryView struct {
@@ -152,7 +157,7 @@ func (v *summaryView) recordRemoval(removed *member, removal *pb.Removal, now cl
 			v.oldestVersion = removed.version // See removeOmittedMembers.
 		}
 	case removal.DepartureProof != 0:
-		v.departures = append(v.departures[max(len(v.departures)+1-limits.MaxDepartureCount, 0):], departure{removed.version, removed.prefix, removal.DepartureProof})
+		v.departures = append(v.departures[max(len(v.departures)+1-maxLoggedDepartureCount, 0):], departure{removed.version, removed.prefix, removal.DepartureProof})
 	}
 }
 
@@ -220,6 +225,18 @@ func (r *room) appendSummarySnapshot(frame *frameBuffer, own *outbox) {
 	frame.scratch, frame.kind = body, writeSnapshot
 }
 
+// selectDepartures returns the departures since the version of own of which it is a witness.
+func (v *summaryView) selectDepartures(own *outbox) (selected []departure) {
+	start, _ := slices.BinarySearchFunc(v.departures, own.version+1, func(logged departure, version uint64) int { return cmp.Compare(logged.version, version) })
+	mask := uint64(1)<<bits.Len(uint(own.room.summaryOutboxCount/(2*witnessCount))) - 1
+	for _, departed := range v.departures[start:] {
+		if (departed.prefix^own.member.prefix)&mask == 0 {
+			selected = append(selected, departed)
+		}
+	}
+	return selected
+}
+
 // appendSummaryDifference is appendDifference for an outbox that follows the summary. A listener needs confirmations only
 // to date new members and to ask for their keys, so the others wait for a keep-alive.
 func (r *room) appendSummaryDifference(frame *frameBuffer, own *outbox, needsConfirmations bool) {
@@ -234,8 +251,7 @@ func (r *room) appendSummaryDifference(frame *frameBuffer, own *outbox, needsCon
 	if needsConfirmations || own.isResuming || len(body) > removalsSize {
 		body = r.appendSummaryConfirmations(body, deltaConfirmationsField)
 	}
-	start, _ := slices.BinarySearchFunc(v.departures, own.version+1, func(logged departure, version uint64) int { return cmp.Compare(logged.version, version) })
-	departures, isCountChanged := v.departures[start:], own.isResuming || own.memberCount != len(r.byHandle)
+	departures, isCountChanged := v.selectDepartures(own), own.isResuming || own.memberCount != len(r.byHandle)
 	if len(body) == 0 && len(departures) == 0 && !isCountChanged && !own.lease.isLagging() {
 		return
 	}

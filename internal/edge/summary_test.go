@@ -48,7 +48,7 @@ func (v deviceView) listDeltas() (deltas []*pb.RosterDelta) {
 
 func TestListenerCausesNoWriteToASummary(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
-		listeners := c.addSummaryListeners(2 * maxSmallCallSize)
+		listeners := c.addSummaryListeners(12 * witnessCount)
 		c.addDevice("b")
 		reader, leaver := listeners[0], listeners[1]
 		c.addDevice("b")
@@ -63,10 +63,20 @@ func TestListenerCausesNoWriteToASummary(t *testing.T) {
 		if count := len(reader.waitForView(3*time.Second).frames) - frameCount; count > 0 || c.writeAttemptCount.Load()-attemptCount > 2*4 {
 			c.Errorf("the changes caused %d frames for a summary and %d attempts in all, expected only one to each of two senders for each of four changes", count, c.writeAttemptCount.Load()-attemptCount)
 		}
-		reader.sendKeepAlive()
-		deltas := reader.waitForView(0).listDeltas()
-		if last := deltas[len(deltas)-1]; int(last.MemberCount) != len(listeners)+3 || !slices.Equal(last.DepartedPrefixes, []uint64{leaver.id.GetPrefix()}) || !slices.Equal(last.DepartureProofs, []uint64{7}) {
-			c.Errorf("the answer to a keep-alive is %v, expected the count %d and one departure", last, len(listeners)+3)
+		reportCount := 0
+		for _, listener := range listeners[3:] {
+			listener.sendKeepAlive()
+			deltas := listener.getView().listDeltas()
+			last := deltas[len(deltas)-1]
+			if int(last.MemberCount) != len(listeners)+3 {
+				c.Fatalf("the answer to a keep-alive is %v, expected the count %d", last, len(listeners)+3)
+			}
+			if slices.Equal(last.DepartedPrefixes, []uint64{leaver.id.GetPrefix()}) && slices.Equal(last.DepartureProofs, []uint64{7}) {
+				reportCount++
+			}
+		}
+		if reportCount < witnessCount || reportCount > 2*witnessCount {
+			c.Errorf("%d of %d listeners were told of the departure, expected %d to %d", reportCount, len(listeners), witnessCount, 2*witnessCount)
 		}
 	})
 }
