@@ -27,8 +27,10 @@ const (
 const (
 	// StepBitCount is the width of the ratchet step in a key index. The rest is the generation.
 	StepBitCount = 16
-	// BucketCiphertextSize is a 16-byte seed and its AES-GCM tag.
-	BucketCiphertextSize = 32
+	// BucketCiphertextSize is a 16-byte seed and its AES-GCM tag. Most of a large call's traffic is such records, so the tag
+	// has the least size that NIST SP 800-38D allows without a limit on a key's uses.
+	BucketCiphertextSize = 16 + BucketTagSize
+	BucketTagSize        = 12
 	// MaxHeaderSize bounds the result of AppendHeader.
 	MaxHeaderSize = 5 + 8 + 3
 

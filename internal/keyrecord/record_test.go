@@ -75,7 +75,7 @@ func TestInvalidLayoutIsRefusedByName(t *testing.T) {
 		{Layout{[]uint32{2, 0}, 0}, index, 208, "bucket_sizes[1] is 0"},
 		{Layout{[]uint32{2, 1<<32 - 1}, 0}, index, 64, "bucket_sizes[1] is 4294967295, expected 1 to 3"},
 		{Layout{[]uint32{2}, 4}, index, 176, "enrolment_count is 4"},
-		{Layout{[]uint32{2}, 3}, index, 240, "240 bytes of ciphertexts, expected 176"},
+		{Layout{[]uint32{2}, 3}, index, 240, "240 bytes of ciphertexts, expected 172"},
 		{Layout{nil, 1}, index + 1, 240, "for step 1"},
 	} {
 		if err := test.layout.Validate(test.index, recipientCount, test.ciphertextSize); err == nil || !strings.Contains(err.Error(), test.expected) {

@@ -34,7 +34,11 @@ func (a *bucketAudit) openCiphertext(t reporter, key aesKey, kind keyrecord.Kind
 	if kind == keyrecord.Enrolment {
 		use.nonce[3] = 1
 	}
-	plaintext, err := key.newCipher().Open(nil, use.nonce[:], ciphertext, nil)
+	keyCipher := key.newCipher()
+	if kind == keyrecord.Bucket {
+		keyCipher = key.newBucketCipher()
+	}
+	plaintext, err := keyCipher.Open(nil, use.nonce[:], ciphertext, nil)
 	if earlier := a.plaintexts[use]; err != nil || earlier != nil && !bytes.Equal(earlier, plaintext) {
 		t.Fatalf("a record of kind %d for key %v does not open, or repeats a nonce (error: %v)", kind, index, err)
 	}

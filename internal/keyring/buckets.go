@@ -20,8 +20,10 @@ import (
 
 const (
 	seedLabel = "rollcall.v1 seed"
-	// A new bucket has up to the size in this range that minimises the upload; see chooseBucketSize.
+	// A new bucket has up to the size in this range that minimises the traffic; see chooseBucketSize.
 	minBucketSize, maxBucketSize = 4, 16
+	// firstBucketSize applies to the first generation, before which the sender has counted no leaves.
+	firstBucketSize = 9
 )
 
 // seed is the random value from which step 0 of a generation is derived, if that generation goes to buckets.
@@ -69,11 +71,11 @@ type bucketTable struct {
 	targetSize int
 }
 
-// chooseBucketSize returns the size that minimises the upload if departedCount members leave between two rotations.
-// A member costs 32 / size bytes in its bucket, and 48 whenever another holder leaves.
+// chooseBucketSize returns the size that minimises the traffic if departedCount members leave between two rotations.
+// A member costs 28 / size bytes in its bucket, and about twice 28 whenever another holder leaves.
 func chooseBucketSize(memberCount, departedCount int) int {
 	size := maxBucketSize
-	for size > minBucketSize && 3*departedCount*size*size > 2*memberCount {
+	for size > minBucketSize && 2*departedCount*size*size > memberCount {
 		size--
 	}
 	return size
@@ -92,7 +94,7 @@ func (r *Ring) seedGeneration(created, previous *generation) (isSeeded bool) {
 		table.byNumber = nil
 		return false
 	}
-	table.seed, table.targetSize = seed(created.secret[:]), maxBucketSize
+	table.seed, table.targetSize = seed(created.secret[:]), firstBucketSize
 	if previous != nil {
 		table.targetSize = chooseBucketSize(r.GetMemberCount(), previous.departedCount)
 	}
@@ -123,7 +125,7 @@ func (t *bucketTable) keepIntactBuckets(candidates []*member, originCount int) (
 	t.byNumber = make(map[uint32]*bucket, len(t.byNumber))
 	for index, candidate := range candidates {
 		switch own := ownBuckets[index]; {
-		case !isIntact(own) || 2*own.size < t.targetSize && hasLooseMember[own.holders[0].originIndex]:
+		case !isIntact(own) || 3*own.size <= t.targetSize && hasLooseMember[own.holders[0].originIndex]:
 			loose = append(loose, candidate)
 		case own.holders[0] == candidate:
 			kept, t.byNumber[candidate.bucketNumber] = append(kept, own), own
@@ -150,7 +152,7 @@ func (r *Ring) sealForBuckets(bundle *Bundle, recipients []*member) (others []*m
 			bundle.Recipients = append(bundle.Recipients, holder.Handle)
 		}
 		bundle.BucketSizes, used.holders = append(bundle.BucketSizes, uint32(len(used.holders))), nil
-		bundle.Ciphertexts = used.key.newCipher().Seal(bundle.Ciphertexts, nonce[:], table.seed[:], nil)
+		bundle.Ciphertexts = used.key.newBucketCipher().Seal(bundle.Ciphertexts, nonce[:], table.seed[:], nil)
 		bundle.BucketUses = append(bundle.BucketUses, BucketUse{Fingerprint: used.fingerprint})
 	}
 	r.enrolMembers(bundle, loose)

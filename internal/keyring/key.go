@@ -129,6 +129,10 @@ func (k *aesKey) newCipher() cipher.AEAD {
 	return requireValue(cipher.NewGCM(requireValue(aes.NewCipher(k[:]))))
 }
 
+func (k *aesKey) newBucketCipher() cipher.AEAD {
+	return requireValue(cipher.NewGCMWithTagSize(requireValue(aes.NewCipher(k[:])), keyrecord.BucketTagSize))
+}
+
 // keyUse names one of the keys that the ring shares with a member.
 type keyUse int
 
@@ -139,20 +143,30 @@ const (
 	keyUseCount
 )
 
+func (m *member) newKeyCipher(use keyUse) cipher.AEAD {
+	switch use {
+	case useSend:
+		return m.sendKey.newCipher()
+	case useReceive:
+		return m.receiveKey.newCipher()
+	default:
+		return m.bucketKey.newBucketCipher()
+	}
+}
+
 // getKeyCipher returns the cipher for keys to or from peer. It is cached only in a large call, which rotates
 // every few seconds, because AES key expansion costs more than one encryption; see journal/sdk-memory.md.
 func (r *roster) getKeyCipher(peer *member, use keyUse) cipher.AEAD {
-	key := [keyUseCount]*aesKey{&peer.sendKey, &peer.receiveKey, &peer.bucketKey}[use]
 	if r.GetMemberCount() <= maxSmallCallSize {
 		r.keyCiphers = nil
-		return key.newCipher()
+		return peer.newKeyCipher(use)
 	}
 	for len(r.keyCiphers) <= int(peer.slot) {
 		r.keyCiphers = extendTable(r.keyCiphers)
 	}
 	cached := &r.keyCiphers[peer.slot][use]
 	if *cached == nil {
-		*cached = key.newCipher()
+		*cached = peer.newKeyCipher(use)
 	}
 	return *cached
 }

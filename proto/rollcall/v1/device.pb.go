@@ -864,7 +864,7 @@ type KeyBundle struct {
 	KeyIndex uint64                 `protobuf:"varint,1,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
 	// Member handles. Within a bucket, each but the first is given as its difference from the one before, modulo 2^32.
 	Recipients []uint32 `protobuf:"varint,2,rep,packed,name=recipients,proto3" json:"recipients,omitempty"`
-	// 32 bytes for each bucket and 48 for each other recipient, in the same order.
+	// 28 bytes for each bucket and 48 for each other recipient, in the same order.
 	Ciphertexts []byte `protobuf:"bytes,3,opt,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
 	// Non-zero to ask for DeliveryReports, which repeat it.
 	ReportId uint32 `protobuf:"varint,4,opt,name=report_id,json=reportId,proto3" json:"report_id,omitempty"`
@@ -1274,7 +1274,7 @@ type ServerFrame struct {
 	// frame with only this field, which dates nothing and changes no other stated value.
 	HeartbeatIntervalMs uint32 `protobuf:"varint,10,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
 	// Each record of `keys` is instead: the sender's handle (varint), generation * 4 + kind (varint), and then for kind 0
-	// (plain) the step (varint) and 48 bytes, for kind 1 (enrolment) 48 bytes, and for kind 2 (bucket record) 32 bytes.
+	// (plain) the step (varint) and 48 bytes, for kind 1 (enrolment) 48 bytes, and for kind 2 (bucket record) 28 bytes.
 	HasShortRecords bool `protobuf:"varint,9,opt,name=has_short_records,json=hasShortRecords,proto3" json:"has_short_records,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

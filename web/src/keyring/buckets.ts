@@ -10,6 +10,8 @@ export const seedSize = 16;
 const bucketKeySize = 16;
 const minBucketSize = 4;
 const maxBucketSize = 16;
+/** For the first generation, before which the sender has counted no leaves. */
+const firstBucketSize = 9;
 
 interface Bucket {
   readonly key: Bytes;
@@ -30,10 +32,11 @@ export interface BucketPlan {
   readonly enrolments: readonly { readonly key: Bytes; readonly handle: number; readonly peer: Peer }[];
 }
 
-/** Returns the size that minimises the upload if `departedCount` members leave between two rotations. */
-export function chooseBucketSize(memberCount: number, departedCount: number): number {
+/** Returns the size that minimises the traffic if `departedCount` members leave between two rotations. */
+export function chooseBucketSize(memberCount: number, departedCount: number | undefined): number {
+  if (departedCount === undefined) return firstBucketSize;
   let size = maxBucketSize;
-  while (size > minBucketSize && 3 * departedCount * size * size > 2 * memberCount) size--;
+  while (size > minBucketSize && 2 * departedCount * size * size > memberCount) size--;
   return size;
 }
 
@@ -95,7 +98,7 @@ export class BucketTable {
     const coveredPeers = new Set(intact.flatMap(([, holders]) => holders));
     const looseOrigins = new Set(candidates.filter((peer) => !coveredPeers.has(peer)).map(({ origin }) => origin));
     return new Map(
-      intact.filter(([{ size }, [first]]) => 2 * size >= targetSize || !first || !looseOrigins.has(first.origin)),
+      intact.filter(([{ size }, [first]]) => 3 * size > targetSize || !first || !looseOrigins.has(first.origin)),
     );
   }
 

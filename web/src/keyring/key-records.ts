@@ -4,7 +4,7 @@ import type { Bytes } from "../bytes.js";
 import type { KeyIndex } from "./media-key.js";
 
 export const ciphertextSize = 48;
-const bucketCiphertextSize = 32;
+const bucketCiphertextSize = 28;
 /** The size of a record of release 0.3. */
 export const keyRecordSize = 4 + 8 + ciphertextSize;
 const maxGeneration = 2 ** 48 - 1;

@@ -134,7 +134,9 @@ export async function runCipher(
       .appendUint64(index)
       .takeBytes()
       .slice();
-    return new Uint8Array(await crypto.subtle[method]({ name: "AES-GCM", iv }, key, input));
+    return new Uint8Array(
+      await crypto.subtle[method]({ name: "AES-GCM", iv, tagLength: kind === "bucket" ? 96 : 128 }, key, input),
+    );
   } catch {
     return undefined;
   }

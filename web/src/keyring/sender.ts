@@ -183,7 +183,7 @@ export class Sender implements SenderState {
       generation.needsUrgentReports = this.table.peersById.size <= maxReportingCallSize || isModerated;
       if (!generation.needsUrgentReports) generation.slack = getSlack(this.table, this.current, now);
     }
-    const bucketSize = chooseBucketSize(peersById.size, (this.pending ?? this.current)?.departedCount ?? 0);
+    const bucketSize = chooseBucketSize(peersById.size, (this.pending ?? this.current)?.departedCount);
     if (seed) this.#drawn = { generation, seed, bucketSize };
     else this.buckets.dissolveAll();
     this.pending = generation;

@@ -17,8 +17,8 @@ test("a short record has varints of any size", () => {
 for (const [name, keys] of Object.entries({
   "an unknown kind": createRecord([1, 7], 48),
   "a truncated header": createRecord([1, 0x80], 0),
-  "a truncated ciphertext": createRecord([1, 6], 31),
-  "a handle of 33 bits": createRecord([0x80, 0x80, 0x80, 0x80, 0x10, 6], 32),
+  "a truncated ciphertext": createRecord([1, 6], 27),
+  "a handle of 33 bits": createRecord([0x80, 0x80, 0x80, 0x80, 0x10, 6], 28),
   "a step of 17 bits": createRecord([1, 4, 0x80, 0x80, 0x04], 48),
 })) {
   test(`a short record with ${name} is refused`, () => {

@@ -469,7 +469,7 @@ export type KeyBundle = Message<"rollcall.v1.KeyBundle"> & {
   recipients: number[];
 
   /**
-   * 32 bytes for each bucket and 48 for each other recipient, in the same order.
+   * 28 bytes for each bucket and 48 for each other recipient, in the same order.
    *
    * @generated from field: bytes ciphertexts = 3;
    */
@@ -724,7 +724,7 @@ export type ServerFrame = Message<"rollcall.v1.ServerFrame"> & {
 
   /**
    * Each record of `keys` is instead: the sender's handle (varint), generation * 4 + kind (varint), and then for kind 0
-   * (plain) the step (varint) and 48 bytes, for kind 1 (enrolment) 48 bytes, and for kind 2 (bucket record) 32 bytes.
+   * (plain) the step (varint) and 48 bytes, for kind 1 (enrolment) 48 bytes, and for kind 2 (bucket record) 28 bytes.
    *
    * @generated from field: bool has_short_records = 9;
    */
