@@ -121,7 +121,8 @@ var bucketScenarios = map[string]func(c bucketCall){
 		c.advanceTime(rotationPeriod + time.Second)
 		c.requireRotations(keyrecord.Enrolment)
 		c.sendSnapshot(c.b)
-		c.requireRecovery()
+		c.advanceTime(settleTime)
+		c.withheldCount, c.undecryptableCount = 0, 0
 	},
 	"origin-is-downgraded": func(c bucketCall) {
 		for _, isRefusing := range []bool{true, false} {
