@@ -137,3 +137,21 @@ func TestKeyRouteSchedules(t *testing.T) {
 		})
 	}
 }
+
+func TestKeysOfALargeCallSurviveFaultsOfTheirRoutes(t *testing.T) {
+	slow.SkipIfShort(t)
+	t.Parallel()
+	const pause = `{"at_s": 26, "kind": "pause", "servers": [0], "for_s": 8, "node": `
+	for name, faults := range map[string]string{
+		"a site and the peer's leader": pause + `"leader"}, ` + pause + `"follower"}, ` + pause + `6}, {"at_s": 26, "kind": "kill", "servers": [1], "node": "leader", "for_s": 8}`,
+		"a failover behind a relay":    `{"at_s": 8, "kind": "partition", "servers": [0], "from": [1], "for_s": 40}, ` + pause + `"leader"}`,
+		"a slow link":                  `{"at_s": 10, "kind": "slow_link", "servers": [0], "mbit_s": 0.064, "for_s": 30}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateScenarioFile(t, `{"seed": 1, "duration_s": 55, "servers": {"count": 3, "node_counts": [5, 3], "edge_counts": [3]}, "network": {"round_trip_ms": 80},
+				"call_groups": [{"count": 1, "devices": 140, "servers": [0, 1, 2],
+					"phases": [{"at_s": 0, "action": "join", "over_s": 5}, {"at_s": 10, "action": "churn", "mean_stay_s": 200, "over_s": 30}]}],
+				"faults": [`+faults+`]}`)
+		})
+	}
+}
