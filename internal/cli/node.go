@@ -42,11 +42,12 @@ func addNodeRows(table terminal.Table, nodes []*pb.NodeStatus) {
 	table.AddRow("NODE", "ROLE", "REACHABLE", "ENTRIES BEHIND", "VERSION", "PROBLEM")
 	for _, listed := range nodes {
 		role := "joining"
-		if listed.IsLeader {
+		switch {
+		case listed.IsLeader:
 			role = "leader"
-		} else if listed.IsVoter {
+		case listed.IsVoter:
 			role = "follower"
-		} else if listed.ServesOnlyDevices {
+		case listed.ServesOnlyDevices:
 			role = "devices"
 		}
 		table.AddRow(listed.Address, role, listed.IsReachable, listed.LagEntryCount, listed.Version, listed.Problem)
