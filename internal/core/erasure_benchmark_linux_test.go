@@ -10,8 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/account"
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/federation/mirror"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/retention"
 	"github.com/rollcall/rollcall/internal/store"
@@ -20,7 +22,10 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-var storedRecordCount = flag.Int("stored-record-count", 1_000_000, "membership records in the store of BenchmarkErasure")
+var (
+	hasOwnLog         = flag.Bool("has-own-log", false, "BenchmarkErasure also has the records in the server's own log")
+	storedRecordCount = flag.Int("stored-record-count", 1_000_000, "membership records in the store of BenchmarkErasure")
+)
 
 const recordsPerUser, recordsPerRoom = 5, 100
 
@@ -31,17 +36,21 @@ func drawBytes(size int) []byte {
 }
 
 // storeMembershipRecords writes the rows that recordCount ended memberships of local users leave behind. The signatures are random.
-func storeMembershipRecords(opened *store.Store, recordCount int) {
+// log may be nil.
+func storeMembershipRecords(opened *store.Store, log *mirror.Mirror, recordCount int) {
 	userCount, own := recordCount/recordsPerUser, event.Stream{Class: event.ClassCall, Origin: "a", Incarnation: NewIncarnation()}
+	var lastIndex uint64
 	for start := 0; start < recordCount; start += recordsPerRoom {
 		roomID := fmt.Sprintf("!%042dA:a", start)
 		room, batch, position := store.HashRoomID(roomID), opened.NewBatch(), &stream.Position{Stream: own}
+		record := &pb.LogRecord{}
 		storeEvent := func(body *pb.Event) *event.Event {
 			position.Complete++
 			body.RoomId, body.Origin, body.Incarnation, body.Sequence, body.CreatedAtMs, body.IsDateConfirmed = roomID, "a", own.Incarnation[:], position.Complete, 1, true
 			body.ControlParents, body.PreviousEvent = [][]byte{make([]byte, 32)}, drawBytes(32)
 			stored := must(event.Decode(&pb.SignedEvent{Body: wire.Encode(body), Signature: drawBytes(64)}))
 			batch.PutEvent(room, stored)
+			record.Events = append(record.Events, stored.Signed)
 			return stored
 		}
 		for index := start; index < start+recordsPerRoom; index++ {
@@ -55,21 +64,36 @@ func storeMembershipRecords(opened *store.Store, recordCount int) {
 		}
 		position.Highest, position.Hashed = position.Complete, position.Complete
 		batch.PutPosition(room, position)
+		if log != nil {
+			lastIndex = log.Append(batch, wire.Encode(record))
+		}
 		must(0, opened.Apply(batch))
 	}
 	must(0, opened.Sync())
+	if log != nil {
+		log.MarkDurable(lastIndex)
+	}
 }
 
 // BenchmarkErasure exports and erases a user with five membership records, up to the end of the purge. It has a real engine and
-// store, and no mirrored log, like a server that stores other servers' records. Run it with -benchtime 3x.
+// store. Without -has-own-log it has no mirrored log, like a server that stores other servers' records.
+// Run it with -benchtime 3x.
 func BenchmarkErasure(b *testing.B) {
 	e := startStandaloneEngine(b)
 	opened := e.options.Store
-	storeMembershipRecords(opened, *storedRecordCount)
 	worker := &retention.Worker{
 		ServerName: "a", Store: opened, Engine: e, ElapsedClock: e.loop.ElapsedClock, Clock: e.options.Clock, Logger: slog.New(slog.DiscardHandler),
 		CompactLog: func(context.Context, [][]byte, func([]byte) ([]byte, error)) error { return nil },
 	}
+	var log *mirror.Mirror
+	if *hasOwnLog {
+		log = must(mirror.New(mirror.Options{
+			ServerName: "a", Secret: drawBytes(32), Incarnation: NewIncarnation(), Store: opened, Directory: e.options.Directory, Clock: e.options.Clock,
+			Require: e.options.RequireLink, Replay: e.Replay, AddDepth: account.AddLogDepth, Logger: worker.Logger,
+		}))
+		worker.CompactLog = log.Compact
+	}
+	storeMembershipRecords(opened, log, *storedRecordCount)
 	ctx, cancel := context.WithCancel(b.Context())
 	var running sync.WaitGroup
 	defer running.Wait()

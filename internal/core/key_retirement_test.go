@@ -179,3 +179,22 @@ func TestRetirementWaitsForLostEvents(t *testing.T) {
 		})
 	}
 }
+
+// No event of another server descends from the retirement, so the suspension of its origin would remove it from the graph.
+func TestThiefThatExceedsTheQuotaRemovesNoRetirement(t *testing.T) {
+	setControlQuota(t, testControlQuota)
+	runFederation(t, acm, func(f *testFederation) {
+		a, c, roomID := f.servers["a"], f.servers["c"], f.startRoomWithABan()
+		oldHeads, thief := a.listHeads(roomID), c.rotateKey()
+		time.Sleep(5 * time.Second)
+		c.crash()
+		f.muteServer("m")
+		f.forgeUnban(thief, roomID, oldHeads)
+		must(0, f.injectEvents("m", "a", roomID, thief.newForger(roomID).signChain(2*testControlQuota, oldHeads...)...))
+		time.Sleep(10 * time.Second)
+		if !inspectRoom(a, roomID, func(r *rooms.Room) bool { return r.Control.Usage.IsSuspended("c") }) {
+			t.Fatal("the thief's events have not suspended their origin")
+		}
+		a.expectMembership(roomID, "@troll:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+	})
+}
