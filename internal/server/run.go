@@ -206,6 +206,7 @@ func (s *server) executeRun(ctx context.Context, r *run, startedAt clock.Time) e
 		}
 		return r.engine.Run(ctx)
 	})
+	group.Go(func() error { r.savePeerBoots(ctx, s); return nil })
 	group.Go(func() error { return s.runRetention(ctx, r) })
 	if r.leadership == nil {
 		// A detached node may still have some.
