@@ -43,7 +43,7 @@ func hasTableWithValue(t *testing.T, s *Store, value []byte) bool {
 func TestPurgeRewritesTheTablesOfEveryRowOfAStay(t *testing.T) {
 	for _, prefix := range []string{
 		nodeEntryPrefix, string(CommittedOrphans), string(UncommittedOrphans), string(FetchedRecords), string(ReturnedRecords), string(QuarantinedRecords),
-		arrivalPrefix, string(prefixEvent), string(prefixLive), string(prefixLeave),
+		arrivalPrefix, string(prefixEvent), string(prefixUserEvent), string(prefixLive), string(prefixLeave),
 		string(logRecordPrefix), string(prefixJoinRecord), string(prefixTombstone), string(prefixExpiry),
 	} {
 		t.Run(prefix, func(t *testing.T) {
