@@ -40,6 +40,15 @@ For 300 joins at 33 a second into a call of 1,700 with a fifth of senders, simul
 | By the call's size | 81 | 93 | 25,000 |
 | Short for entries | 61 | 68 | 29,500 |
 
+## Together, on processes
+
+A call of 150 fills on 12 linked servers in 8 s, on three cores. These are the p99 in ms of three seeds, run in turns. The third run of 0.3 had a generator lag of 22 ms at p99, and so no figure.
+The later version also has the other changes of its release.
+
+| Release 0.3 | Cold | From a lobby |
+| --- | --- | --- |
+| 144, 149 | 128, 122, 130 | 76, 77, 75 |
+
 ## Not changed
 
 - **The wait after loading an idle room** is one round trip, in which the server learns of bans that it missed. It hits only the first joiner of an empty call, who needs no keys. A [lobby](lobby.md) hides it.

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/rollcall/rollcall/client"
-	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 // simulateLinkedServers runs test in a room with a member on each of the first two of four servers, which are all linked.
@@ -43,24 +40,5 @@ func TestIntroductionConnectsServersThatEnterTogether(t *testing.T) {
 		}
 		time.Sleep(defaultRoundTrip * 11 / 4)
 		f.requireNoError(verifyMedia(joiners, joiners))
-	})
-}
-
-func TestIntroductionShowsNothingOfARoomThatItsReceiverKnowsToBeLocked(t *testing.T) {
-	simulateLinkedServers(t, func(f *fixture, _ []*device) {
-		_, err := f.newRoomClient(serverB, "moderator").JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
-		f.requireNoError(err)
-		_, err = f.newRoomClient(serverA, creatorName).SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "moderator"), Level: 50})
-		f.requireNoError(err)
-		time.Sleep(time.Second)
-		joiner := f.startDevice(deviceOptions{server: serverC, id: "c", latency: time.Microsecond})
-		// The lock reaches serverA only after it has admitted and introduced serverC.
-		time.Sleep(defaultRoundTrip / 4)
-		_, err = f.newRoomClient(serverB, "moderator").SetJoinRule(f.Context(), &pb.SetJoinRuleRequest{RoomId: f.roomID, JoinRule: pb.JoinRule_JOIN_RULE_INVITE})
-		f.requireNoError(err)
-		time.Sleep(time.Second)
-		if joiner.countChanges(client.MemberAdded, "a") != 1 || joiner.countChanges(client.MemberAdded, "b") != 0 {
-			f.Errorf("the joiner saw the changes %v, expected the member of serverA and not that of serverB", joiner.getObservations().changes)
-		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -250,16 +251,28 @@ func TestRefusedJoinFromALobbyDeliversNoKey(t *testing.T) {
 	})
 }
 
+// The first membership ends before its snapshot, while the SDK still has the lobby's state.
 func TestRejoinDoesNotReuseTheKeyPairOfALobby(t *testing.T) {
 	simulateLobbies(t, 4, func(f *fixture, anna, bert *device) {
-		joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner", useLobby: func(lobby *client.Lobby) { f.waitForPreview(lobby, 2) }}).waitJoined()
-		firstID := joiner.GetMembershipID()
-		joiner.host.Pause()
-		time.Sleep(limits.MaxLeaseDelay + 5*time.Second)
-		joiner.host.Resume()
-		f.waitUntil(10*time.Second, f.verifyCall(anna, bert, joiner))
-		if joiner.GetMembershipID() == firstID {
-			f.Error("the rejoin has the membership ID, and so the key pair, of the first join")
+		var mutex sync.Mutex
+		var publicKeys [][32]byte
+		endFirstMembership := func(frame *pb.ServerFrame) bool {
+			for _, message := range frame.Messages {
+				if members := message.GetSnapshot().GetMembers(); len(members) > 0 {
+					own := members[len(members)-1]
+					if appendLocked(&mutex, &publicKeys, [32]byte(own.PublicKey)); len(publicKeys) == 1 {
+						message.Body = &pb.ServerMessage_MembershipEnded{MembershipEnded: &pb.MembershipEnded{Reason: pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED, PublicKey: own.PublicKey}}
+					}
+				}
+			}
+			return true
+		}
+		joiner := f.startDevice(deviceOptions{server: serverB, id: "joiner", filterFrame: endFirstMembership, useLobby: func(lobby *client.Lobby) { f.waitForPreview(lobby, 2) }})
+		f.waitUntil(10*time.Second, f.verifyCall(anna, bert, joiner.waitJoined()))
+		mutex.Lock()
+		defer mutex.Unlock()
+		if erasedKey := keyring.ComputePublicKey([32]byte{}); len(publicKeys) != 2 || publicKeys[1] == publicKeys[0] || publicKeys[1] == erasedKey {
+			f.Errorf("the memberships have the public keys %x, expected two from different random private keys", publicKeys)
 		}
 	})
 }
