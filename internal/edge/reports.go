@@ -25,6 +25,10 @@ const (
 	// maxAcknowledgementWait ends the wait for a device that sends keep-alives and does not read. The key's
 	// predecessor has expired by then.
 	maxAcknowledgementWait = limits.KeyValidity
+	// maxDeferredWait ends the wait of a large call's deferred report. Some device of a large origin has always just vanished, and a
+	// report that waited for it would miss the next rotation, which would then dissolve all that origin's buckets. It covers a batch
+	// and a keep-alive, and exceeds the 4.75 s after which a sender may switch keys without any report (P5).
+	maxDeferredWait = 6 * time.Second
 	// A report that no key switch waits for only saves a resend after a fault. Ten such reports a second, after a
 	// burst of 500, are prompt: they get packets of their own. The others wait for other traffic to the sender's
 	// server, and there for the next write to the sender.
@@ -50,6 +54,8 @@ type pendingReport struct {
 	reportID            uint32
 	isUrgent            bool
 	unconfirmedPrefixes []uint64
+	// expiresAt is the end of maxDeferredWait, or never.
+	expiresAt clock.Time
 }
 
 // senderState is the part of an outbox that concerns the device's own keys.
@@ -81,9 +87,13 @@ func (q *reportQueue) markUnconfirmed(prefix, oldestSequence uint64) {
 // awaitAcknowledgements queues the delivery report for bundle, whose keys have just been put into the outboxes.
 func (r *room) awaitAcknowledgements(sender *member, bundle *pb.KeyRouteMessage, absentPrefixes []uint64, now clock.Time) {
 	q := &r.reports
+	expiresAt := never
+	if bundle.CanDeferReport && len(r.byHandle) > maxSmallCallSize {
+		expiresAt = now.Add(maxDeferredWait)
+	}
 	q.pending = append(q.pending, pendingReport{
 		sequence: q.sequence, senderID: event.MembershipID(bundle.MembershipId), sender: sender,
-		reportID: bundle.ReportId, isUrgent: !bundle.CanDeferReport, unconfirmedPrefixes: absentPrefixes,
+		reportID: bundle.ReportId, isUrgent: !bundle.CanDeferReport, unconfirmedPrefixes: absentPrefixes, expiresAt: expiresAt,
 	})
 	if !bundle.CanDeferReport {
 		q.urgentSequence = q.sequence
@@ -108,14 +118,17 @@ func (o *outbox) getAwaitedUntil() clock.Time {
 // time out, and schedules a round for that time.
 func (r *room) sendReports(now clock.Time) (nextAt clock.Time) {
 	q := &r.reports
+	for ; len(q.pending) > 0 && now >= q.pending[0].expiresAt; q.pending = q.pending[1:] {
+		r.sendReport(q.pending[0], r.outboxes, now)
+	}
 	if len(q.pending) == 0 {
+		q.pending, q.blocker = nil, nil
 		return never
 	}
 	if q.blocker != nil {
 		// Most rounds find the same blocker, and need not visit the other outboxes.
 		if oldest := q.blocker.getOldestKeys().sequence; oldest != 0 && oldest <= q.pending[0].sequence && now < q.blocker.getAwaitedUntil() {
-			r.wakeBy(q.blocker.getAwaitedUntil(), now)
-			return q.blocker.getAwaitedUntil()
+			return r.scheduleReports(now)
 		}
 	}
 	var abandoned []*outbox
@@ -140,7 +153,12 @@ func (r *room) sendReports(now clock.Time) (nextAt clock.Time) {
 		q.pending, q.blocker = nil, nil
 		return never
 	}
-	nextAt = q.blocker.getAwaitedUntil()
+	return r.scheduleReports(now)
+}
+
+// scheduleReports needs a pending report and its blocker.
+func (r *room) scheduleReports(now clock.Time) (nextAt clock.Time) {
+	nextAt = min(r.reports.blocker.getAwaitedUntil(), r.reports.pending[0].expiresAt)
 	r.wakeBy(nextAt, now)
 	return nextAt
 }
@@ -153,7 +171,7 @@ func (r *room) sendReport(report pendingReport, abandoned []*outbox, now clock.T
 	}
 	home, prefixes := report.sender.origin, report.unconfirmedPrefixes
 	for _, own := range abandoned {
-		if own.getOldestKeys().sequence <= report.sequence {
+		if oldest := own.getOldestKeys().sequence; oldest != 0 && oldest <= report.sequence {
 			prefixes = append(prefixes, own.id.GetPrefix())
 		}
 	}

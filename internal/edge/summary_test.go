@@ -187,6 +187,30 @@ func TestFirstKeyOfAnUnmuteIsUrgentOnceInTenSeconds(t *testing.T) {
 	})
 }
 
+func TestDeferredReportOfALargeCallPrecedesTheNextRotation(t *testing.T) {
+	for _, canDefer := range []bool{true, false} {
+		runCall(t, 0, func(c *testCall) {
+			listeners, sender := c.addDevices("b", 2*maxSmallCallSize, false), c.addDevice("a")
+			vanished := listeners[0]
+			vanished.configure(func() { vanished.isMute = true })
+			bundle := sender.newBundle(1, 1, listeners...)
+			bundle.GetKeyBundle().CanDeferReport = canDefer
+			sender.send(bundle)
+			time.Sleep(4 * time.Second)
+			for _, listener := range listeners[1:] {
+				listener.send(newAcknowledgement(1))
+			}
+			if reports := sender.waitForView(time.Second).reports; len(reports) > 0 {
+				c.Fatalf("the reports after 5 s are %v, expected none", reports)
+			}
+			reports := sender.waitForView(2 * time.Second).reports
+			if (len(reports) == 1) != canDefer || canDefer && !slices.Equal(reports[0].UnconfirmedMembers, sender.listHandles(vanished)) {
+				c.Errorf("with can_defer_report %t, the reports after 7 s are %v, expected only a deferred one, with the vanished member", canDefer, reports)
+			}
+		})
+	}
+}
+
 // BenchmarkListenerChange is one listener's join and leave on an edge with many listeners, and the round that follows each.
 func BenchmarkListenerChange(b *testing.B) {
 	for _, prefersSummary := range []bool{false, true} {

@@ -55,7 +55,7 @@ func (d *Device) findRosterMember(now time.Duration, id MembershipID) *membershi
 
 func (d *Device) addToRoster(now time.Duration, m *membership) {
 	own := d.current.Load()
-	if m.isSender || d.roster.summary.memberCount == 0 { // A speaker enters a summary long after the join.
+	if m.isSender || d.roster.summary.memberCount == 0 && now < own.endedAt.load() { // A speaker enters a summary long after the join.
 		d.call.recordRosterProgress(now, own, m)
 	}
 	if d.roster.present.contains(m.index) {
