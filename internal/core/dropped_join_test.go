@@ -27,6 +27,7 @@ func TestDroppedJoinEndsAMembershipOnlyAfterTheWholeHeal(t *testing.T) {
 					}))
 				}
 				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", finalRule))
+				time.Sleep(2 * limits.MaxDatingError) // The join follows the receipts of those removals.
 				b.join("guest", roomID)
 				time.Sleep(time.Second)
 				f.connect("a", "b")

@@ -30,8 +30,10 @@ func TestRestrictedPageTokensRevealNoEvent(t *testing.T) {
 				}
 			}
 		}
-		if pageCount != len(history) {
-			t.Errorf("the member got %d pages, expected %d", pageCount, len(history))
+		// The number of pages shows nothing about the hidden events either.
+		readableCount := len(must(a.engine.ListEvents(context.Background(), "@u:a", &pb.ListEventsRequest{RoomId: roomID})).Events)
+		if pageCount != readableCount || readableCount >= len(history) {
+			t.Errorf("the member got %d pages, expected %d of the room's %d events", pageCount, readableCount, len(history))
 		}
 		if _, err := listPage("@u:a", must(listPage("@owner:a", nil)).NextPageToken); err == nil {
 			t.Error("a member's page_token may be a position in the store, expected a refusal")

@@ -50,8 +50,9 @@ func TestRandomRemovalsOfJoinsInTransit(t *testing.T) {
 				f.requireNoError(err)
 				time.Sleep(time.Second)
 				earlier := f.startJoinInTransit(home, "target", latency)
-				time.Sleep(time.Millisecond + time.Duration(random.Int64N(int64(latency))))
-				switch random.IntN(4) {
+				delay, kind := time.Millisecond+time.Duration(random.Int64N(int64(latency))), random.IntN(4)
+				time.Sleep(delay)
+				switch kind {
 				case 0:
 					f.endCall()
 				case 1:
@@ -65,7 +66,7 @@ func TestRandomRemovalsOfJoinsInTransit(t *testing.T) {
 				later := f.startDevice(deviceOptions{server: home, user: "target", id: "later"})
 				time.Sleep(10 * time.Second)
 				if actual := [2]client.Phase{earlier.GetState().Phase, later.GetState().Phase}; actual != [2]client.Phase{client.Ended, client.Joined} {
-					f.Errorf("with a latency of %v the earlier and the later join have the phases %v, expected only the later one to stay", latency, actual)
+					f.Errorf("home=%d, latency=%v, delay=%v, kind=%d: the earlier and the later join have the phases %v, expected only the later one to stay", home, latency, delay, kind, actual)
 				}
 			})
 		})
