@@ -13,8 +13,8 @@ Within the bounds a server cannot tell a slow uplink from a slow downlink. So on
 | **Date the request by its lower bound, and delay the receipt by 1 s** | The removal takes effect as early as before. A removal's date on another server was an upper bound already, with a wait of the receipt, so this is the same rule. |
 | That delay in the core | Built first. It tied a receipt to the leader's run, and the core's other callers need no receipt. It is now in the API's handlers. |
 
-The first version still failed 10 of 400 seeds. Another server admitted the join within a link's delay of the commit, so the removal did not name it, and was dated after its admission. A join now counts as pending for 1 s
-after its admission too. Behind a cut, a removal still ends no membership that was admitted earlier and that it does not name.
+The first version still failed 10 of 400 seeds. Another server admitted the join within a link's delay of the commit, so the removal did not name it, and was dated after its admission. Against another server's removal, a join now counts as pending
+for 1 s after its admission too. Against its own server's it must not: a late replay dates a lost ban at its restart, and `TestLostBranchSchedules` then lost a member in 4 of 12 seeds. Behind a cut, a removal still ends no membership that was admitted earlier and that it does not name.
 
 **Cost.** The receipt of a kick, a removal, an end of the call, an exit from a room and an unban takes 1 s longer, so a program should send many of them concurrently. That of a ban does not.
 A program that sees a removal and joins on a new connection within about two round trips, before the receipt exists, is refused once.

@@ -64,8 +64,7 @@ func MergeRemovals(last, next *pb.LastRemoval) *pb.LastRemoval {
 	return merged
 }
 
-// Delay is the time throughout which a first Join may have been pending. It ends limits.MaxDatingError after the admission: the
-// removal of another server that had yet to see the entry is dated late by up to a round trip. The zero value is empty.
+// Delay is the time throughout which a first Join was pending. The zero value is empty.
 type Delay struct {
 	start, end elapsed.Time
 	// userID and writeEpoch are those of the Join.
@@ -82,15 +81,24 @@ func (r *Request) GetDelay(now elapsed.Time) Delay {
 	if !r.IsFirstJoin() {
 		return Delay{}
 	}
-	return Delay{r.Time.getDelayStart(), now.Add(limits.MaxDatingError), r.UserID, r.Message.WriteEpoch}
+	return Delay{r.Time.getDelayStart(), now, r.UserID, r.Message.WriteEpoch}
 }
 
 // DecodeDelay returns the delay of the membership of record, which may be nil.
 func DecodeDelay(record *pb.JoinRecord) Delay {
-	if record.GetFirstJoin() == nil || record.Times == nil {
+	if record.GetFirstJoin() == nil {
 		return Delay{}
 	}
-	return Delay{start: DecodeRequestTime(record).getDelayStart(), end: elapsed.Time(record.Times.GetAdmissionElapsedUs()).Add(limits.MaxDatingError)}
+	return Delay{start: DecodeRequestTime(record).getDelayStart(), end: elapsed.Time(record.Times.GetAdmissionElapsedUs())}
+}
+
+// ExtendForRemoteRemoval returns d with the time in which another server's removal may have missed the entry, and be dated after
+// its admission. That is a round trip at most.
+func (d Delay) ExtendForRemoteRemoval() Delay {
+	if d.end != 0 {
+		d.end = d.end.Add(limits.MaxDatingError)
+	}
+	return d
 }
 
 // FindRemoval returns the reason of the first of removals that falls into d, or UNSPECIFIED. Each may be nil.

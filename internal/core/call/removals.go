@@ -43,6 +43,7 @@ func (m *Machine) ObserveControlEvent(r *Room, observed *event.Event, removedAt 
 	}
 	added := &pb.PendingRemoval{
 		RoomId: r.ID, EventId: observed.ID[:], UserId: target.UserID, DeviceMarker: target.DeviceMarker, Removal: &pb.LastRemoval{Reason: reason, RemovalElapsedUs: int64(removedAt)},
+		IsRemote: observed.Stream.Origin != m.options.ServerName,
 	}
 	pending := m.pendingRemovals[r.ID]
 	if m.addEffect(SetRemovalPending{added, true}); len(pending) >= maxPendingRemovalCount {
@@ -80,7 +81,11 @@ func (m *Machine) settleRemovals(r *Room) (hasStored bool) {
 // markDelayedMemberships sets lateRemovalReason for the memberships that were pending at the time of settled, and were admitted without it.
 func (m *Machine) markDelayedMemberships(r *Room, settled *pb.PendingRemoval) {
 	markMembership := func(member *membership) {
-		reason, entry, marker := member.joinDelay.FindRemoval(settled.Removal), member.entry, settled.DeviceMarker
+		delay := member.joinDelay
+		if settled.IsRemote {
+			delay = delay.ExtendForRemoteRemoval()
+		}
+		reason, entry, marker := delay.FindRemoval(settled.Removal), member.entry, settled.DeviceMarker
 		if reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && member.room == r &&
 			(marker == 0 || marker == admission.ComputeDeviceKey(r.ID, entry.UserID, entry.Content.DeviceId).GetPrefix()) &&
 			!r.state.GetGraph().PrecedesEntry(event.ID(settled.EventId), member.firstJoin.GetPrecedingEventIds()) {

@@ -2898,8 +2898,10 @@ type PendingRemoval struct {
 	// Empty for the end of the call.
 	UserId string `protobuf:"bytes,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
 	// The first 8 bytes of a device key, or zero for all devices of the user.
-	DeviceMarker  uint64       `protobuf:"fixed64,4,opt,name=device_marker,json=deviceMarker,proto3" json:"device_marker,omitempty"`
-	Removal       *LastRemoval `protobuf:"bytes,5,opt,name=removal,proto3" json:"removal,omitempty"`
+	DeviceMarker uint64       `protobuf:"fixed64,4,opt,name=device_marker,json=deviceMarker,proto3" json:"device_marker,omitempty"`
+	Removal      *LastRemoval `protobuf:"bytes,5,opt,name=removal,proto3" json:"removal,omitempty"`
+	// Set if another server has signed the removal.
+	IsRemote      bool `protobuf:"varint,15,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2967,6 +2969,13 @@ func (x *PendingRemoval) GetRemoval() *LastRemoval {
 		return x.Removal
 	}
 	return nil
+}
+
+func (x *PendingRemoval) GetIsRemote() bool {
+	if x != nil {
+		return x.IsRemote
+	}
+	return false
 }
 
 // AccessRule suspends a user or revokes a device. A denial is in force until a rule whose writer knew it replaces it.
@@ -3372,13 +3381,14 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\vwrite_epoch\x18\x03 \x01(\v2\x17.rollcall.v1.WriteValueR\n" +
 	"writeEpoch\x124\n" +
 	"\bprevious\x18\x04 \x01(\v2\x18.rollcall.v1.LastRemovalR\bprevious\x12,\n" +
-	"\x12removal_elapsed_us\x18\x05 \x01(\x03R\x10removalElapsedUs\"\xb6\x01\n" +
+	"\x12removal_elapsed_us\x18\x05 \x01(\x03R\x10removalElapsedUs\"\xd3\x01\n" +
 	"\x0ePendingRemoval\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x19\n" +
 	"\bevent_id\x18\x02 \x01(\fR\aeventId\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\tR\x06userId\x12#\n" +
 	"\rdevice_marker\x18\x04 \x01(\x06R\fdeviceMarker\x122\n" +
-	"\aremoval\x18\x05 \x01(\v2\x18.rollcall.v1.LastRemovalR\aremoval\"\xf1\x02\n" +
+	"\aremoval\x18\x05 \x01(\v2\x18.rollcall.v1.LastRemovalR\aremoval\x12\x1b\n" +
+	"\tis_remote\x18\x0f \x01(\bR\bisRemote\"\xf1\x02\n" +
 	"\n" +
 	"AccessRule\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
