@@ -175,7 +175,7 @@ func (c *Call) setObserver(observer *Observer) {
 
 func (c *Client) newCall() *Call {
 	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
-	call.speaker.call = call
+	call.speaker = speaker{call: call}
 	call.connector.initialize(c, call)
 	return call
 }

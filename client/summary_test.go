@@ -79,12 +79,14 @@ func TestBanErasesTheKeysOfAFormerSenderInASummary(t *testing.T) {
 	runWithFederation(t, func(t *testing.T, f *testFederation) {
 		alice := f.joinSender(0, "alice")
 		bob, _ := f.joinListener(1, "bob", summaryOptions)
-		frame := requireValue(alice.Encrypt(nil))
+		lateFrame, frame := requireValue(alice.Encrypt(nil)), requireValue(alice.Encrypt(nil))
 		requireValue(alice.Update(t.Context(), false, nil))
-		time.Sleep(time.Second)
+		time.Sleep(5 * time.Second)
+		_, err := bob.Decrypt(lateFrame)
+		requireError(t, err, nil)
 		requireValue(f.moderator.Rooms.BanUser(t.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: "@alice:" + f.Servers[0].Name}))
 		time.Sleep(100 * time.Millisecond)
-		_, err := bob.Decrypt(frame)
+		_, err = bob.Decrypt(frame)
 		requireError(t, err, client.ErrUnknownSender)
 	})
 }

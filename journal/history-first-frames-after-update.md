@@ -1,5 +1,7 @@
 # A listener that became a sender encrypted before anyone had its key
 
+Partly superseded by [unmuting](unmuting.md): `StartSpeaking` encrypts at once, and receivers hold its first frames.
+
 **Found by** a model tester, whose own checker saw frames fail after each such `Update`.
 
 **Symptom.** The first 130 ms of a speaker's turn did not decrypt at a round trip of 150 ms, and the first 1.1 s during a failover.

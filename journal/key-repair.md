@@ -1,5 +1,7 @@
 # Repairing lost keys, and waiting for slow devices
 
+Partly superseded by [summary rosters](summary-rosters.md): a large call's deferred report waits at most 6 s.
+
 ## Problem
 
 Three mechanisms turned a delay into more load or into lost frames.

@@ -1,5 +1,7 @@
 # The WebRTC transform
 
+Partly superseded by [unmuting](unmuting.md): a frame without a key waits 5 s.
+
 ## Problem
 
 The documented recipe encrypted whole frames. H.264 decoded nothing, VP8 took nearly every frame for a key frame, and nothing

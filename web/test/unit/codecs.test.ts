@@ -5,6 +5,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import fc from "fast-check";
 import { type Bytes, concatBytes, decodeHex, encodeHex } from "../../src/bytes.js";
+import { second } from "../../src/clock.js";
 import { FrameError } from "../../src/errors.js";
 import type { ExportedSenderKey } from "../../src/exported-key.js";
 import { HeldFrames } from "../../src/held-frames.js";
@@ -47,7 +48,8 @@ function createTransform(
     },
   };
   const options = { direction, callId: 0, port: port as unknown as MessagePort };
-  const heldFrames = new HeldFrames<FrameTransform, Bytes | undefined>(new VirtualClock());
+  const clock = new VirtualClock();
+  const heldFrames = new HeldFrames<FrameTransform, Bytes | undefined>(clock);
   const transform = new FrameTransform(options, windows, heldFrames);
   sendMessage(
     direction === "encrypt" ? { type: "senderKey", key: createKey() } : { type: "receiverKeys", keys: [createKey()] },
@@ -56,6 +58,7 @@ function createTransform(
     sendMessage,
     reports,
     heldFrames,
+    clock,
     transformFrame: (data: Bytes | undefined) => data && transform.transformFrame(data, 96),
   };
 }
@@ -140,6 +143,32 @@ test("a frame waits for its key and reports it, and a returning key does not rev
     assert.deepEqual(await result, expected);
   }
   assert.equal(receiver.reports[0]?.type, "missingKey");
+});
+
+test("a new speaker's frames wait 5 s for their key, and pass in order", async () => {
+  const codec = { mimeType: "audio/opus" };
+  const [sender, receiver] = [createTransform("encrypt", codec), createTransform("decrypt", codec)];
+  const passed: (number | undefined)[] = [];
+  const results: Promise<unknown>[] = [];
+  receiver.sendMessage({ type: "receiverKeys", keys: [] });
+  for (let number = 0; number < 7; number++) {
+    await receiver.clock.advance(0.9 * second);
+    const encrypted = await sender.transformFrame(Uint8Array.of(number));
+    if (number === 6) receiver.sendMessage({ type: "receiverKeys", keys: [createKey()] });
+    results.push(Promise.resolve(receiver.transformFrame(encrypted)).then((frame) => passed.push(frame?.[0])));
+  }
+  await Promise.all(results);
+  assert.deepEqual(passed, [undefined, 1, 2, 3, 4, 5, 6]);
+});
+
+test("a frame from a pause is not sent when the speaker resumes at once", async () => {
+  const sender = createTransform("encrypt", { mimeType: "audio/opus" });
+  sender.sendMessage({ type: "senderKey", key: undefined, isPaused: true });
+  const result = sender.transformFrame(Uint8Array.of(1));
+  await setImmediate();
+  sender.sendMessage({ type: "senderKey", key: createKey() });
+  assert.equal(await result, undefined);
+  assert.ok(await sender.transformFrame(Uint8Array.of(2)));
 });
 
 test("a frame is a replay after a switch to another sender and back, and at another receiver of the call", async () => {
