@@ -43,7 +43,7 @@ An attendee's entry is shown by the resolved state alone: its server user is joi
 
 Their joins are parents of later events, so none can be pruned, and admitting a user before the graph is complete could miss a ban. So only the transfer can shrink.
 
-- **Packing.** A join has 450 bytes, of which the 64 of its signature are random. Its parents and predecessor are hashes that the receiver can compute. With references for those, and DEFLATE, it takes 78 bytes.
+- **Packing.** A join took about 280 bytes of a page, of which the 64 of its signature are random. Its parents and predecessor are hashes that the receiver can compute. With references for those, and DEFLATE, it takes 78 bytes.
 - **Wrong guess:** that this alone would give the floor of 2.7 s. Verification took only 60 ms a page. But each page of 145 KB took 0.7 s instead of 0.35 s, and the next request up to 0.5 s more,
   probably because a burst loses its tail in the short queue. Fewer and larger pages recovered about half of that.
 
