@@ -128,3 +128,7 @@ The bugs of release 0.2 were reported with scripts that reproduce them on real p
 | A rollback undoes an erasure | Release 0.1 is refused as a peer | `TestRollbackByRestoreUndoesNoErasureOfAPeer` | The same assertion, but release 0.3 replays erasures, so the trigger is weaker. The original trigger, beside peers of 0.3, passed on real processes |
 | `EndCall` just after an entry | Three mirrors link every pair of six servers | `TestEndCallJustAfterAnEntryEndsEveryMembership` | As strict. It also checks the count and the reason |
 | `CompareRosters` in an idle room | The same | `TestComparisonInAnIdleRoomWaitsForItsLinks` | The same assertion, with a link that comes up late |
+
+## Third review
+
+A model that wrote neither argument upheld `leaver-listed-after-a-heal`, and `stolen-key-before-its-retirement` for an unknown theft and a server that is down. For a revoked server it narrowed the latter to rooms whose creator is on that server.
