@@ -101,6 +101,23 @@ seconds. I tried keeping each sender to a fixed period instead, with 34 real rin
 A removal's confirmation is up to 1 s old, so many periods are cut short anyway. A quarter did not justify changing both SDKs without runs of `peak` to judge it.
 A phase that is fixed for each ring was flatter in a simpler model, but would rotate before a leave storm is recognised.
 
+## Sooner where it is cheap
+
+A call of 2,000 with 40 senders had the lockout of 2,000 senders, for 2% of the cost. Up to 200,000 pairs, a sender now rotates at the first leave. That alone is not enough:
+a device vanishes every 4 s and is awaited for 9, so the reports nearly always wait. With up to 128 senders, the switch therefore also happens without reports, once the key has had the 4.75 s that a deadline would
+have left it, and every origin's confirmation is recent. A leaver then waits for at most two such deliveries.
+
+2,000 devices with 40 senders, a mean stay of 1,200 s, 15% vanishing and 4 kicks, simulated, one run each:
+
+| Policy | Leave to lockout p50 / p99, s | Longest after a kick, s | Key deliveries | Bytes a second for each device |
+| --- | --- | --- | --- | --- |
+| At the deadline | 11.6 / 13.7 | 8.7 | 1.12 million | 602 |
+| At the first leave, with the early switch | 8.3 / 11.5 | 6.3 | 1.78 million | 732 |
+| And an interim generation (kept) | 8.3 / 9.9 | 6.9 | 1.81 million | 793 |
+
+I had overlooked kicks. Each replaced the pending generation, which restarted the 4.75 s for those who had left before. Delaying the kick's rotation instead would leave it under 4.75 s before its own deadline.
+So the replaced generation stays, as a third one, and becomes current on time. `moderated-hall` then had a p99 of 9.9 s on separate machines. A listener of release 0.3 in such a call gets 60% more keys from the new senders.
+
 ## Not solved
 
 A device whose home server is down cannot distribute a key. If a large call's deadline falls into the

@@ -1,5 +1,7 @@
 # Two attempts at late keys and late joiners
 
+Its second attempt at late keys is superseded by [key-rotation](key-rotation.md#sooner-where-it-is-cheap), which keeps such a rule.
+
 The developers had listed both as known limits. A model developer tried a fix for each, in the simulation, and kept neither.
 
 ## A key arrives after the old one has expired (K26, K30)
