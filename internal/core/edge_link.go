@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,6 +25,7 @@ func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch))
 	_ = e.submit(&task{lane: commitLane, needsCommit: true, change: func() error {
 		link.edge = e.calls.AddEdge(digests)
 		e.edges[link.edge] = link
+		e.rooms.Deferred.AdoptChanged(digests.GetPosition())
 		if e.options.HasOtherNodes {
 			e.loop.GetWrites() // A node that returns needs a new checkpoint of the elapsed clock, or it would miss its absence as a leader.
 		}
@@ -79,15 +79,16 @@ func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time) {
 	if request := input.GetRequest(); request.GetLobbyRequest() != nil {
 		l.handleLobbyRequest(input.Session, request)
 	} else {
-		l.engine.adoptRequestedRoom(request)
+		l.adoptRequestedRoom(input.Session, request)
 		l.engine.calls.HandleInput(l.edge, input, writtenAt)
 	}
 }
 
-// adoptRequestedRoom gives package call the memberships that request, which may be nil, can concern.
-func (e *Engine) adoptRequestedRoom(request *pb.ClientMessage) {
-	if roomID := cmp.Or(request.GetJoin().GetRoomId(), request.GetLeave().GetRoomId()); e.rooms.Deferred.Has(roomID) {
-		e.rooms.Deferred.Adopt(roomID)
+// adoptRequestedRoom gives package call the membership that a Leave or an Update concerns. request may be nil.
+func (l *EdgeLink) adoptRequestedRoom(session uint64, request *pb.ClientMessage) {
+	if e := l.engine; e.rooms.Deferred.Count() > 0 && request != nil && request.GetJoin() == nil {
+		e.rooms.Deferred.Adopt(request.GetLeave().GetRoomId())
+		e.rooms.Deferred.Adopt(l.edge.FindDeferredRoom(session))
 		e.executeEffects()
 	}
 }

@@ -130,7 +130,9 @@ type Engine struct {
 	erasures     *account.Erasures
 	resync       *resync.Table
 
-	outages        *roomsync.Outages
+	outages *roomsync.Outages
+	// adoptedAt is the last iteration of adoptionLane.
+	adoptedAt      clock.Time
 	storedSilences store.PeerSilences
 	// nextSilencesWriteAt is in the future after a slow commit.
 	nextSilencesWriteAt clock.Time

@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/paged"
@@ -20,6 +21,8 @@ const (
 	peerLane
 	writeLane
 	readLane
+	// adoptionLane has the deferred rooms that nothing has asked for. It gets the idle time, and a task after each getAdoptionGap.
+	adoptionLane
 	laneCount
 )
 
@@ -62,6 +65,14 @@ func (e *Engine) takeTask() (next *task) {
 	if len(e.lanes[commitLane]) > 0 {
 		return <-e.lanes[commitLane]
 	}
+	adoptions := e.lanes[adoptionLane]
+	if len(adoptions) > 0 {
+		isIdle := !slices.ContainsFunc(e.lanes[:adoptionLane], func(queue chan *task) bool { return len(queue) > 0 })
+		if isIdle || e.loop.Now.Sub(e.adoptedAt) >= e.getAdoptionGap() {
+			return <-adoptions
+		}
+		adoptions = nil // Another lane has a task.
+	}
 	select {
 	case next = <-e.lanes[commitLane]:
 	case next = <-e.lanes[controlLane]:
@@ -69,6 +80,7 @@ func (e *Engine) takeTask() (next *task) {
 	case next = <-e.lanes[peerLane]:
 	case next = <-e.lanes[writeLane]:
 	case next = <-e.lanes[readLane]:
+	case next = <-adoptions:
 	}
 	return next
 }

@@ -25,7 +25,11 @@ func (e *Engine) startResync() {
 		r, err := e.rooms.FindRoom(roomID)
 		return r.GetReplication(), err
 	}
-	e.resync = resync.New(resync.Options{ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication, State: e.loop, FindRoom: findRoom}, needsRestore)
+	isExchanged := func(roomID, peerName string) bool {
+		r := e.rooms.Loaded[roomID]
+		return r != nil && r.FindOrigin(peerName) != nil && r.FindOrigin(peerName).HasSummary()
+	}
+	e.resync = resync.New(resync.Options{ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication, State: e.loop, FindRoom: findRoom, IsExchanged: isExchanged}, needsRestore)
 	e.resync.RecordStart()
 	e.loop.ApplyWrites()
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,17 +29,24 @@ func (e *Engine) adoptRooms() error {
 		return err
 	}
 	var group errgroup.Group
-	var submitting sync.Mutex
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for part := range slices.Chunk(rooms, min(len(rooms)/runtime.GOMAXPROCS(0)+1, maxLoadGroupSize)) {
-		group.Go(func() error { return e.adoptRoomGroup(part, &submitting) })
+		group.Go(func() error { return e.adoptRoomGroup(part) })
 	}
 	return group.Wait()
 }
 
-// adoptRoomGroup holds submitting while it waits for the event loop. It then takes turns with the edges, whose resumes follow
-// each adoption, and so cannot queue those ahead of new joins. An error stops the engine.
-func (e *Engine) adoptRoomGroup(rooms []preload.Room, submitting *sync.Mutex) error {
+// getAdoptionGap returns how long the other lanes may keep the adoption waiting. At first they have the joins and the peers'
+// summaries that the failover has held up. Later the adoption must end, since streams of all rosters wait for it (P3).
+func (e *Engine) getAdoptionGap() time.Duration {
+	if e.loop.Now.Sub(e.options.StartedAt) < time.Second {
+		return 5 * maxTaskDuration
+	}
+	return maxTaskDuration
+}
+
+// adoptRoomGroup reads the rooms that are not preloaded outside any iteration. An error stops the engine.
+func (e *Engine) adoptRoomGroup(rooms []preload.Room) error {
 	errs := make([]error, len(rooms))
 	reader := e.options.Store.NewRoomReader()
 	for index := range rooms {
@@ -51,16 +57,14 @@ func (e *Engine) adoptRoomGroup(rooms []preload.Room, submitting *sync.Mutex) er
 		}
 	}
 	reader.Close()
-	submitting.Lock()
-	defer submitting.Unlock()
 	for start := 0; start < len(rooms); {
-		runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: true}, len(rooms)-start, func(index int) error {
+		runCount, _, err := e.submitGroup(task{lane: adoptionLane, needsCommit: true}, len(rooms)-start, func(index int) error {
 			if room, err := &rooms[start+index], errs[start+index]; room.Graph != nil || err != nil {
 				e.rooms.Deferred.AdoptLoaded(room.ID, room.Graph, room.Stored, err)
 			} else {
 				e.rooms.Deferred.Adopt(room.ID)
 			}
-			rooms[start+index] = preload.Room{}
+			rooms[start+index], e.adoptedAt = preload.Room{}, e.loop.Now
 			return e.loop.Err
 		})
 		if err != nil {

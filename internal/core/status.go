@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
@@ -32,18 +31,12 @@ func (e *Engine) GetStatus() Status {
 	status := Status{Peers: make(map[string]PeerStatus)}
 	status.Unready = e.stage(func() error {
 		status.DeviceCount, status.LoadedRoomCount = e.calls.CountMemberships(), len(e.rooms.Loaded)
-		hasEntries := map[*replication.Peer]bool{}
 		for _, r := range e.rooms.Loaded {
 			status.CallCount += min(r.Roster.Len(), 1)
-			for _, o := range r.Origins {
-				if o.IsParticipant && o.Entries.CountEntries() > 0 {
-					hasEntries[o.Peer] = true
-				}
-			}
 		}
 		for p := range e.replication.ListPeers() {
 			age := e.loop.Now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
-			isRenewing := hasEntries[p] || age < limits.LinkTimeout
+			isRenewing := age < limits.LinkTimeout || p.HasEntries()
 			status.Peers[p.Name] = PeerStatus{SharedRoomCount: p.GetSharedRoomCount(), RenewalAge: age, HasRenewalAge: isRenewing && p.GetSharedRoomCount() > 0}
 			if !isRenewing {
 				e.options.Metrics.replicationLag.DeleteLabelValues(p.Name)

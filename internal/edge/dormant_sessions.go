@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -20,6 +21,8 @@ const (
 	// The background resumes 2,000 sessions a second.
 	resumeGroupSize, resumeInterval = 40, 20 * time.Millisecond
 )
+
+var errDisplaced = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to another connection")
 
 // dormantSessions belongs to one Link. It is safe for concurrent use.
 type dormantSessions struct {

@@ -98,6 +98,9 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	own := r.ensureOutbox(id, now)
+	if displaced := own.session; displaced != nil && displaced != s {
+		go displaced.closeConnection(errDisplaced) // The core does not know a dormant session. If it was the newer one, its device dials again.
+	}
 	own.lease = r.edge.leases.findLease(id)
 	own.lease.outbox.Store(own)
 	if listed := r.byID[id]; listed != nil {

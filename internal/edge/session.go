@@ -358,6 +358,7 @@ func (s *session) attachOutbox(attachment *pb.Attachment) {
 	// A device drops keys between a Join and its answer. On a connection that was attached before, it may thus
 	// have lost some, so only a new connection resumes with a delta.
 	s.outbox = r.attachSession(s, event.MembershipID(attachment.MembershipId), join, !s.hasAttached, now)
+	s.isReattaching = attachment.IsEarly
 	if len(attachment.RejoinContext) > 0 {
 		s.messages = appendMessage(s.messages, &pb.ServerMessage{Body: &pb.ServerMessage_RejoinContext{RejoinContext: attachment.RejoinContext}})
 	}

@@ -48,7 +48,8 @@ const (
 )
 
 // BenchmarkTakeover cuts the power of the leader of three nodes. Every second room has two members on a second server. The devices
-// have no sockets, exchange no keys, and are on the two followers. Each metric but those of the joins counts from the fault.
+// have no sockets and exchange no keys. Those of the leader resume on the followers 1 to 2 s after the fault.
+// Each metric but those of the joins counts from the fault.
 func BenchmarkTakeover(b *testing.B) {
 	for b.Loop() {
 		f := startTakeoverFixture(b)
@@ -152,7 +153,11 @@ func (f *takeoverFixture) waitUntil(subject string, condition func() bool) {
 
 // fakeDevice implements gateway.Connection.
 type fakeDevice struct {
-	session gateway.Session
+	node           *takeoverNode
+	userID, roomID string
+	publicKey      []byte
+	decidedAt      time.Time
+	session        gateway.Session
 	// replies has the Reply to each Join, or nil for a close.
 	replies   chan *pb.Reply
 	hasJoined atomic.Bool
@@ -184,15 +189,39 @@ func (f *takeoverFixture) newUserID(n *takeoverNode) string {
 	return fmt.Sprintf("@user%d:%s", f.userCount.Add(1), n.Config.ServerName)
 }
 
-// joinCall returns when a new device on n has its receipt. It repeats a refused Join, as an SDK does.
-func (f *takeoverFixture) joinCall(n *takeoverNode, roomID string) (err error) {
-	d, publicKey, startedAt := &fakeDevice{replies: make(chan *pb.Reply, 1)}, make([]byte, 32), time.Now()
+// joinCall returns when a new device on n has its receipt.
+func (f *takeoverFixture) joinCall(n *takeoverNode, roomID string) error {
+	publicKey := make([]byte, 32)
 	rand.Read(publicKey)
-	if d.session, err = n.edge.OpenSession(f.newUserID(n), "device", d); err != nil {
+	return f.connectDevice(&fakeDevice{node: n, userID: f.newUserID(n), roomID: roomID, publicKey: publicKey, decidedAt: time.Now()}, false)
+}
+
+// resumeLostDevices returns when the leader's devices have their receipts.
+func (f *takeoverFixture) resumeLostDevices(failedAt time.Time) error {
+	var group errgroup.Group
+	lost := slices.DeleteFunc(slices.Clone(f.listDevices()), func(d *fakeDevice) bool { return d.node != f.leader })
+	for index := range lost {
+		d := lost[index*7919%len(lost)]
+		time.Sleep(time.Until(failedAt.Add(time.Second + time.Duration(index)*time.Second/time.Duration(len(lost)))))
+		group.Go(func() error {
+			return f.connectDevice(&fakeDevice{node: f.followers[index%len(f.followers)], userID: d.userID, roomID: d.roomID, publicKey: d.publicKey, decidedAt: d.decidedAt}, true)
+		})
+	}
+	return group.Wait()
+}
+
+// connectDevice repeats a refused Join, as an SDK does.
+func (f *takeoverFixture) connectDevice(d *fakeDevice, isResume bool) (err error) {
+	n, startedAt := d.node, time.Now()
+	d.replies = make(chan *pb.Reply, 1)
+	if d.session, err = n.edge.OpenSession(d.userID, "device", d); err != nil {
 		return err
 	}
 	for requestID := uint32(1); time.Since(startedAt) < time.Minute; requestID++ {
-		join := &pb.Join{RoomId: roomID, PublicKey: publicKey, IdentityKey: publicKey, IdentitySignature: make([]byte, 64), IsSender: true, AgeMs: uint32(time.Since(startedAt).Milliseconds() + 1), RosterVersion: &pb.RosterVersion{}}
+		join := &pb.Join{
+			RoomId: d.roomID, PublicKey: d.publicKey, IdentityKey: d.publicKey, IdentitySignature: make([]byte, 64), IsSender: true, IsResume: isResume,
+			AgeMs: uint32(time.Since(d.decidedAt).Milliseconds() + 1), RosterVersion: &pb.RosterVersion{},
+		}
 		if err := d.session.HandleMessage(&pb.ClientMessage{RequestId: requestID, Body: &pb.ClientMessage_Join{Join: join}}, n.Clock.Now()); err != nil {
 			return err
 		}
@@ -225,6 +254,9 @@ func (f *takeoverFixture) sendKeepAlives(ctx context.Context) {
 	for step := 0; ctx.Err() == nil; step = (step + 1) % stepCount {
 		<-ticks
 		for index, devices := step, f.listDevices(); index < len(devices); index += stepCount {
+			if devices[index].isClosed.Load() {
+				continue
+			}
 			_ = devices[index].session.HandleMessage(keepAlive, clock.System{}.Now()) // A keep-alive cannot fail.
 			devices[index].session.FinishFrame()
 		}
@@ -250,7 +282,7 @@ func (f *takeoverFixture) fillRooms() {
 	})
 	runAll(len(f.roomIDs), func(index int) (err error) {
 		for count := 0; count < devicesPerRoom && err == nil; count++ {
-			err = f.joinCall(f.followers[count%len(f.followers)], f.roomIDs[index])
+			err = f.joinCall([]*takeoverNode{f.followers[0], f.followers[1], f.leader}[count%3], f.roomIDs[index])
 		}
 		for count := 0; count < 2 && index%2 == 0 && err == nil; count++ {
 			err = f.joinCall(f.peer, f.roomIDs[index])
@@ -312,6 +344,12 @@ func (f *takeoverFixture) measureTakeover() {
 	f.leader.host.PowerOff()
 	f.leader.cancel()
 	var observers sync.WaitGroup
+	observers.Go(func() {
+		if err := f.resumeLostDevices(failedAt); err != nil {
+			f.Error(err)
+		}
+		reportDuration(time.Since(failedAt), "resumed")
+	})
 	for name, n := range map[string]*takeoverNode{"peer-confirmed": f.followers[0], "confirmed-on-peer": f.peer} {
 		observers.Go(func() {
 			f.waitForConfirmations(n, failedAtReading.Add(50*time.Millisecond))
@@ -332,5 +370,5 @@ func (f *takeoverFixture) measureTakeover() {
 		}
 		reportDuration(duration, name)
 	}
-	f.ReportMetric(float64(len(slices.DeleteFunc(slices.Clone(f.listDevices()), func(d *fakeDevice) bool { return !d.isClosed.Load() }))), "closed-connections")
+	f.ReportMetric(float64(len(slices.DeleteFunc(slices.Clone(f.listDevices()), func(d *fakeDevice) bool { return !d.isClosed.Load() || d.node == f.leader }))), "closed-connections")
 }

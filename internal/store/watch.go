@@ -179,11 +179,16 @@ func (r *Room) applyPosition(streamKey, value []byte) error {
 	return nil
 }
 
-// applyLiveEntry keeps LiveEntries in the order of their rows. value is nil for a deletion.
-func (r *Room) applyLiveEntry(id event.MembershipID, value []byte) error {
-	index, isPresent := slices.BinarySearchFunc(r.LiveEntries, id, func(entry *event.Event, id event.MembershipID) int {
+// FindLiveEntry returns the index in LiveEntries that a membership has, or would have.
+func (r *Room) FindLiveEntry(id event.MembershipID) (index int, isPresent bool) {
+	return slices.BinarySearchFunc(r.LiveEntries, id, func(entry *event.Event, id event.MembershipID) int {
 		return bytes.Compare(entry.MembershipID[:], id[:])
 	})
+}
+
+// applyLiveEntry keeps LiveEntries in the order of their rows. value is nil for a deletion.
+func (r *Room) applyLiveEntry(id event.MembershipID, value []byte) error {
+	index, isPresent := r.FindLiveEntry(id)
 	if isPresent {
 		r.LiveEntries = slices.Delete(r.LiveEntries, index, index+1)
 	}

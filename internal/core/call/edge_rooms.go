@@ -1,6 +1,7 @@
 package call
 
 import (
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -23,6 +24,11 @@ const (
 // DeferredRooms has the active rooms of which a Machine has not been told yet.
 type DeferredRooms interface {
 	Count() int
+	Has(roomID string) bool
+	// Adopt calls AddRoom or ReportRoom.
+	Adopt(roomID string)
+	// FindEntry returns the event of a live membership, if the room is preloaded.
+	FindEntry(roomID string, id event.MembershipID) (eventID event.ID, isFound bool)
 	// Classify returns the status of any unpublished room, for an edge that has the batch at position, which may be nil.
 	Classify(roomID string, position *pb.BatchPosition) RoomStatus
 }
@@ -30,6 +36,7 @@ type DeferredRooms interface {
 // ReportRoom tells the edges that a deferred room is stale or unloaded.
 func (m *Machine) ReportRoom(roomID string, status RoomStatus) {
 	m.roomUpdates = append(m.roomUpdates, newStatusUpdate(roomID, status))
+	resumeDeferredJoins(m, roomID)
 }
 
 func newStatusUpdate(roomID string, status RoomStatus) *pb.RoomUpdate {

@@ -104,6 +104,10 @@ func (m *Machine) handleJoin(j *Join, writtenAt, arrivedAt clock.Time) error {
 func (m *Machine) advanceJoin(j *Join) {
 	switch existing := m.memberships[j.ID]; {
 	case j.state != joinQueued && j.state != joinBootstrapped:
+	case m.options.Deferred.Has(j.Message.RoomId):
+		if isDeferred := deferJoin(m, j); !isDeferred {
+			m.queue = append(m.queue, j) // It follows the earlier resumes of its room.
+		}
 	case existing != nil:
 		// It is a resume, or a retry on another connection has created the membership.
 		m.bindSession(existing, j)

@@ -24,6 +24,8 @@ const (
 	joinParked
 	// joinRetained will get no answer, or has been refused. Its keep-alives still count if recovery returns its membership (P6).
 	joinRetained
+	// joinDeferred has been answered early, and waits for the adoption of its room (early_resumes.go).
+	joinDeferred
 	// joinBootstrapping waits for HandleBootstrap.
 	joinBootstrapping
 	// joinBootstrapped has a current room, and waits in Machine.queue for its last checks.
@@ -43,6 +45,9 @@ func (m *Machine) setState(j *Join, state joinState) {
 	switch j.state {
 	case joinParked, joinRetained:
 		delete(m.parked, j.ID)
+		if m.parkedCounts[j.Message.RoomId]--; m.parkedCounts[j.Message.RoomId] == 0 {
+			delete(m.parkedCounts, j.Message.RoomId)
+		}
 	case joinBound, joinAttached:
 		if j.state == joinAttached {
 			s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Detachment{Detachment: &pb.Detachment{}}})
@@ -60,6 +65,9 @@ func (m *Machine) setState(j *Join, state joinState) {
 			m.setState(replaced, joinEnded)
 		}
 		m.parked[j.ID] = j
+		m.parkedCounts[j.Message.RoomId]++
+	case joinDeferred:
+		m.deferredJoins[j.Message.RoomId] = append(m.deferredJoins[j.Message.RoomId], j)
 	case joinBound:
 		s.membership.room.bound = append(s.membership.room.bound, j)
 		m.markDirty(s.membership.room)
@@ -111,6 +119,9 @@ func (m *Machine) retainJoin(j *Join, cause error) {
 
 // ResumeJoins queues the parked joins of a room again, or with an empty roomID all of them, oldest session first.
 func (m *Machine) ResumeJoins(roomID string) {
+	if roomID != "" && m.parkedCounts[roomID] == 0 {
+		return
+	}
 	var resumed []*Join
 	for _, j := range m.parked {
 		if j.state == joinParked && (roomID == "" || j.Message.RoomId == roomID) {

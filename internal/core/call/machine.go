@@ -97,6 +97,9 @@ type Machine struct {
 	queue []*Join
 	// parked has the joins in the states joinParked and joinRetained, at most one for each membership.
 	parked map[event.MembershipID]*Join
+	// parkedCounts counts them by room ID. deferredJoins has, by room ID, those in the state joinDeferred and some that have left it.
+	parkedCounts  map[string]int
+	deferredJoins map[string][]*Join
 
 	memberships   map[event.MembershipID]*membership
 	membershipsOf map[string][]*membership
@@ -137,6 +140,8 @@ func New(options Options) *Machine {
 		rooms:               make(map[string]*Room),
 		edges:               make(map[*Edge]struct{}),
 		parked:              make(map[event.MembershipID]*Join),
+		parkedCounts:        make(map[string]int),
+		deferredJoins:       make(map[string][]*Join),
 		memberships:         make(map[event.MembershipID]*membership),
 		sessionsOf:          make(map[string][]*session),
 		membershipsOf:       make(map[string][]*membership),
@@ -148,6 +153,10 @@ func New(options Options) *Machine {
 	m.pendingRemovals = make(map[string][]*pb.PendingRemoval)
 	for _, stored := range options.PendingRemovals {
 		m.pendingRemovals[stored.RoomId] = append(m.pendingRemovals[stored.RoomId], stored)
+	}
+	if options.LeaseReplica != nil {
+		count := options.LeaseReplica.CountLeases()
+		m.memberships, m.membershipsOf = make(map[event.MembershipID]*membership, count), make(map[string][]*membership, count)
 	}
 	m.inheritLeases(options.InheritedLeases)
 	m.options.InheritedLeases = nil // It has an element for each membership.

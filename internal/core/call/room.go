@@ -81,6 +81,7 @@ type Room struct {
 func (m *Machine) AddRoom(roomID string, members *roster.Roster, own *roster.Origin, state RoomState) *Room {
 	r := &Room{ID: roomID, roster: members, own: own, state: state, mayExcludeOwn: true}
 	m.rooms[roomID] = r
+	resumeDeferredJoins(m, roomID)
 	return r
 }
 

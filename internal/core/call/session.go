@@ -183,6 +183,8 @@ func (m *Machine) recordKeepAlive(s *session, writtenAt clock.Time) {
 	s.keepAliveAt = max(s.keepAliveAt, writtenAt)
 	if s.membership != nil {
 		m.extendLease(s.membership, s.keepAliveAt)
+	} else if s.join != nil && s.join.state == joinDeferred {
+		m.extendInheritedLease(s.join.ID, s.keepAliveAt, m.options.LeaseReplica)
 	}
 }
 

@@ -247,7 +247,9 @@ func (s *transcript) expectLines(expected ...string) {
 	s.lines = nil
 }
 
-type noDeferredRooms struct{}
+type noDeferredRooms struct{ DeferredRooms }
+
+func (noDeferredRooms) Has(string) bool { return false }
 
 func (noDeferredRooms) Count() int                                    { return 0 }
 func (noDeferredRooms) Classify(string, *pb.BatchPosition) RoomStatus { return RoomUnloaded }

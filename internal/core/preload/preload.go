@@ -66,29 +66,25 @@ func (r Rooms) IsUnchangedSince(room *Room, position store.BatchPosition) bool {
 	return isCovered && (room.changedIn.RunID != position.RunID || room.changedIn.Number <= position.Number)
 }
 
-// ListInOrder returns the rooms with a graph first, and the most recently changed of those first. The others are in the order of
-// their rows, in which they share blocks.
+// ListInOrder returns the most recently changed rooms first, with only their ID and Graph. The others are in the order of their
+// rows, in which they share blocks.
 func (r Rooms) ListInOrder() []Room {
+	getNumber := func(room *Room) uint64 {
+		if room.changedIn.RunID != r.oldest.RunID {
+			return 0
+		}
+		return room.changedIn.Number
+	}
 	rooms := make([]Room, 0, len(r.ByID))
 	for _, sorted := range slices.SortedFunc(maps.Values(r.ByID), func(a, b *Room) int {
-		if a.Graph == nil && b.Graph == nil {
-			return slices.Compare(a.Hash[:], b.Hash[:])
+		if order := cmp.Compare(getNumber(b), getNumber(a)); order != 0 {
+			return order
 		}
-		return cmp.Compare(r.getRank(b), r.getRank(a))
+		return slices.Compare(a.Hash[:], b.Hash[:])
 	}) {
 		rooms = append(rooms, Room{ID: sorted.ID, Graph: sorted.Graph})
 	}
 	return rooms
-}
-
-func (r Rooms) getRank(room *Room) uint64 {
-	switch {
-	case room.Graph == nil:
-		return 0
-	case room.changedIn.RunID != r.oldest.RunID:
-		return 1
-	}
-	return 1 + room.changedIn.Number
 }
 
 // Loader follows the writes to a node's database, from Start to Stop.

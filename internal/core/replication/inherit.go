@@ -24,3 +24,13 @@ func (m *Machine) InheritRoom(r *Room, published *pb.RoomUpdate) {
 		}
 	}
 }
+
+// HasEntries reports whether the peer has a call entry in a loaded room of which it is a participant.
+func (p *Peer) HasEntries() bool {
+	for o := range p.origins {
+		if o.IsParticipant && o.Entries.CountEntries() > 0 {
+			return true
+		}
+	}
+	return false
+}

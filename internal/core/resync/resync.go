@@ -51,6 +51,8 @@ type Options struct {
 	Replication *replication.Machine
 	// FindRoom loads a room if needed. It returns nil for an unknown room, and an error while the room is loading.
 	FindRoom func(roomID string) (*replication.Room, error)
+	// IsExchanged reports whether a room is loaded, and has the summary of a peer's present link.
+	IsExchanged func(roomID, peerName string) bool
 	*loopstate.State
 }
 
@@ -270,6 +272,9 @@ func (t *Table) HandlePage(p *replication.Peer, page *pb.RoomListPage) {
 	}
 	t.lists.ReserveN(time.Now(), len(page.Rooms))
 	for _, listed := range page.Rooms {
+		if !j.isAfterLoss && t.options.IsExchanged(listed.RoomId, p.Name) {
+			continue
+		}
 		hash := store.HashRoomID(listed.RoomId)
 		if stored, _ := t.readDigests(hash[:], 1); len(stored) == 0 || stored[0].Room != hash || !bytes.Equal(stored[0].Digest[:], listed.Digest) {
 			j.queue = append(j.queue, listed.RoomId)

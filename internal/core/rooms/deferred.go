@@ -6,6 +6,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/stream"
@@ -99,12 +100,45 @@ func (d *DeferredRooms) MarkPublished() {
 // Classify implements call.DeferredRooms.
 func (d *DeferredRooms) Classify(roomID string, position *pb.BatchPosition) call.RoomStatus {
 	switch deferred := d.rooms.ByID[roomID]; {
-	case deferred != nil && d.rooms.IsUnchangedSince(deferred, store.BatchPosition{RunID: position.GetRunId(), Number: position.GetNumber()}):
+	case deferred != nil && d.rooms.IsUnchangedSince(deferred, convertPosition(position)):
 		return call.RoomUnchanged
 	case deferred != nil || d.table.Loads[roomID] || d.table.Loaded[roomID] != nil:
 		return call.RoomStale
 	}
 	return call.RoomUnloaded
+}
+
+// maxChangedRoomCount bounds the time of AdoptChanged to about 0.1 s.
+const maxChangedRoomCount = 256
+
+// AdoptChanged adopts the rooms that would be stale for an edge at position, so that its first batch confirms every room. If they
+// are many, it leaves them to the background.
+func (d *DeferredRooms) AdoptChanged(position *pb.BatchPosition) {
+	var roomIDs []string
+	for roomID, deferred := range d.rooms.ByID {
+		if !d.rooms.IsUnchangedSince(deferred, convertPosition(position)) {
+			if roomIDs = append(roomIDs, roomID); len(roomIDs) > maxChangedRoomCount {
+				return
+			}
+		}
+	}
+	for _, roomID := range roomIDs {
+		d.Adopt(roomID)
+	}
+}
+
+func convertPosition(position *pb.BatchPosition) store.BatchPosition {
+	return store.BatchPosition{RunID: position.GetRunId(), Number: position.GetNumber()}
+}
+
+// FindEntry implements call.DeferredRooms.
+func (d *DeferredRooms) FindEntry(roomID string, id event.MembershipID) (eventID event.ID, isFound bool) {
+	stored := &d.rooms.ByID[roomID].Stored
+	index, isFound := stored.FindLiveEntry(id)
+	if !isFound {
+		return eventID, false
+	}
+	return stored.LiveEntries[index].ID, true
 }
 
 // Adopt registers a deferred room, or starts its load in the background. It ignores any other room.

@@ -1480,6 +1480,8 @@ type Attachment struct {
 	RequestId uint32 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// ServerMessage.rejoin_context, or empty.
 	RejoinContext []byte `protobuf:"bytes,4,opt,name=rejoin_context,json=rejoinContext,proto3" json:"rejoin_context,omitempty"`
+	// The core has yet to adopt the room. It then answers the Join again, as if the edge had sent it as a resume.
+	IsEarly       bool `protobuf:"varint,20,opt,name=is_early,json=isEarly,proto3" json:"is_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1542,13 @@ func (x *Attachment) GetRejoinContext() []byte {
 		return x.RejoinContext
 	}
 	return nil
+}
+
+func (x *Attachment) GetIsEarly() bool {
+	if x != nil {
+		return x.IsEarly
+	}
+	return false
 }
 
 type Detachment struct {
@@ -1783,14 +1792,15 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05close\x18\x05 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05close\x12:\n" +
 	"\vlobby_grant\x18\x0f \x01(\v2\x17.rollcall.v1.LobbyGrantH\x00R\n" +
 	"lobbyGrantB\x06\n" +
-	"\x04body\"\x90\x01\n" +
+	"\x04body\"\xab\x01\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\rR\trequestId\x12%\n" +
-	"\x0erejoin_context\x18\x04 \x01(\fR\rrejoinContext\"\f\n" +
+	"\x0erejoin_context\x18\x04 \x01(\fR\rrejoinContext\x12\x19\n" +
+	"\bis_early\x18\x14 \x01(\bR\aisEarly\"\f\n" +
 	"\n" +
 	"Detachment\"\x98\x01\n" +
 	"\n" +
