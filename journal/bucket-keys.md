@@ -29,7 +29,8 @@ Rules 5 to 7 of the [protocol](../docs/protocol.md#rules-for-a-sender) give a ge
 The storm's floor is 249,500. Each sender whose deadline makes it draw just before the last leave adds 499, so the difference is 11 senders' random jitter.
 
 Half of the town hall's traffic is now its fill: each join costs every member an entry, 1.6 plain replies, and later an enrolment. The same holds for `address`, whose senders must read 24,000 entries
-and upload a pairwise key for each within the run.
+and upload a pairwise key for each within the run, about 25 KB/s by themselves. Once a call with its churn has filled, a sender among 7,000 devices
+needed 11.5 KB/s in the simulation, without TLS, which scales to 33 KB/s at 20,000.
 
 ## Who chooses the buckets
 
