@@ -30,12 +30,14 @@ An attendee's entry is shown by the resolved state alone: its server user is joi
 
 - For automatic rejoins, an attendee's member event is that of its server user. So the rules of [a series](rejoin-invariant.md) needed no change.
 - A lock waits for the other servers' entries after a load or a bootstrap. Without that, a moderator who entered the room and locked it dropped every remote attendee.
+- A lock first had hashes of 8 bytes, and fitted 23,677 attendees of 100 servers, which is less than a full call of 24,000. They now have 49 bits. Only moderators and operators
+  see the salt, and both can admit a user anyway. Without it, a chosen ID matches with a chance of 1 in 2^34.
 - The marker of a server's entry named the first attendee in the mirrored log, beyond the reach of an erasure. It now names the server user.
 - The room limit bounds memberships. Charging an attended room would need a stored row for each attendee, which is what this design removes.
 
 ## What remains
 
-- A lock and an end of the call take 8 bytes for each attendee, for good. A year of weekly locks of 2,000 is 830 KB, or 2 s on that link by calculation.
+- A lock and an end of the call take 7 and 8 bytes for each attendee, for good. A year of weekly locks of 2,000 is 730 KB, or 1.8 s on that link by calculation.
 - Recent departures are only in memory. A lock within a minute of a failover omits an attendee who was reloading its page during both.
 - A server cannot tell a past attendee from a misspelt ID without reading the history. So a kick of either succeeds, and reports an unknown user.
 

@@ -19,11 +19,14 @@ func FormatServerUserID(serverName string) string { return serverUserPrefix + se
 // IsServerUserID reports whether userID is a result of FormatServerUserID.
 func IsServerUserID(userID string) bool { return strings.HasPrefix(userID, serverUserPrefix) }
 
+// AttendeeHashSize is the most bytes that a result of HashAttendee takes as a varint. With one more, a lock would not fit a full call.
+const AttendeeHashSize = 7
+
 // HashAttendee returns the element of KeptAttendees.user_hashes for userID.
 func HashAttendee(salt uint64, userID string) uint64 {
 	input := binary.BigEndian.AppendUint64(append(make([]byte, 0, 320), "rollcall.v1 attendee"...), salt)
 	digest := sha256.Sum256(append(input, userID...))
-	return binary.BigEndian.Uint64(digest[:])
+	return binary.BigEndian.Uint64(digest[:]) >> (64 - 7*AttendeeHashSize)
 }
 
 // ListsAttendees reports whether body is a lock that keeps attendees.

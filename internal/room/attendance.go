@@ -100,7 +100,7 @@ func listsAttendee(rules *pb.JoinRules, userID string) bool {
 }
 
 const (
-	// maxKeptListSize leaves room for the other fields of an event. It fits about 24,000 attendees.
+	// maxKeptListSize leaves room for the other fields of an event. It fits about 27,000 attendees.
 	maxKeptListSize = limits.MaxEventSize - 4<<10
 	// keptServerOverhead bounds the tags and lengths of one KeptAttendees.
 	keptServerOverhead = 11
@@ -115,7 +115,7 @@ func BuildLock(salt uint64, userIDs iter.Seq[string]) *pb.JoinRules {
 			continue
 		}
 		serverName := event.GetServerName(userID)
-		if size += integerSize; servers[serverName] == nil {
+		if size += event.AttendeeHashSize; servers[serverName] == nil {
 			size += keptServerOverhead + len(serverName)
 		}
 		if size > maxKeptListSize {

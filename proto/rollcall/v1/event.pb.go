@@ -1141,8 +1141,8 @@ func (x *JoinRules) GetSalt() uint64 {
 type KeptAttendees struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ServerName string                 `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
-	// The first 8 bytes, big-endian, of the SHA-256 of "rollcall.v1 attendee", the salt in 8 big-endian bytes, and the user ID.
-	UserHashes    []uint64 `protobuf:"fixed64,2,rep,packed,name=user_hashes,json=userHashes,proto3" json:"user_hashes,omitempty"`
+	// The first 49 bits, which take 7 bytes, of the SHA-256 of "rollcall.v1 attendee", the salt in 8 big-endian bytes, and the user ID.
+	UserHashes    []uint64 `protobuf:"varint,2,rep,packed,name=user_hashes,json=userHashes,proto3" json:"user_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1627,7 +1627,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\rKeptAttendees\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
 	"serverName\x12\x1f\n" +
-	"\vuser_hashes\x18\x02 \x03(\x06R\n" +
+	"\vuser_hashes\x18\x02 \x03(\x04R\n" +
 	"userHashes\"z\n" +
 	"\n" +
 	"RoomMember\x12\x17\n" +
