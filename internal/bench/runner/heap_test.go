@@ -5,11 +5,12 @@ import (
 	"testing"
 
 	"github.com/rollcall/rollcall/internal/bench/plan"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
 
 func TestHeapSizesFitTheAvailableMemory(t *testing.T) {
 	newWorker := func(listenerCount int) *shard {
-		return &shard{calls: []*plan.Call{{Slots: make([]plan.Slot, listenerCount)}}}
+		return &shard{calls: []*plan.Call{{Group: &scenario.CallGroup{}, Slots: make([]plan.Slot, listenerCount)}}}
 	}
 	const fullSize = 10_000 * (heapSizePerDevice + 10_000*heapSizePerRosterEntry)
 	workers := []*shard{newWorker(10_000), newWorker(10_000), newWorker(100)}

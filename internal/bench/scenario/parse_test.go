@@ -114,7 +114,7 @@ func TestParseEnforcesLimits(t *testing.T) {
 	for format, limit := range map[string]int{
 		`{"seed": 1, "duration_s": 1, "servers": {"count": %d}}`:                   MaxServerCount,
 		`{` + minimalFields + `, "call_groups": [{"count": %d, "devices": 1000}]}`: MaxDeviceCount / 1000,
-		wrapGroup(`"devices": %d`):                                                 20_000,
+		wrapGroup(`"devices": %d`):                                                 24_000,
 	} {
 		if _, err := Parse(fmt.Appendf(nil, format, limit)); err != nil {
 			t.Errorf("%s at %d: %v", format, limit, err)
