@@ -1,5 +1,7 @@
 # Idle connections without goroutines
 
+[Device memory](device-memory.md) supersedes the number of workers and the garbage allowance.
+
 ## Problem
 
 In one run of `peak` on separate machines, 312 of the 322 town-hall joins over 300 ms waited for a server of 4 cores that was collecting garbage. A mark took 400 to 600 ms,

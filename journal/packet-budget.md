@@ -1,5 +1,7 @@
 # One packet budget under feedback
 
+[A later entry](packet-budget-causes.md) supersedes the start, the loss estimate and the answer to a backlog of the core.
+
 ## Problem
 
 Admission watched only the CPU, and a machine runs out of packets first. These are server 0's counters in `busy-hour-small` under a limit of 10,000 packets a second.

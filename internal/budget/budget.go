@@ -379,7 +379,7 @@ type Status struct {
 	HasLateHandshakes bool
 	// RestartDuration is how long all devices would take to resume.
 	RestartDuration time.Duration
-	// Shortage is CPUShortage if IsCPUExhausted, and otherwise what last lowered the rate.
+	// Shortage is CPUShortage if IsCPUExhausted, CoreShortage if that applies, and otherwise what last lowered the rate.
 	Shortage Shortage
 	// IsCPUExhausted is the result of Budget.IsCPUExhausted.
 	IsCPUExhausted bool
@@ -397,6 +397,8 @@ func (b *Budget) GetStatus() Status {
 	}
 	if status.IsCPUExhausted {
 		status.Shortage = CPUShortage
+	} else if hasSpareRate := status.Pace < burstDuration && b.controller.countSinceShortage >= shortagePauseCount; hasSpareRate && (now >= b.busyAt || b.unansweredResumeCount.Load() > 0) {
+		status.Shortage = CoreShortage
 	}
 	return status
 }

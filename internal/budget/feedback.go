@@ -20,6 +20,9 @@ const (
 	CPUShortage    Shortage = "CPU time"
 )
 
+// CoreShortage delays joins without lowering the rate: the node has packets and CPU time, and waits for the core.
+const CoreShortage Shortage = "capacity of the core"
+
 const (
 	measurementInterval = 100 * time.Millisecond
 	// The process is short of CPU time when it has waited more than maxBacklog for it in minBusyCount measurements

@@ -28,6 +28,9 @@ const (
 	retryShare    = 0.02
 	minRetryDelay = time.Second
 	maxRetryDelay = 5 * time.Second
+	// coreRetryDelay replaces minRetryDelay and retrySpacing while the node only waits for the core, as in a failover.
+	// A retry costs the core nothing, and a long hint would outlast that wait.
+	coreRetryDelay = 200 * time.Millisecond
 	// peerJoinSpacing is the least time between two joins to the rooms that are shared with an overloaded peer.
 	peerJoinSpacing = 20 * time.Millisecond
 
@@ -117,14 +120,18 @@ func reserveTurn(lastAt *atomic.Int64, now clock.Time, spacing, maxDelay time.Du
 
 func (e *Edge) shedJoin(format string, arguments ...any) error {
 	e.metrics.shedJoins.Inc()
+	status, minSpacing, minDelay := e.options.Budget.GetStatus(), retrySpacing, minRetryDelay
+	if status.Shortage == budget.CoreShortage {
+		minSpacing, minDelay = 0, coreRetryDelay
+	}
 	var delay time.Duration
 	// Until the edge has the rosters, any joiner may be a member with a running lease, so it gets the shortest
 	// hint (P6).
 	if link := e.link.Load(); link != nil && link.isSynchronized.Load() {
-		spacing := max(retrySpacing, time.Duration(float64(time.Second)/(retryShare*e.options.Budget.GetStatus().Rate)))
+		spacing := max(minSpacing, time.Duration(float64(time.Second)/(retryShare*status.Rate)))
 		delay, _ = reserveTurn(&e.overload.retryAt, e.options.Clock.Now(), spacing, maxRetryDelay-minRetryDelay)
 	}
-	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minRetryDelay+delay, format, arguments...)
+	return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minDelay+delay, format, arguments...)
 }
 
 func (e *Edge) getShortage() budget.Shortage {

@@ -130,3 +130,24 @@ func TestFloodOfKeepAlivesCausesFewWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestJoinThatOnlyWaitsForTheCoreReturnsWithinASecond(t *testing.T) {
+	const joinCount = 2000
+	runCall(t, 0, func(c *testCall) {
+		c.addDevice("a")
+		packets := c.servers["a"].edge.options.Budget
+		packets.SetDeviceCount(1, 0)
+		go packets.Run(c.Context())
+		time.Sleep(5 * time.Second)
+		packets.AddUnansweredResumes(5000)
+		refusals := c.admitJoins(joinCount)
+		if len(refusals) != joinCount {
+			c.Fatalf("%d of %d joins were shed", len(refusals), joinCount)
+		}
+		for _, refusal := range refusals {
+			if refusal.RetryAfterMs > 500 || !strings.Contains(refusal.Message, "overloaded: it has no capacity of the core") {
+				c.Fatalf("the refusal is %v, expected the core's shortage with a hint of at most 500 ms", refusal)
+			}
+		}
+	})
+}
