@@ -39,6 +39,7 @@ test("Remove, Ban and End call each need a confirmation, which a repeated Enter 
     await pressButton(alice, action);
     await pressButton(alice, confirmation);
     await bob.getByText(notice).waitFor();
+    await alice.getByRole("alertdialog").waitFor({ state: "hidden" }); // The receipt follows the effect by 1 s.
     for (const page of { Remove: [bob], "End call": [alice, bob], Ban: [] }[confirmation]) {
       await pressButton(page, "Join again");
       await waitForStatus(page, "Connected", 10_000);
