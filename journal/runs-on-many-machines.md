@@ -17,3 +17,18 @@ devices' reads and answers took 22%, and the links 20%. The hall's p99 of 1.8 s 
 
 One machine holds the devices of its largest server, but not also two halls on 25 servers, nor the packets of a real network. The question is
 what remains once a takeover is lazy, keys bypass the leader, and devices notice a silent node.
+
+The same machines then ran `site-loss`, `address` and `moderated-hall`, which ask the same of 100,000 devices and of large calls.
+All four ran commit e7dec40d, with a generator lag of under 3 ms at p99.
+
+| Scenario, seed, machines | Violations | Figures |
+| --- | --- | --- |
+| `big-city`, 9102, 48 | 0 | Gap 0.7 to 1.4 s. Joins in the failovers: p99 5.0 s, max 5.8 s. A hall's device 15.3 KB/s |
+| `site-loss`, 9103, 34 | **16,170**: no roster for 10.7 s | Gap 1.8 to 6.4 s. Joins in the failover: p99 19 s. Adopting 18,000 rooms took 11 s |
+| `address`, 9104, 30 | 0 | Join p99 1,057 ms. A listener 1.1 KB/s, a sender 69.8 KB/s. 26 server cores |
+| `moderated-hall`, 9105, 12 | 0 | Unmute p99 218 ms, or 1.3 ms if prepared. Lockout p99 9.9 s |
+
+## Do the corrections hold, and does `peak` reach its rows?
+
+The new leader of `site-loss` was ready after 0.6 s, but adopted rooms ahead of its edges' first batches. In `address`, reports that waited for vanished
+devices dissolved the buckets. Both are corrected on one machine, which cannot show the tail of a real burst. `peak` and `peak-lobby` run beside release 0.3 on the same machines.
