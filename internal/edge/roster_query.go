@@ -70,7 +70,7 @@ func (o *outbox) fillPage(page *pb.RosterPage, query *pb.RosterQuery, now clock.
 	if !o.member.limiter.TrySpend(now, cost, localBurst) {
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Second, "the device queries the roster faster than the server allows")
 	}
-	page.ListedAtUs = min(cmp.Or(r.edge.rostersSealedAt.Load(), int64(now)), int64(now))
+	page.ListedAtUs = int64(r.getRosterTime(now))
 	for _, listed := range candidates {
 		if !wire.MatchesSearch(listed.userID, query.Search) {
 			continue

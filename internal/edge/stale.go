@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -22,10 +23,15 @@ func (e *Edge) isReplicaStale(now clock.Time) bool {
 	return sealedAt != 0 && now.Sub(sealedAt) > maxReplicaAge
 }
 
+// getRosterTime returns the time up to which r has the core's removals. It needs r.mutex.
+func (r *room) getRosterTime(now clock.Time) clock.Time {
+	return min(cmp.Or(r.pendingSince, clock.Time(r.edge.rostersSealedAt.Load()), now), now)
+}
+
 // hasStaleAddition reports whether the next write to s would add a member from a stale replica, or would make the device
 // apply a late frame that does. The whole write must then wait, since its confirmations and keys depend on its roster.
 func (r *room) hasStaleAddition(s *session, now clock.Time) bool {
-	if !r.edge.isReplicaStale(now) && (r.pendingSince == 0 || now.Sub(r.pendingSince) <= maxReplicaAge) {
+	if now.Sub(r.getRosterTime(now)) <= maxReplicaAge {
 		return false
 	}
 	own, log := s.outbox, s.outbox.getChangeLog()
