@@ -24,7 +24,7 @@ const requestTimeout = 10 * second;
 let lastRequestId = 2 ** 31;
 /** Stands for the own membership, which has no handle before its snapshot. */
 const draftHandle = 2 ** 32 - 1;
-const maxCallSize = 20_000;
+const maxCallSize = 24_000;
 
 /** What a lobby may see of its room's call. It is up to 2 s old while `error` is undefined. */
 export interface Preview {
@@ -148,7 +148,8 @@ export class LobbyRoom {
     if (roster.memberCount > smallCallSize) startKeyWorkers();
     const key = this.key ?? (await createMembershipKey(roomId, this.device));
     const ids = roster.hasNames ? await mapInBatches(members, (member) => computeMembershipId(roomId, member)) : [];
-    if (this.#isStopped) return;
+    // The answer to a later request is a difference from the roster before this one, and so omits some leaves (P4).
+    if (this.#isStopped || roster.requestId !== this.#requestId) return;
     this.key ??= { ...key, queue: new PairwiseQueue({ roomId, id: key.id, privateKey: key.privateKey }) };
     const { queue } = this.key;
     const previousByKey = this.#membersByKey;
@@ -170,7 +171,7 @@ export class LobbyRoom {
       throw new Error(`the lobby's roster has an invalid handle, or over ${maxCallSize} members`);
     this.#roster = { ...roster, writtenAt, convertTime };
     this.#error = undefined;
-    if (roster.requestId === this.#requestId) this.#timer.start(requestInterval);
+    this.#timer.start(requestInterval);
     void queue.waitUntilIdle().then(() => this.prepared.resolve(this.getPreview()));
     this.onChange();
   }
