@@ -200,12 +200,13 @@ func drawBucket(size int, fillRandom func([]byte)) *bucket {
 	return drawn
 }
 
-// receivedBucket is the bucket key that a sender has given this device.
+// receivedBucket has the two newest bucket keys that a sender has given this device.
 type receivedBucket struct {
-	bucketKey aesKey
+	// previousBucketKey opens a record that the enrolment of bucketGeneration has overtaken, as it can after the loss of a node.
+	bucketKey, previousBucketKey aesKey
 	// bucketGeneration is that of the record that last set or erased bucketKey.
-	bucketGeneration uint64
-	hasBucketKey     bool
+	bucketGeneration                   uint64
+	hasBucketKey, hasPreviousBucketKey bool
 }
 
 // recordOpener has the buffers of openRecord, which escape to the heap.
@@ -223,6 +224,8 @@ func (r *roster) openRecord(opener *recordOpener, source *member, record keyreco
 		keyCipher = r.getKeyCipher(source, useReceive)
 	case record.Kind == keyrecord.Enrolment:
 		keyCipher = source.receiveKey.newCipher()
+	case source.hasPreviousBucketKey && index.GetGeneration() < source.bucketGeneration:
+		keyCipher = source.previousBucketKey.newBucketCipher()
 	case source.hasBucketKey:
 		keyCipher = r.getKeyCipher(source, useBucket)
 	default:
@@ -234,7 +237,10 @@ func (r *roster) openRecord(opener *recordOpener, source *member, record keyreco
 	}
 	switch generation := index.GetGeneration(); {
 	case record.Kind == keyrecord.Enrolment && generation > source.bucketGeneration:
-		r.setBucketKey(source, receivedBucket{aesKey(opener.plaintext[len(seed{}):]), generation, true})
+		r.setBucketKey(source, receivedBucket{
+			bucketKey: aesKey(opener.plaintext[len(seed{}):]), bucketGeneration: generation, hasBucketKey: true,
+			previousBucketKey: source.bucketKey, hasPreviousBucketKey: source.hasBucketKey,
+		})
 	case record.Kind == keyrecord.Plain && generation >= source.bucketGeneration && source.hasBucketKey:
 		// The sender has dissolved the bucket, whose other holders may leave.
 		r.setBucketKey(source, receivedBucket{bucketGeneration: generation})

@@ -3,6 +3,7 @@ package keyring
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -48,14 +49,35 @@ func (c bucketCall) requireRotations(expected ...keyrecord.Kind) {
 }
 
 // findBucketMate returns a passive member that shares the bucket of b in the ring of a.
-func (c bucketCall) findBucketMate() *device {
-	for _, holder := range c.a.audit.holders[c.a.audit.keys[c.b]] {
+func (c bucketCall) findBucketMate() *device { return c.findPassiveHolder(c.a, c.b) }
+
+// findPassiveHolder returns a passive member that shares the bucket of recipient in the ring of source.
+func (c bucketCall) findPassiveHolder(source, recipient *device) *device {
+	for _, holder := range source.audit.holders[source.audit.keys[recipient]] {
 		if holder.ring == nil {
 			return holder
 		}
 	}
-	c.t.Fatalf("b shares its bucket with no passive member")
+	c.t.Fatalf("device %d shares its bucket with no passive member", recipient.Handle)
 	return nil
+}
+
+// overtakeBucketRecord withholds a bucket record of b for a, delivers enrolmentCount later enrolments, and returns that record.
+func (c bucketCall) overtakeBucketRecord(enrolmentCount int) (record []byte) {
+	banMember := func(banned *device, expected keyrecord.Kind) {
+		c.removeDevice(banned, true)
+		c.advanceTime(400 * time.Millisecond)
+		if kind := c.a.lastKinds[c.b]; kind != expected {
+			c.t.Fatalf("a got a record of kind %d, expected %d", kind, expected)
+		}
+	}
+	c.isKeyLost = func(source, target *device) bool { return source == c.b && target == c.a }
+	banMember(c.passive[slices.IndexFunc(c.passive, func(other *device) bool { return other.home != c.a.home })], keyrecord.Bucket)
+	record, c.isKeyLost = c.a.lastRecords[c.b], nil
+	for range enrolmentCount {
+		banMember(c.findPassiveHolder(c.b, c.a), keyrecord.Enrolment)
+	}
+	return record
 }
 
 // The federation audits each bundle, and checks P4 and P7 on each frame. Each case begins with b in a bucket of a.
@@ -145,6 +167,19 @@ var bucketScenarios = map[string]func(c bucketCall){
 		c.a.ring.receiveRecords(c.now, earlier)
 		if c.rotateKeys(); c.unopenedCount > 0 || c.a.lastKinds[c.b] != keyrecord.Bucket {
 			c.t.Fatalf("%d bucket records did not open, and the last kind is %d", c.unopenedCount, c.a.lastKinds[c.b])
+		}
+	},
+	// The record's route was lost with a node. b can still use that generation, as its interim or its current one.
+	"enrolment-overtakes-a-bucket-record": func(c bucketCall) {
+		if keys := c.a.ring.receiveRecords(c.now, c.overtakeBucketRecord(1)); len(keys) != 1 {
+			c.t.Fatalf("the overtaken bucket record gave %d keys, expected 1", len(keys))
+		}
+	},
+	"two-enrolments-overtake-a-bucket-record": func(c bucketCall) {
+		c.a.ring.receiveRecords(c.now, c.overtakeBucketRecord(2))
+		c.pollDevice(c.a)
+		if c.advanceTime(2 * requestBatchInterval); c.a.lastKinds[c.b] != keyrecord.Plain {
+			c.t.Fatalf("the last record of b has the kind %d, expected the plain answer to a request", c.a.lastKinds[c.b])
 		}
 	},
 	// A receiver with a summary roster erases the keys of a former sender.

@@ -2,12 +2,14 @@ package keyring
 
 import "slices"
 
-// delivery records which of the ring's own keys have arrived at one member. Both fields are indexed by generation
-// slot, and refer to the generation in member.heldGenerations.
+// delivery records which of the ring's own keys have arrived at one member. Both arrays are indexed by generation
+// slot, and refer to the generation in member.heldGenerations. A member that may have lost those keys may have lost its
+// bucket key too, so the enrolment is cleared with them (P5).
 type delivery struct {
 	// reportIDs has the report that will confirm the key, or zero.
 	reportIDs   [generationSlotCount]uint32
 	isConfirmed [generationSlotCount]bool
+	enrolment
 }
 
 // isDeliveredTo reports whether holder has acknowledged the generation.

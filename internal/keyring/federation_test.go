@@ -86,7 +86,9 @@ type device struct {
 	lastKinds map[*device]keyrecord.Kind
 	// enrolments has, by sender, the last such record.
 	enrolments map[*device][]byte
-	audit      bucketAudit
+	// lastRecords has, by sender, the last short record for the device.
+	lastRecords map[*device][]byte
+	audit       bucketAudit
 }
 
 type sentFrame struct {
@@ -233,7 +235,7 @@ func (f *federation) joinPassive(serverIndex int) *device {
 	handle := uint32(len(f.devices) + 1)
 	joiner := &device{home: f.servers[serverIndex], joinedAt: f.now, heldGenerations: map[*device]uint64{}, lockedOutAt: map[*device]clock.Time{}}
 	joiner.Member = Member{Handle: handle, Origin: uint32(serverIndex + 1), IsSender: !f.arePassiveMembersListeners, AcceptsBuckets: f.acceptsBuckets}
-	joiner.lastKinds, joiner.enrolments = map[*device]keyrecord.Kind{}, map[*device][]byte{}
+	joiner.lastKinds, joiner.enrolments, joiner.lastRecords = map[*device]keyrecord.Kind{}, map[*device][]byte{}, map[*device][]byte{}
 	_, _ = f.random.Read(joiner.PublicKey[:])
 	_, _ = f.random.Read(joiner.ID[:])
 	f.devices = append(f.devices, joiner)
@@ -352,7 +354,7 @@ func (f *federation) routeBundle(source *device, bundle Bundle) {
 		target := f.devices[handle-1]
 		kind, ciphertext := cursor.ReadNext()
 		record := keyrecord.Record{Handle: source.Handle, Kind: kind, Index: uint64(bundle.Index), Ciphertext: ciphertext}.AppendTo(nil)
-		target.lastKinds[source], f.keySize = kind, f.keySize+len(record)
+		target.lastKinds[source], target.lastRecords[source], f.keySize = kind, record, f.keySize+len(record)
 		if kind == keyrecord.Enrolment {
 			target.enrolments[source] = record
 		}

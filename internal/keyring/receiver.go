@@ -86,7 +86,7 @@ func (r *Ring) ReceiveRecords(now clock.Time, records []byte, observe func(Key))
 		}
 		secret, isAuthentic := r.openRecord(&opener, source, record)
 		if !isAuthentic {
-			if record.Kind == keyrecord.Bucket && index.GetGeneration() > source.bucketGeneration {
+			if record.Kind == keyrecord.Bucket && r.lacksGeneration(source, index) {
 				// The device acknowledges the record anyway, so its sender will soon switch to a key that is missing here.
 				source.requestableAt = 0
 				r.requestKeys(now, source)
@@ -94,6 +94,9 @@ func (r *Ring) ReceiveRecords(now clock.Time, records []byte, observe func(Key))
 			continue
 		}
 		r.installKey(now, source, index, &secret)
+		if record.Kind != keyrecord.Bucket {
+			r.installEarlierStep(source, index, &secret)
+		}
 		if observe != nil {
 			observe(Key{Sender: source.ID, Index: index, Secret: secret, ValidUntil: Never})
 		}
@@ -104,7 +107,7 @@ func (r *Ring) ReceiveRecords(now clock.Time, records []byte, observe func(Key))
 // reset a replay window.
 func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[32]byte) {
 	r.pruneKeys(now, source)
-	if index.GetGeneration() <= source.droppedGeneration || r.findKey(source, index) != 0 {
+	if !r.lacksGeneration(source, index) {
 		return
 	}
 	r.observeNewKey(now, source)
@@ -130,6 +133,20 @@ func (r *Ring) installKey(now clock.Time, source *member, index Index, secret *[
 	r.pruneKeys(now, source)
 	r.forgetChecks(&source.ID)
 	r.firstExpiryAt = min(r.firstExpiryAt, source.pruneAt)
+}
+
+// installEarlierStep replaces a held generation's key with one of an earlier step, which a repetition has overtaken. The
+// replay windows stay. Only the sender itself may do so, and not another holder of a bucket key.
+func (r *Ring) installEarlierStep(source *member, index Index, secret *[32]byte) {
+	if held := &r.keys[r.findKey(source, index)]; index < held.index {
+		held.index, held.secret, held.advanceAt = index, *secret, Never
+		r.forgetChecks(&source.ID)
+	}
+}
+
+// lacksGeneration reports whether the generation of index is neither held nor dropped.
+func (r *Ring) lacksGeneration(source *member, index Index) bool {
+	return index.GetGeneration() > source.droppedGeneration && r.findKey(source, index) == 0
 }
 
 // findKey returns zero if the generation of index is not held.

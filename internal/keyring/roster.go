@@ -57,7 +57,6 @@ type member struct {
 	// heldGenerations has, for each generation slot, the number of the last generation encrypted for the member.
 	heldGenerations [generationSlotCount]uint64
 	delivery
-	enrolment
 	// droppedGeneration is the highest generation of the member that the ring no longer accepts.
 	droppedGeneration uint64
 	// expiresAt is Never while the member is in the roster, the end of its keys' retention after it

@@ -43,6 +43,28 @@ var unmuteScenarios = map[string]func(t *testing.T, f call){
 		requireResult(t, f.b, f.a, f.federation, first, nil)
 		requireResult(t, f.c, f.a, f.federation, first, nil)
 	},
+	// The first key's route was lost with a node, and its repetition has a later step.
+	"repeated-key-overtakes-the-first": func(t *testing.T, f call) {
+		f.setSending(f.b, false)
+		f.advanceTime(time.Second)
+		f.isKeyLost = func(source, target *device) bool { return source == f.b && target == f.a }
+		f.setSending(f.b, true)
+		first, record := f.requireFrame(f.b), f.a.lastRecords[f.b]
+		f.advanceTime(1500 * time.Millisecond)
+		f.isKeyLost = nil
+		f.joinDevice(1)
+		f.advanceTime(time.Second)
+		f.b.ring.handleRequest(f.now, f.a.Handle, false)
+		f.pollDevice(f.b)
+		f.advanceTime(time.Second)
+		later := f.requireFrame(f.b)
+		requireResult(t, f.a, f.b, f.federation, later, nil)
+		requireResult(t, f.a, f.b, f.federation, first, ErrMissingKey)
+		f.a.ring.receiveRecords(f.now, record)
+		requireResult(t, f.a, f.b, f.federation, first, nil)
+		requireResult(t, f.a, f.b, f.federation, later, ErrReplay)
+		requireResult(t, f.a, f.b, f.federation, f.requireFrame(f.b), nil)
+	},
 	"speaker-stops": func(t *testing.T, f call) {
 		frames := [...][]byte{f.requireFrame(f.b), f.requireFrame(f.b)}
 		f.setSending(f.b, false)

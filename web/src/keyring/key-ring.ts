@@ -152,9 +152,13 @@ export class KeyRing {
   }
 
   #forgetDeliveries(): void {
-    for (const generation of this.sender.listGenerations()) {
-      for (const peer of this.#table.peersById.values()) generation.forgetDelivery(peer);
-    }
+    for (const peer of this.#table.peersById.values()) this.#forgetDelivery(peer);
+  }
+
+  /** A member that may have lost its media keys may have lost its bucket key too (P5). */
+  #forgetDelivery(peer: Peer): void {
+    for (const generation of this.sender.listGenerations()) generation.forgetDelivery(peer);
+    this.sender.buckets.endEnrolment(peer);
   }
 
   #oweToAllOrigins(): void {
@@ -219,7 +223,7 @@ export class KeyRing {
 
   handleKeyRequest({ members, isConditional }: KeyRequest): void {
     for (const peer of this.#table.findPeers(members)) {
-      if (!isConditional) for (const generation of this.sender.listGenerations()) generation.forgetDelivery(peer);
+      if (!isConditional) this.#forgetDelivery(peer);
       this.#markOwed(peer);
     }
   }

@@ -31,6 +31,8 @@ export interface KeyOperation {
 export interface ReceivedBucket {
   readonly key: Bytes | undefined;
   readonly index: bigint;
+  /** Opens a record that the enrolment of `index` has overtaken, as it can after the loss of a node. */
+  readonly previousKey?: Bytes | undefined;
 }
 
 /** The work for one peer. */
@@ -108,11 +110,12 @@ async function runOperations(
   for (const operation of operations) {
     const { method, kind = "plain", index } = operation;
     const pairwiseKey = method === "encrypt" ? keys.subarray(0, keySize) : keys.subarray(keySize);
-    const key = kind === "bucket" ? bucket?.key : pairwiseKey;
+    const bucketKey = bucket?.previousKey && index < bucket.index ? bucket.previousKey : bucket?.key;
+    const key = kind === "bucket" ? bucketKey : pairwiseKey;
     const output = key && (await runCipher(key, operation));
     const isOpened = output !== undefined && method === "decrypt";
     if (isOpened && kind === "enrolment" && index > (bucket?.index ?? 0n))
-      bucket = { key: output.slice(seedSize), index };
+      bucket = { key: output.slice(seedSize), index, previousKey: bucket?.key };
     // After a plain record, the sender has dissolved the bucket, whose other holders may leave.
     if (isOpened && kind === "plain" && bucket?.key && index >= bucket.index) bucket = { key: undefined, index };
     const hasSeed = isOpened && kind !== "plain";

@@ -27,6 +27,11 @@ export class ReceivedGeneration {
     this.number = getGeneration(key.index);
   }
 
+  /** Takes `key` if it has an earlier step, which a repetition has overtaken. The replay windows stay. */
+  installEarlierStep(key: MediaKey): void {
+    if (key.index < this.key.index) [this.key, this.#advance] = [key, undefined];
+  }
+
   /** `now` is the frame's arrival. */
   async decrypt(now: number, header: Header, metadata: Bytes, frame: Bytes): Promise<Bytes> {
     if (this.#advance && now >= this.#advance.dueAt) {
@@ -70,12 +75,17 @@ export class ReceivedKeys {
     return this.generations.find((generation) => generation.number === number);
   }
 
+  /** Returns whether the generation is neither held nor dropped. */
+  lacksGeneration(number: number): boolean {
+    return number > this.replayState.droppedGeneration && !this.findGeneration(number);
+  }
+
   /** Returns whether the generation is new. */
   install(now: number, key: MediaKey): boolean {
     this.prune(now);
-    const { droppedGeneration, windowsByGeneration } = this.replayState;
+    const { windowsByGeneration } = this.replayState;
     const number = getGeneration(key.index);
-    if (number <= droppedGeneration || this.findGeneration(number)) return false;
+    if (!this.lacksGeneration(number)) return false;
     if (!windowsByGeneration.has(number)) windowsByGeneration.set(number, new Map());
     const installed = new ReceivedGeneration(key, windowsByGeneration.get(number));
     this.generations = [...this.generations, installed].sort((left, right) => left.number - right.number);

@@ -98,12 +98,14 @@ export class Receiver {
       const peer = this.table.peersByHandle.get(handle);
       if (!peer || peer === this.table.self) continue;
       peer.keysProcessed = peer.channel.runOperation({ method: "decrypt", kind, index, input }).then((secret) => {
-        const isBucketKeyMissing =
-          !secret && kind === "bucket" && getGeneration(index) > getGeneration(peer.channel.bucket?.index ?? 0n);
+        const isBucketKeyMissing = !secret && kind === "bucket" && peer.keys.lacksGeneration(getGeneration(index));
         if (isBucketKeyMissing && peer.keptUntil === Infinity)
           this.requester.handleUnopenedRecord(this.getTime(), peer);
         if (!secret) return;
-        this.#installKey(peer, new MediaKey(index, Promise.resolve(secret)));
+        const key = new MediaKey(index, Promise.resolve(secret));
+        this.#installKey(peer, key);
+        // Only the sender itself may replace a key, and not another holder of a bucket key.
+        if (kind !== "bucket") peer.keys.findGeneration(getGeneration(index))?.installEarlierStep(key);
         onKey({ sender: peer.id, index, secret });
       });
       installations.push(peer.keysProcessed);
