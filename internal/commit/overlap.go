@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,9 @@ const (
 	overlapDelay = 4 * time.Millisecond
 	// maxOverlapCount bounds the batches that are finalised and not released.
 	maxOverlapCount = 4
+	// maxOverlappedDuration is the commit from which the disks are the delay. Their fsyncs do not overlap, so a batch that is
+	// finalised early only ages, and its renewals would be too old for any key (P5).
+	maxOverlappedDuration = 500 * time.Millisecond
 )
 
 // pendingBatch is a batch whose makeDurable has begun.
@@ -30,9 +34,17 @@ func (p *Pipeline) runOverlapping(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// One more is being released, and one is being sent.
 	pending := make(chan pendingBatch, maxOverlapCount-2)
+	// It starts unset, since a leader may have been elected because disks are slow.
+	var hasFastDisks atomic.Bool
 	group.Go(func() error {
 		for next := range pending {
-			if err := p.finishBatch(next.Batch, func() error { return <-next.result }); err != nil {
+			if err := p.finishBatch(next.Batch, func() error {
+				err := <-next.result
+				if next.needsSync {
+					hasFastDisks.Store(p.options.Clock.Now().Sub(next.finalizedAt) < maxOverlappedDuration)
+				}
+				return err
+			}); err != nil {
 				return err
 			}
 		}
@@ -49,7 +61,7 @@ func (p *Pipeline) runOverlapping(ctx context.Context) error {
 			syncs.Go(func() { next.result <- p.makeDurable(finalized) })
 			select {
 			case pending <- next:
-				p.awaitRelease(ctx, finalized)
+				p.awaitRelease(ctx, finalized, hasFastDisks.Load())
 			case <-ctx.Done():
 			}
 		}
@@ -57,10 +69,12 @@ func (p *Pipeline) runOverlapping(ctx context.Context) error {
 	return group.Wait()
 }
 
-// awaitRelease returns after overlapDelay at the latest.
-func (p *Pipeline) awaitRelease(ctx context.Context, finalized *Batch) {
+// awaitRelease returns after overlapDelay at the latest, if canOverlap is set.
+func (p *Pipeline) awaitRelease(ctx context.Context, finalized *Batch, canOverlap bool) {
 	due := make(chan struct{})
-	defer clock.AfterFunc(p.options.Clock, overlapDelay, func() { close(due) })()
+	if canOverlap {
+		defer clock.AfterFunc(p.options.Clock, overlapDelay, func() { close(due) })()
+	}
 	select {
 	case <-finalized.released:
 	case <-due:

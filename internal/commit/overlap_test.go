@@ -87,11 +87,27 @@ func TestOverlappingBatchesAreReleasedInOrderUpToAFailure(t *testing.T) {
 				t.Fatalf("the released batches are %v and the error is %v, expected the first %d", order, err, log.failedIndex)
 			}
 			for index, releasedAt := range releaseTimes {
-				// The first maxOverlapCount batches begin overlapDelay apart at the most.
-				isLate := index < maxOverlapCount && releasedAt > time.Duration(index)*overlapDelay+slices.Max(log.delays[:index+1])+time.Millisecond
+				// The first batch measures the disks. The next maxOverlapCount begin overlapDelay apart at the most.
+				latest := log.delays[0] + time.Millisecond
+				if index > 0 {
+					latest += time.Duration(index-1)*overlapDelay + slices.Max(log.delays[1:index+1])
+				}
+				isLate := index <= maxOverlapCount && releasedAt > latest
 				if releasedAt < log.delays[index] || isLate {
 					t.Fatalf("batch %d was released after %v", index, releasedAt)
 				}
+			}
+		})
+	})
+}
+
+func TestBatchesDoNotOverlapOnSlowDisks(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rapid.SyncTest(t, func(t *rapid.T) {
+			delay := maxOverlappedDuration * time.Duration(rapid.IntRange(1, 5).Draw(t, "factor"))
+			_, releaseTimes, err := runBatches(t, &scriptedLog{delays: slices.Repeat([]time.Duration{delay}, 4), failedIndex: 4})
+			if err != nil || releaseTimes[3] < 4*delay {
+				t.Fatalf("batches of %v were released after %v with the error %v, expected one after another", delay, releaseTimes, err)
 			}
 		})
 	})
