@@ -165,3 +165,19 @@ func TestOneVoterTakesDeviceNodes(t *testing.T) {
 		"call_groups": [{"count": 1, "devices": 12, "servers": [0, 1], "phases": [{"at_s": 0, "action": "join", "over_s": 3}, {"at_s": 10, "action": "leave", "fraction": 0.3}]}],
 		"faults": [{"at_s": 10, "kind": "pause", "servers": [0], "node": 2, "for_s": 8}]}`)
 }
+
+// A stream that went through the leader, during a cut or while its target was starting, must not stay there.
+func TestDeviceNodeReturnsToDirectPaths(t *testing.T) {
+	simulateDeviceNodes(t, func(f *nodeFixture) {
+		for _, voter := range f.nodes[1:3] {
+			f.Network.Cut(f.nodes[3].Name, voter.Name)
+		}
+		time.Sleep(10 * time.Second)
+		f.requireMediaDuringRotations(2*time.Second, f.devices...)
+		f.Network.HealAll()
+		time.Sleep(4 * time.Second)
+		f.requireNoError(f.nodes[0].Pause())
+		joiner := f.startDevice(deviceOptions{nodeIndex: 3, id: "joiner"})
+		f.waitUntil(1200*time.Millisecond, joiner.verifyResumed)
+	})
+}

@@ -29,40 +29,79 @@ func SelectTunnel(addresses []string, address string, dialCount int) string {
 	return others[dialCount%len(others)]
 }
 
-// DialOrTunnel is Dial, but also tries a path through the node at tunnelAddress if the direct one is slow or fails. tunnelAddress may be empty.
+// DialOrTunnel is Dial, but takes a path through the node at tunnelAddress if only that works. tunnelAddress may be empty.
+// Such a connection would be lost with that third node, so it closes once the direct path works, and the caller dials again.
 func (e *Endpoint) DialOrTunnel(ctx context.Context, address, tunnelAddress string, purpose Purpose) (net.Conn, error) {
 	if tunnelAddress == "" {
 		return e.Dial(ctx, address, purpose)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	raceContext, endRace := context.WithCancel(ctx)
+	defer endRace()
 	var tunneled net.Conn
 	var tunnel sync.WaitGroup
 	tunnel.Go(func() {
-		timer := time.NewTimer(tunnelDelay)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-			if tunneled = e.dialTunnel(ctx, address, tunnelAddress, purpose); tunneled != nil {
-				cancel()
+		if sleep(raceContext, tunnelDelay) {
+			if tunneled = e.dialTunnel(raceContext, address, tunnelAddress, purpose); tunneled != nil {
+				endRace()
 			}
-		case <-ctx.Done():
 		}
 	})
-	direct, err := e.Dial(ctx, address, purpose)
+	direct, err := e.Dial(raceContext, address, purpose)
+	hasFailedAlone := err != nil && raceContext.Err() == nil
 	if err == nil {
-		cancel()
+		endRace()
 	}
-	tunnel.Wait()
-	switch {
-	case tunneled == nil:
+	if tunnel.Wait(); tunneled == nil {
 		return direct, err
-	case err == nil:
+	}
+	if hasFailedAlone { // The node may have started since.
+		retryContext, cancel := context.WithTimeout(ctx, tunnelDelay)
+		defer cancel()
+		direct, err = e.Dial(retryContext, address, purpose)
+	}
+	if err == nil {
 		tunneled.Close()
 		return direct, nil
-	default:
-		return tunneled, nil
 	}
+	return e.watchDirectPath(ctx, address, tunneled), nil
+}
+
+// sleep reports false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// tunneledConnection ends its watch of the direct path when it is closed.
+type tunneledConnection struct {
+	net.Conn
+	endWatch context.CancelFunc
+}
+
+func (c tunneledConnection) Close() error {
+	c.endWatch()
+	return c.Conn.Close()
+}
+
+// watchDirectPath closes tunneled when a dial of address succeeds, unless ctx ends first.
+func (e *Endpoint) watchDirectPath(ctx context.Context, address string, tunneled net.Conn) net.Conn {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for sleep(ctx, spareInterval) {
+			if probe, err := e.Dial(ctx, address, purposeSpare); err == nil {
+				probe.Close()
+				tunneled.Close()
+				return
+			}
+		}
+	}()
+	return tunneledConnection{tunneled, cancel}
 }
 
 // dialTunnel returns nil after any failure.
