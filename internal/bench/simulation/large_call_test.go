@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/test/slow"
 )
 
 // Only a call of over 128 members has buckets, merged replies and early rotations. Each seed's first call becomes one,
-// with few senders and steady churn.
+// with few senders and steady churn, and may have lobbies, summaries and speakers too.
 func TestLargeCallSchedules(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
@@ -22,10 +23,23 @@ func TestLargeCallSchedules(t *testing.T) {
 			group.Devices, group.SenderFraction = scenario.Distribution{Min: 170, Max: 170, Mean: 170}, 0.05
 			group.Phases = []scenario.Phase{
 				{Action: scenario.ActionJoin, Fraction: 1, Over: 5, Arrival: scenario.ArrivalPoisson},
-				{At: 5, Action: scenario.ActionChurn, MeanStay: 400, VanishFraction: 0.2, Over: s.Duration - 5},
+				{At: 5, Action: scenario.ActionChurn, Fraction: 1, MeanStay: 400, VanishFraction: 0.2, Over: s.Duration - 5, Arrival: scenario.ArrivalPoisson},
 			}
 			s.CallGroups = s.CallGroups[:1]
-			simulateScenario(t, s)
+			AddLobbies(s)
+			AddDeviceNodes(s)
+			AddSpeeches(s)
+			for index := range group.Phases {
+				if phase := &group.Phases[index]; phase.Action == scenario.ActionSpeak {
+					phase.Fraction = 0.02
+				}
+			}
+			simulate(t, Options{Seed: seed, ServerCount: s.Servers.Count, NodeCounts: s.Servers.NodeCounts, EdgeCounts: s.Servers.EdgeCounts}, func(f *fixture) {
+				// Only a rotation sends bucket records, and only a leave causes one.
+				if report := f.verifyScenario(s); report.Checks[check.P4] < 100 {
+					f.Errorf("the run checked P4 %d times, expected at least 100", report.Checks[check.P4])
+				}
+			})
 		})
 	}
 }
