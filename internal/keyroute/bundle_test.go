@@ -131,6 +131,7 @@ func TestMalformedRepliesAreRefused(t *testing.T) {
 		func(m *pb.KeyRouteMessage) { m.KeyIndexes = nil },
 		func(m *pb.KeyRouteMessage) { m.SenderPrefixes = nil },
 		func(m *pb.KeyRouteMessage) { m.Ciphertexts = m.Ciphertexts[1:] },
+		func(m *pb.KeyRouteMessage) { m.RoomId = fmt.Sprintf("!%01000d:a", 1) },
 	} {
 		var replies replySet
 		var payload bytes.Buffer

@@ -19,6 +19,8 @@ const (
 	maxReplySize = prefixSize + binary.MaxVarintLen64 + limits.KeyCiphertextSize
 	// maxReplyCount keeps a message well below targetPayloadSize.
 	maxReplyCount = 256
+	// maxRoomIDSize is "!", a hash, ":" and a server name.
+	maxRoomIDSize = 1 + 43 + 1 + limits.MaxServerNameSize
 )
 
 // canBeReply reports whether REPLIES has a field for all of message but its membership_id.
@@ -81,6 +83,10 @@ func splitReplies(merged *pb.KeyRouteMessage, handle func(*pb.KeyRouteMessage) e
 	if len(merged.Targets) != 1 || len(merged.KeyIndexes) != count || len(merged.Ciphertexts) != count*limits.KeyCiphertextSize {
 		return fmt.Errorf("the replies of %d senders have %d targets, %d key indexes and %d bytes of ciphertexts, expected 1, %d and %d",
 			count, len(merged.Targets), len(merged.KeyIndexes), len(merged.Ciphertexts), count, count*limits.KeyCiphertextSize)
+	}
+	// Each reply looks the room up, so a long ID would multiply the cost of the message.
+	if len(merged.RoomId) > maxRoomIDSize {
+		return fmt.Errorf("the replies have a room_id of %d bytes, and the limit is %d", len(merged.RoomId), maxRoomIDSize)
 	}
 	reply := &pb.KeyRouteMessage{
 		Kind: pb.KeyRouteKind_KEY_ROUTE_KIND_BUNDLE, RoomId: merged.RoomId, MembershipId: make([]byte, len(event.MembershipID{})), Targets: merged.Targets, CanDeferReport: true,
