@@ -28,7 +28,7 @@ const (
 )
 
 // counterPrefixes select the counters that the report copies.
-var counterPrefixes = []string{"rollcall_device_", "rollcall_edge_", "rollcall_gateway_", "rollcall_key_"}
+var counterPrefixes = []string{"rollcall_device_", "rollcall_edge_", "rollcall_gateway_", "rollcall_joins_", "rollcall_key_"}
 
 // counterMeter follows a server's Prometheus counters across its restarts. Its maps are keyed by series,
 // in the text format's notation.

@@ -130,6 +130,10 @@ func (m *Machine) startJoin(j *Join) {
 		}
 		return
 	}
+	// A load costs more than the rest of a join, and its retries would then keep the loop behind.
+	if !j.IsRejoin() && m.shedIfBacklogged(nil, j) {
+		return
+	}
 	known, err := m.host.FindRoom(j.Message.RoomId)
 	if err != nil {
 		m.parkJoin(j)
