@@ -1,5 +1,7 @@
 # The failover of a large server
 
+Keys no longer pass the leader: [keys without a leader](leaderless-keys.md) supersedes what this entry says of the relay.
+
 ## Problem
 
 P8 gives a failover 4 s. `big-city`'s first run collapsed: on 4 cores a new leader needed 40 s to load. After a fix, 53,000 devices took

@@ -1,5 +1,7 @@
 # A server of several nodes
 
+Keys no longer pass the leader: [keys without a leader](leaderless-keys.md) supersedes what this entry says of the relay.
+
 ## Problem
 
 A server was one process. When its machine died, all its users were muted after 14 s, until a person moved it. Its open files
