@@ -34,10 +34,12 @@ const (
 
 // testWire runs the deliveries of both directions of a connection in order, each after wireDelay, until it is cut.
 type testWire struct {
-	mutex     sync.Mutex
-	isCut     bool
-	queue     []func()
-	closeEnds func()
+	// connecting is held until both ends exist.
+	connecting sync.Mutex
+	mutex      sync.Mutex
+	isCut      bool
+	queue      []func()
+	closeEnds  func()
 }
 
 func (w *testWire) deliver(handle func()) {
@@ -49,6 +51,8 @@ func (w *testWire) deliver(handle func()) {
 }
 
 func (w *testWire) drain() {
+	w.connecting.Lock()
+	defer w.connecting.Unlock()
 	w.mutex.Lock()
 	queue, isCut := w.queue, w.isCut
 	w.queue = nil
@@ -131,6 +135,8 @@ func (f *routerFixture) startNode(serverName, address string) *testNode {
 
 func (f *routerFixture) connectNodes(dialer, acceptor *testNode) {
 	w, keepTime := &testWire{}, func(at clock.Time) clock.Time { return at }
+	w.connecting.Lock()
+	defer w.connecting.Unlock()
 	var client *Client
 	node := dialer.AddNode(acceptor.address, func(envelope *pb.KeyEnvelope) {
 		w.deliver(func() { client.HandleEnvelope(envelope, keepTime) })
@@ -148,6 +154,8 @@ func (f *routerFixture) connectNodes(dialer, acceptor *testNode) {
 
 func (f *routerFixture) connectServers(first *testNode, firstKind LinkKind, second *testNode, secondKind LinkKind) *testWire {
 	w := &testWire{}
+	w.connecting.Lock()
+	defer w.connecting.Unlock()
 	var ends [2]*PeerLink
 	sendTo := func(index int) func([]byte) bool {
 		return func(message []byte) bool {
