@@ -1,5 +1,7 @@
 # Bucket keys
 
+Superseded in part by [the review](key-review.md): a receiver keeps two bucket keys, and an enrolment is also cleared with the deliveries.
+
 ## Problem
 
 Under churn, each of 2,000 senders rotates about every 9 s. With one 48-byte ciphertext for each recipient and a record of 60 bytes, a device needed 28 KB/s.
