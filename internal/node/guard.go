@@ -245,7 +245,7 @@ func (n *Node) isFirstCandidate() bool {
 	voters, heardCount := n.listVoters(), countTrue(n.guard.hasHeardLeader)
 	var candidates []*peer
 	for _, address := range voters {
-		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping && !n.isOnOtherBranch(p) && !(n.leaderWatch.isSuspected && p == n.leaderWatch.leader) {
+		if p := n.peers[address]; p != nil && n.isInGroup(p) && !p.report.IsStopping && !n.isOnOtherBranch(p) && (!n.leaderWatch.isSuspected || p != n.leaderWatch.leader) {
 			candidates, heardCount = append(candidates, p), heardCount+countTrue(p.report.HasHeardLeader)
 		}
 	}

@@ -99,7 +99,7 @@ func (s *server) fetchLeases(ctx context.Context, purpose link.Purpose, address 
 
 // deriveDigestSalt returns edge.Options.DigestSalt.
 func deriveDigestSalt(secrets *config.Secrets) uint64 {
-	mac := hmac.New(sha256.New, secrets.StorageSecret[:])
+	mac := hmac.New(sha256.New, secrets.StorageSecret)
 	mac.Write([]byte("rollcall.v1 roster digest salt"))
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }

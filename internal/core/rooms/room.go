@@ -82,7 +82,7 @@ func (r *Room) markTimed() { r.table.timedRooms[r] = struct{}{} }
 func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster.Change)) {
 	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
 	// removal from a room that was never published.
-	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay() && !(r.lacksInheritedRoster && r.sync.IsPending(roomsync.PeerEvents))) {
+	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay() && (!r.lacksInheritedRoster || !r.sync.IsPending(roomsync.PeerEvents))) {
 		r.IsPublished = true
 		changes := r.Roster.TakeChanges()
 		notifyWatchers(r.ID, changes)
