@@ -1,5 +1,7 @@
 # The failover of a large server
 
+The takeover described here was [replaced](takeover.md).
+
 Keys no longer pass the leader: [keys without a leader](leaderless-keys.md) supersedes what this entry says of the relay.
 
 ## Problem

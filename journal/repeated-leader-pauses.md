@@ -1,5 +1,7 @@
 # Repeated short pauses of leaders delayed joins and keys
 
+The timers [have changed](takeover.md#elections): the rule now applies from a pause of 0.5 s.
+
 **Found by** the developers, as a known limit.
 
 **How it showed.** The leaders of two servers paused for 1.5 s in every 2 s, at a round trip of 400 ms. For those 20 s, joins did not complete, and events and keys arrived late (P1, P5, P8).

@@ -1,5 +1,7 @@
 # Two nodes on different branches of the log gave a false reason for their wait
 
+Superseded: the outranked nodes [now yield](takeover.md#elections).
+
 **Found by** a model tester, on three real nodes. After a rollback had [split the log](late-node-with-a-higher-term.md), one node of the serving branch crashed before the late node returned.
 The two that ran elected nobody, and said that a majority of the nodes must be up.
 

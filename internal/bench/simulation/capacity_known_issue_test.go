@@ -76,7 +76,12 @@ func TestDevicesOfALostNodeSettleInTimeUnderAShortPacketBudget(t *testing.T) {
 	})
 }
 
-// P1, P8: TestJoinOnADistantPeerSurvivesAFailover, where slow fsyncs stand for the takeover of a large server.
+// P1, P8: TestJoinOnADistantPeerSurvivesAFailover on a large server.
+func TestJoinOnADistantPeerReachesADeferredRoom(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) { f.requireJoinAcrossAFailover(0, func() {}) })
+}
+
+// P1, P8: TestJoinOnADistantPeerSurvivesAFailover with slow fsyncs.
 func TestJoinOnADistantPeerSurvivesASlowFailover(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) {
 		f.requireJoinAcrossAFailover(0, func() {

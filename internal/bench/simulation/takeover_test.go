@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// simulateSlowAdoption runs test on a server whose next leader adopts no room in the background for 8 s.
+func simulateSlowAdoption(t *testing.T, test func(*nodeFixture)) {
+	simulateNodesWith(t, Options{AdoptionDelay: 8 * time.Second}, func(f *nodeFixture) {
+		time.Sleep(5 * time.Second) // A leader defers no room if it inherits a grace period.
+		test(f)
+	})
+}
+
+func TestConfirmationsResumeWithinOneSecondWhileRoomsAreDeferred(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) {
+		countResumptions := func() int { return strings.Count(f.log.format(), "confirmations have resumed") }
+		expectedCount := countResumptions() + 2
+		f.nodes[0].CutPower()
+		f.waitUntil(time.Second, func() error {
+			if countResumptions() < expectedCount {
+				return errors.New("an edge has no confirmation of the new leader")
+			}
+			return nil
+		})
+		f.waitUntil(3*time.Second, f.devices[0].verifyResumed)
+		f.requireThroughout(2*limits.LeaseDelay, verifyDevices(f.devices[1:]...))
+		f.requireNoError(verifyDevices(f.devices...)())
+		f.requireSameMembership(f.devices...)
+	})
+}
+
+func TestJoinDoesNotWaitForTheBackgroundAdoption(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) {
+		f.nodes[0].CutPower()
+		joiner := f.startDevice(deviceOptions{nodeIndex: 2, id: "joiner"})
+		f.waitUntil(1500*time.Millisecond, joiner.verifyResumed)
+		f.waitUntil(time.Second, verifyDevices(joiner, f.devices[1], f.devices[2], f.devices[3]))
+	})
+}
+
+func TestDormantSessionIsToldOfItsRemoval(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) {
+		f.nodes[0].CutPower()
+		time.Sleep(time.Second)
+		request := &pb.RemoveFromCallRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "a1")}
+		_, err := f.newNodeServices(2, f.issueToken(serverA, creatorName)).Rooms.RemoveFromCall(f.Context(), request)
+		f.requireNoError(err)
+		f.waitUntil(time.Second, f.devices[1].verifyRemoved(pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL, client.Denial{}))
+	})
+}
+
+func TestLeaveOnAPeerDuringTheElectionReachesADeferredRoom(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) {
+		f.nodes[0].CutPower()
+		f.devices[3].hangUp()
+		f.waitUntil(2*time.Second, func() error {
+			if len(f.devices[1].listRoster()) != 3 {
+				return errors.New("the roster of a1 still lists b")
+			}
+			return nil
+		})
+	})
+}

@@ -1,0 +1,44 @@
+# A takeover that costs what changed
+
+## Problem
+
+A new leader loaded every room, sent every roster to every edge, and decided a resume for every session before its first confirmation.
+With 100,000 devices that took 7 s on 3 cores. The target is a gap in confirmations of 1 s, and joins within 3 s at p99 and 5 s in all.
+
+## Design
+
+- **Deferred rooms** (`core/rooms/deferred.go`). The core starts without its rooms. It adopts one when a request, an event, a lease or an edge needs it, and the others in the background, in a lane of their own.
+  Followers apply each committed write to their preloaded rooms, so an adoption rarely reads the store.
+- **Edges keep their replicas** (`edge/takeover.go`). An edge states the batch position of its replicas. A room without a later write is unchanged, and the core confirms it unread. The others are stale until their first update, and are adopted first.
+- **Dormant sessions** (`edge/dormant_sessions.go`). A session stays attached without a resume, and its keep-alives name its membership. A request or a removal resumes it, and the background resumes 2,000 a second.
+- **Early answers** (`core/call/early_resumes.go`). The lost node's devices are in nearly every room. For 2.5 s, their resumes in unchanged rooms are answered from the stored entry and the inherited lease, and decided in full after the adoption.
+- **Overlapping commits** (`commit/overlap.go`). Up to four batches are in flight, 4 ms apart, so a commit waits for one round trip and not for the previous batch too. Slow disks get one batch at a time.
+
+## Elections
+
+A follower suspects a leader after 0.5 s without a Raft message or a disk notice, and reports that. The first candidate campaigns once every reachable voter agrees, so one follower's stall elects nobody.
+Raft's timeout of 1 s remains for the other cases. A leader that returns between the pre-vote and the vote costs about 1 s.
+
+Two branches of the log without a majority used to elect nobody. After 3 s the outranked nodes now yield, and the leader replays their records before it serves (`node/branches.go`).
+
+## Measurements
+
+`BenchmarkTakeover` runs three nodes 10 ms apart and a peer in one process, with 100,000 devices in 14,285 rooms and 800 joins a second. Times are in milliseconds. Each row is one run on a shared machine.
+
+| Build | Cores | Elected | Gap | Join p99 | Slowest join |
+| --- | --- | --- | --- | --- | --- |
+| Before | 3 | 1,192 | 7,231 | 11,360 | 14,703 |
+| Deferred rooms | 3 | 1,216 | 1,638 | 8,248 | 8,346 |
+| Election after 0.5 s, dormant sessions | 3 | 659 | 1,077 | 3,403 | 3,475 |
+| Overlapping commits | 11 | 552 | 701 | 1,042 | 1,339 |
+| Early answers, and a third of the devices resume | 11 | 523 | 713 | 2,683 | 2,772 |
+
+Only the last row has devices on the lost leader. Their absence hid a fault that `site-loss` then showed on separate machines: their resumes had every room adopted ahead of the stale rooms and the joins,
+for gaps of up to 6.4 s. With early answers its gaps were 0.9 to 2.3 s, on hosts that took 40 to 70% of the CPU time. That run still failed, by joins that the core refused and that were retried.
+
+## Not built
+
+- The background adoption and the summaries for peers still visit every room: 3 to 5 s in the benchmark, and 8 s in that run. Until then, the limit of devices for each user counts only adopted rooms.
+- A `WatchRosters` stream ends at a failover, and one for all rooms waits for the adoption.
+- A follower dials its peers in advance, but the TLS handshake and the hello follow the election. A deferred room's summary costs one more round trip. So [the distant peer](../test/known-issues/distant-peer-in-a-slow-failover) remains an issue.
+  The peer could push its unacknowledged events without waiting for a summary.
