@@ -1,0 +1,42 @@
+# Signing and reading beside the event loop
+
+One goroutine decides every join, so its time for a join bounds a server's rate. The target is 12,000 joins a second on open connections, or 83 µs each.
+Release 0.3 reached 3,900, and no benchmark showed that its fixes had cost a quarter of that.
+
+`BenchmarkJoinRate` in `test/` now times 14,000 joins on open TLS connections of a real server. `BenchmarkFirstJoins` in `internal/core` reports the loop's CPU time alone.
+
+## What each change gained
+
+| Change | Loop, µs for a join | Joins a second, five server cores |
+| --- | --- | --- |
+| Before | 153 | 4,600 |
+| Call events are signed on other goroutines, and an edge's next joins are read while the loop handles its earlier ones | 107 | 6,400 |
+| The same with three mirrors; with three nodes too | | 6,400; 4,500 |
+| Attendees write no member event, and a room without peers encodes no push | 107 on a saturated machine; about 70 by the earlier profile without member events | Not measured alone |
+
+These are single runs on a shared machine. The first two changes were measured together: only the signing affects the loop's time, and only the reads the time between its tasks.
+
+On a separate machine of 32 cores, in turns, the rate went from 2,668, 3,358 and 2,380 to 4,586, 3,554 and 4,831 with all changes: **1.7 times, where the target needs about 3.**
+That machine's cores waited for their host for 60 to 430 s in each run, so its rates are low, and no quiet machine has measured the final code.
+
+## Signing
+
+An event's ID does not cover its signature. The loop therefore stores and queues a call event with 64 zero bytes, and `event.Signer` computes the signatures in groups of four. The batch copies them in before it is applied, and
+fails if one is missing. The loop signs a smaller remainder itself, so a single join wakes no goroutine.
+
+Control events are still signed on the loop: the graph serves them from memory at any time, and a reader would have to know of the pending signature. In a public room of version 4 there is one for each server and room.
+
+## What remains on the loop
+
+| Work | Share | Why it is still there |
+| --- | --- | --- |
+| Inserting the batch into Pebble's memtable | 17% | Fifteen readers rely on the finalisation having applied it, and each load of a room would wait for it anyway. Not built |
+| Loading an idle room | 120 to 400 µs for each | A load in the background costs two wake-ups, which a single join would notice. Not built |
+| A peer's entry looks up its tombstone in a room that was loaded from the store | Not measured | |
+
+The rest of the profile is flat, and mostly cache misses.
+
+## A wrong guess: the block cache
+
+I expected the block cache of 2 MiB to slow the reads of a large store. A throwaway test wrote the rows of a million stays at 38,000 a second. A join's reads took 0.25 to 1.06 ms with 2 MiB, and 0.24 to 1.04 ms with 24 MiB.
+The cost was the number of levels to search, up to 67, since one compaction at a time falls behind at that rate. Concurrent compactions would need another rule for a purge's disk space.
