@@ -23,7 +23,7 @@ Two branches of the log without a majority used to elect nobody. After 3 s the o
 
 ## Measurements
 
-`BenchmarkTakeover` runs three nodes 10 ms apart and a peer in one process, with 100,000 devices in 14,285 rooms and 800 joins a second. Times are in milliseconds. Each row is one run on a shared machine.
+`BenchmarkTakeover` runs three nodes 10 ms apart and a peer in one process, with 100,000 devices in 14,285 rooms and 800 joins a second. Times are in milliseconds. Each row but the last is one run on a shared machine.
 
 | Build | Cores | Elected | Gap | Join p99 | Slowest join |
 | --- | --- | --- | --- | --- | --- |
@@ -32,13 +32,18 @@ Two branches of the log without a majority used to elect nobody. After 3 s the o
 | Election after 0.5 s, dormant sessions | 3 | 659 | 1,077 | 3,403 | 3,475 |
 | Overlapping commits | 11 | 552 | 701 | 1,042 | 1,339 |
 | Early answers, and a third of the devices resume | 11 | 523 | 713 | 2,683 | 2,772 |
+| The same with the release's other changes, three runs | 11 | 576 to 586 | 668 to 797 | 989 to 1,093 | 1,205 to 1,327 |
 
-Only the last row has devices on the lost leader. Their absence hid a fault that `site-loss` then showed on separate machines: their resumes had every room adopted ahead of the stale rooms and the joins,
+With 20,000 devices and `-large-room-count 20`, one run had a gap of 606 ms, and its slowest join took 851 ms.
+
+Only the last two rows have devices on the lost leader. Their absence hid a fault that `site-loss` then showed on separate machines: their resumes had every room adopted ahead of the stale rooms and the joins,
 for gaps of up to 6.4 s. With early answers its gaps were 0.9 to 2.3 s, on hosts that took 40 to 70% of the CPU time. That run still failed, by joins that the core refused and that were retried.
 
 ## Not built
 
-- The background adoption and the summaries for peers still visit every room: 3 to 5 s in the benchmark, and 8 s in that run. Until then, the limit of devices for each user counts only adopted rooms.
+- The background adoption and the summaries for peers still visit every room: 2.5 to 5 s in the benchmark, and 8 s in that run. Until then, the limit of devices for each user counts only adopted rooms.
 - A `WatchRosters` stream ends at a failover, and one for all rooms waits for the adoption.
 - A follower dials its peers in advance, but the TLS handshake and the hello follow the election. A deferred room's summary costs one more round trip. So [the distant peer](../test/known-issues/distant-peer-in-a-slow-failover) remains an issue.
   The peer could push its unacknowledged events without waiting for a summary.
+
+Seed 9027 of `TestOverlappingNodeSchedules` fails, as it did before this work (P3). A server returns from a lost majority, and lacks a member who joined meanwhile on a server that is now down. The cause is untraced.
