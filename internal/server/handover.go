@@ -70,13 +70,17 @@ func (s *server) findNewestLeases(ctx context.Context) (newest *pb.LeaseUpdate, 
 	if timeline, reader := s.edge.ReadLeases(); isRecent(timeline) {
 		return timeline, reader, true
 	}
-	own := s.describeLeases()
+	own, timeout := s.describeLeases(), leaseFetchTimeout
+	if s.Config.Nodes.ServesOnlyDevices {
+		// Its replica lacks the keep-alives of the other nodes' devices, so only a voter's counts (P6). No takeover waits for it.
+		own, timeout = nil, keepAliveFetchTimeout
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	addresses := s.selectOtherNodes(isVoting)
 	replicas, fetchCount := make(chan *pb.LeaseUpdate, len(addresses)), len(addresses)
 	for _, address := range addresses {
-		go func() { replicas <- s.fetchLeases(ctx, link.PurposeLeases, address, leaseFetchTimeout) }()
+		go func() { replicas <- s.fetchLeases(ctx, link.PurposeLeases, address, timeout) }()
 	}
 	for newest = own; fetchCount > 0 && !isRecent(newest); fetchCount-- {
 		if fetched := <-replicas; fetched.GetAsOfUs() > newest.GetAsOfUs() {

@@ -105,6 +105,10 @@ func (r *leaseReplication) extendInheritedLease(id event.MembershipID, writtenAt
 
 // extendLease records a keep-alive. It has no effect on the lease while the membership is unresumed (resume.go).
 func (m *Machine) extendLease(member *membership, writtenAt clock.Time) {
+	// An edge may hide a member whose lease it knows to be overdue, and shows it again only when it gets a running one (P3).
+	if m.now.Sub(member.keepAliveAt) >= limits.LeaseDelay-limits.MaxDatingError {
+		member.isLeaseListed = false
+	}
 	member.keepAliveAt = max(member.keepAliveAt, writtenAt)
 	if m.now.Sub(writtenAt) < limits.LeaseDelay {
 		m.setUsedGrace(member, 0)

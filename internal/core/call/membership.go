@@ -37,7 +37,7 @@ type membership struct {
 	keepAliveAt clock.Time
 	// isLeaseChanged is set while the membership is in Machine.changedLeases.
 	isLeaseChanged bool
-	// isLeaseListed is set once every edge has been told that the lease runs.
+	// isLeaseListed is set once every edge has been told that the lease runs. The extension of an overdue lease unsets it.
 	isLeaseListed bool
 	// requestTime is the latest Join.Time of the membership in this run, or else that of its JoinRecord.
 	requestTime admission.RequestTime
