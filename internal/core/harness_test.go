@@ -96,7 +96,7 @@ func runFederation(t *testing.T, names []string, test func(*testFederation)) {
 			listed = append(listed, directory.Server{Name: name, Address: name + ":1", CurrentKey: key.Public().(ed25519.PublicKey)})
 		}
 		_, f.authority, _ = ed25519.GenerateKey(nil)
-		f.holder = directory.NewHolder(must(directory.CreateForRoomVersion(f.authority, event.RoomVersion3, listed...)), nil)
+		f.holder = directory.NewHolder(must(directory.CreateForRoomVersion(f.authority, selectTestRoomVersion(t), listed...)), nil)
 		defer func() {
 			for _, server := range f.servers {
 				server.crash()

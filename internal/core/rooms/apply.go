@@ -221,9 +221,7 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 		if writer == r.Own && source == graph.FromPeer {
 			r.table.Calls.RestoreExpiry(applied)
 		}
-		if source != graph.FromMirror {
-			r.Attendees.observeLeave(writer.Entries.Find(applied.MembershipID), content.CallLeave.Reason)
-		}
+		r.Attendees.observeLeave(writer.Entries.Find(applied.MembershipID), content.CallLeave.Reason, isHistory || source == graph.FromMirror)
 		writer.Entries.ApplyLeave(applied.MembershipID, content.CallLeave.Reason)
 		r.table.GetWrites().PutLeave(r.Hash, applied)
 		r.leaves.addLeave(applied.MembershipID)

@@ -5,31 +5,18 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/limits"
-	"github.com/rollcall/rollcall/internal/platform/clock"
 	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// recentDepartureAge is how long after its last membership an attendee is still kept by a lock. It covers a reload of the
-// page, and the rejoin after an expired lease.
-const recentDepartureAge = time.Minute
-
 // Attendees admits users to the call of a room without a control event. room.Attendance has the rule.
 type Attendees struct {
-	room *Room
-	// departures has, oldest first, the attendees' memberships that ended without a moderator.
-	departures []departure
-}
-
-type departure struct {
-	userID  string
-	endedAt clock.Time
+	room       *Room
+	departures departureLog
 }
 
 func (a *Attendees) getAttendance() roomgraph.Attendance {
@@ -117,34 +104,35 @@ func (a *Attendees) joinServerUser(request roomsync.Request) error {
 	return err
 }
 
-// observeLeave must precede the removal of entry, which may be nil, for reason.
-func (a *Attendees) observeLeave(entry *roster.Entry, reason pb.LeaveReason) {
-	if entry == nil || entry.IsWithheld() || event.IsByModerator(reason) || !a.getAttendance().IsAttendee(entry.UserID) {
-		return
+// observeLeave must precede the removal of entry, which may be nil, for reason. isHistory is set if the leave may be old.
+func (a *Attendees) observeLeave(entry *roster.Entry, reason pb.LeaveReason, isHistory bool) {
+	switch now := a.room.table.Now; {
+	case isHistory || entry == nil || !entry.IsShown() && !event.IsByModerator(reason):
+		a.departures.incompleteAt = now
+	case a.getAttendance().IsAttendee(entry.UserID):
+		a.departures.observed = append(a.departures.listObserved(), departure{entry.UserID, now, event.IsByModerator(reason)})
 	}
-	a.departures = append(a.listDepartures(), departure{entry.UserID, a.room.table.Now})
-}
-
-// listDepartures forgets the old departures, and those that no lock could fit.
-func (a *Attendees) listDepartures() []departure {
-	for len(a.departures) > 0 && (a.room.table.Now.Sub(a.departures[0].endedAt) > recentDepartureAge || len(a.departures) > limits.MaxCallSize) {
-		a.departures[0], a.departures = departure{}, a.departures[1:]
-	}
-	if len(a.departures) == 0 {
-		a.departures = nil
-	}
-	return a.departures
 }
 
 // listPresent yields the users of the entries that nothing excludes, shown or expired, and then those of the recent departures.
+// A departure does not count for a user whom a moderator has recently removed.
 func (a *Attendees) listPresent(yield func(userID string) bool) {
+	isRemoved := make(map[string]bool)
 	for entry := range a.room.Roster.ListEntries() {
-		if !entry.IsWithheld() && a.room.Control.GetExclusion(entry.UserID, entry.ID) == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && !yield(entry.UserID) {
+		if a.room.Control.GetExclusion(entry.UserID, entry.ID) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+			isRemoved[entry.UserID] = true
+		} else if !entry.IsWithheld() && !yield(entry.UserID) {
 			return
 		}
 	}
-	for _, recent := range slices.Backward(a.listDepartures()) {
-		if !yield(recent.userID) {
+	departures := a.departures.listRecent()
+	for _, recent := range departures {
+		if recent.isByModerator {
+			isRemoved[recent.userID] = true
+		}
+	}
+	for _, recent := range departures {
+		if !isRemoved[recent.userID] && !yield(recent.userID) {
 			return
 		}
 	}
@@ -156,7 +144,9 @@ func (a *Attendees) IsKnown(userID string) bool {
 		return false
 	}
 	origin := a.room.FindOrigin(event.GetServerName(userID))
-	return origin != nil && hasUser(origin.Entries, userID) || slices.ContainsFunc(a.listDepartures(), func(recent departure) bool { return recent.userID == userID })
+	return origin != nil && hasUser(origin.Entries, userID) || slices.ContainsFunc(a.departures.listObserved(), func(recent departure) bool {
+		return recent.userID == userID && !recent.isByModerator
+	})
 }
 
 // IsInCall reports whether the local user userID has a live entry.

@@ -6,6 +6,7 @@ import (
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
@@ -56,6 +57,9 @@ func (r *Room) MarkDirty() { r.table.Replication.MarkDirty(r.Room) }
 // GetExclusion is the roster's ExclusionRule. A server that is not in the room shows nobody, because
 // its peers no longer tell it of leaves. Their members have not left, so that reason is not final.
 func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
+	if event.IsServerUserID(entry.UserID) && r.GetState().GetVersion() >= event.RoomVersion4 {
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM // It stays joined after a lock, and is in no member list.
+	}
 	if !r.IsInRoom(entry.UserID) {
 		if r.Backlog.deferDroppedJoin(entry) {
 			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED

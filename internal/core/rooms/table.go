@@ -149,7 +149,7 @@ func (r *Room) runTimers() bool {
 // AddRoom registers a room that was loaded or is new.
 func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) *Room {
 	r := &Room{table: t, Hash: store.HashRoomID(roomID), Control: control, usedAt: t.Now}
-	r.Backlog.Room, r.Attendees.room = r, r
+	r.Backlog.Room, r.Attendees = r, Attendees{room: r, departures: departureLog{room: r, incompleteAt: t.Now}}
 	r.sync = roomsync.New(roomFacts{r}, t.Outages, t.Now)
 	if !t.Recovery.HasReplayed() {
 		r.sync.MarkPartOfStart()
