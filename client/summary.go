@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyring"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -97,7 +97,10 @@ func (m *membership) applySummaryDelta(delta *pb.RosterDelta, observer *Observer
 // QueryRoster returns one page of the whole roster. With a summary it asks the home server, and retries until ctx ends. The
 // result is for display: it is not kept current, and the safety code does not cover it.
 func (c *Call) QueryRoster(ctx context.Context, query RosterQuery) (RosterPage, error) {
-	message := &pb.RosterQuery{Search: query.Search, AfterUserId: query.After.UserID, AfterDeviceId: query.After.DeviceID, Limit: uint32(min(max(cmp.Or(query.Limit, defaultPageSize), 0), math.MaxInt32))}
+	if query.Limit < 0 || query.Limit > limits.MaxRosterPageSize {
+		return RosterPage{}, fmt.Errorf("RosterQuery.Limit is %d, expected 0 to %d", query.Limit, limits.MaxRosterPageSize)
+	}
+	message := &pb.RosterQuery{Search: query.Search, AfterUserId: query.After.UserID, AfterDeviceId: query.After.DeviceID, Limit: uint32(cmp.Or(query.Limit, defaultPageSize))}
 	if err := wire.ValidateRosterQuery(message); err != nil {
 		return RosterPage{}, err
 	}

@@ -119,6 +119,8 @@ func TestPagesAreEqualInBothViews(t *testing.T) {
 		for _, query := range []client.RosterQuery{{Limit: 501}, {Limit: -1}, {Search: strings.Repeat("x", 256)}, {Search: "\xff"}} {
 			if _, err := summary.QueryRoster(t.Context(), query); err == nil {
 				t.Errorf("QueryRoster accepted %+v", query)
+			} else if query.Limit != 0 && !strings.Contains(err.Error(), fmt.Sprintf("is %d,", query.Limit)) {
+				t.Errorf("the error %q does not name the limit %d", err, query.Limit)
 			}
 		}
 

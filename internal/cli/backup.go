@@ -85,6 +85,9 @@ type restoreCommand struct {
 }
 
 func (c *restoreCommand) Run(console *Console, loaded config.Config, secrets *config.Secrets) error {
+	if err := checkHasDatabase(loaded); err != nil {
+		return err
+	}
 	archive := console.Stdin
 	if c.File != standardStream {
 		file, err := os.Open(c.File)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/keypem"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
@@ -106,6 +107,15 @@ type directoryCreateCommand struct {
 	MinimumRoomVersion uint32 `default:"4" help:"The room version that every server must support. A server of release 0.3 needs 3."`
 }
 
+func (c *directoryCreateCommand) Validate() error { return validateRoomVersion(c.MinimumRoomVersion) }
+
+func validateRoomVersion(roomVersion uint32) error {
+	if roomVersion < event.RoomVersion3 || roomVersion > event.LatestRoomVersion {
+		return fmt.Errorf("the room version is %d, expected %d to %d", roomVersion, event.RoomVersion3, event.LatestRoomVersion)
+	}
+	return nil
+}
+
 func (c *directoryCreateCommand) Run(console *Console) error {
 	created, err := createAuthority(c.AuthorityKey, c.File, c.MinimumRoomVersion)
 	if err != nil {
@@ -176,6 +186,10 @@ func (c *directoryRevokeCommand) Run(console *Console) error {
 type directorySetMinimumRoomVersionCommand struct {
 	authorityFlags
 	RoomVersion uint32 `arg:"" help:"The room version. It cannot be lowered again."`
+}
+
+func (c *directorySetMinimumRoomVersionCommand) Validate() error {
+	return validateRoomVersion(c.RoomVersion)
 }
 
 func (c *directorySetMinimumRoomVersionCommand) Run(console *Console) error {

@@ -96,6 +96,9 @@ func (c *initCommand) createEmptyDatabase(console *Console) error {
 	if loaded.ServerName != c.Name {
 		return fmt.Errorf("%s configures server %q, not %q", path, loaded.ServerName, c.Name)
 	}
+	if err := checkHasDatabase(loaded); err != nil {
+		return err
+	}
 	if err := store.Create(store.Options{Directory: loaded.DataDirectory}); err != nil {
 		return err
 	}

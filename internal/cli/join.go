@@ -19,15 +19,19 @@ type joinCommand struct {
 	Media       string `required:"" env:"ROLLCALL_MEDIA_URL" placeholder:"URL" help:"The forwarder, as 'rollcall media' prints it."`
 	Device      string `placeholder:"ID" help:"The device ID (default: a random one)."`
 	Name        string `help:"A display name."`
-	Listen      bool   `help:"Only receive frames, until Ctrl-C."`
+	Listen      bool   `help:"Only receive frames, until Ctrl-C. Standard input is not read."`
 	Summary     bool   `help:"With --listen: list only the senders and the moderators, which costs far less in a large call."`
 	IdentityKey string `placeholder:"FILE" help:"The device's persistent identity key, created if it is missing."`
 }
 
-func (c *joinCommand) Run(ctx context.Context, console *Console) error {
+func (c *joinCommand) Validate() error {
 	if c.Summary && !c.Listen {
 		return errors.New("--summary needs --listen, because a sender needs the whole roster")
 	}
+	return nil
+}
+
+func (c *joinCommand) Run(ctx context.Context, console *Console) error {
 	device, err := c.newDevice()
 	if err != nil {
 		return err

@@ -72,7 +72,18 @@ type nodeDetachCommand struct {
 	AcceptLoss bool `help:"Detach although the other nodes may have acknowledged writes that neither this node nor a mirror has."`
 }
 
+// checkHasDatabase refuses the configuration of a node that only serves devices, in which a command would create a store that nothing reads.
+func checkHasDatabase(loaded config.Config) error {
+	if loaded.Nodes.ServesOnlyDevices {
+		return errors.New("nodes.serves_only_devices is true, so this node has no database; run the command on a voting node")
+	}
+	return nil
+}
+
 func (c *nodeDetachCommand) Run(console *Console, loaded config.Config) error {
+	if err := checkHasDatabase(loaded); err != nil {
+		return err
+	}
 	if _, err := os.Stat(loaded.DataDirectory); err != nil {
 		return err
 	}

@@ -202,7 +202,7 @@ func (c *roomUnlockCommand) Run(ctx context.Context, console *Console, rooms roo
 type roomSetCommand struct {
 	roomArgument
 	Name  string `arg:"" help:"The setting's name."`
-	Value string `arg:"" help:"The new value, or '' for the default."`
+	Value string `arg:"" help:"The new value. An empty string restores the default."`
 }
 
 func (c *roomSetCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {

@@ -328,7 +328,7 @@ func TestAttendeeReadsTheRoomOnlyWhileInTheCall(t *testing.T) {
 		device.leave()
 		time.Sleep(time.Second)
 		_, err := b.engine.GetRoster(f.t.Context(), roomID, "@u:b")
-		expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "is not in room")
+		expectErrorCode(f.t, err, pb.ErrorCode_ERROR_CODE_FORBIDDEN, "is not in room "+roomID+", as a member or as an attendee in its call")
 		if count := len(must(b.engine.GetRoomRoster(f.t.Context(), roomID)).Entries); count != 1 {
 			f.t.Errorf("the operator reads %d entries, expected 1", count)
 		}

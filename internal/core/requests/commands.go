@@ -41,7 +41,7 @@ func (s *Service) findJoinedRoom(roomID, userID string) (*Room, error) {
 }
 
 func newNotInRoomError(roomID, userID string) error {
-	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s", userID, roomID)
+	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "user %s is not in room %s, as a member or as an attendee in its call", userID, roomID)
 }
 
 // findAdmittingRoom returns the room if userID has joined it or may attend it, and no ban or kick of userID is waiting to be
