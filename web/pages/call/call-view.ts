@@ -79,6 +79,7 @@ export class CallView {
   toggleMute(): void {
     const { context } = this;
     context.isMutedByUser = !context.isMutedByUser;
+    this.render(); // Enter submits nothing while the Send button is disabled.
     if (context.isMutedByUser) {
       this.call.stopSpeaking();
       return;
