@@ -32,3 +32,21 @@ All four ran commit e7dec40d, with a generator lag of under 3 ms at p99.
 
 The new leader of `site-loss` was ready after 0.6 s, but adopted rooms ahead of its edges' first batches. In `address`, reports that waited for vanished
 devices dissolved the buckets. Both are corrected on one machine, which cannot show the tail of a real burst. `peak` and `peak-lobby` run beside release 0.3 on the same machines.
+
+These machines' hosts took up to 70% of their CPU time, so the generator was up to 2.3 s late, and no latency below counts as a figure.
+
+| Scenario, commit, seed | Violations | Observed |
+| --- | --- | --- |
+| `site-loss`, 80d85d9c, 9106 | **770**, nearly all just over a limit of 10 s | Gap 0.9 to 2.3 s. Joins in the failover: p99 23 s |
+| `site-loss`, ef4acf39, 9108 | 0 | Gap 0.8 to 1.3 s, and 2.4 s on one node. Joins in the failover: p99 6.4 s, max 8.8 s |
+| `peak`, 80d85d9c, 9107 | **4**: one missing key, on a load machine that lost 68% of its CPU time | Hall p99 541 ms, meetings 631 ms. 14.06 KB/s. 13.1 cores. 444 MiB for 17,955 devices |
+| `peak`, release 0.3, 9107 | 0 | Hall p99 954 ms, meetings 399 ms. 26.5 KB/s. 14.0 cores. 664 MiB |
+
+In the first `site-loss`, only 200 of 1,100 joins a second completed until the arrivals stopped, also after the adoption had ended. The core loaded a join's room
+before it refused the join, so the retries kept it behind. The second run refuses first. It also had a fix for streams between nodes and a leader with less stolen time, so the gain is not that change's alone.
+
+The server cores of `peak` hardly fell. After the ramp, 36% of them are system calls, 20% the scheduler and 8% garbage collection, and devices' reads and answers account for 30%.
+
+## What does the corrected code give in `big-city`, from lobbies, and in `address`?
+
+`big-city` last ran before the adoption left the path of joins, `address` before reports were bounded, and `peak-lobby` never.
