@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/core/preload"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -19,13 +21,19 @@ const (
 	maxStartDelay = time.Second
 	// maxLoadGroupSize is the rooms that share a task. While devices reconnect, each task costs a pass of the scheduler.
 	maxLoadGroupSize = 128
+	// urgentLeaseAge is the age of an inherited lease from which its room is adopted first, since a lease fires only in an
+	// adopted room. P2 leaves the other rooms 15 s.
+	urgentLeaseAge = limits.MaxSilence / 2
 )
 
 // adoptRooms returns when no room is deferred, or the engine has stopped. It reads and resolves in parallel the rooms that are
 // not preloaded, since a restart mutes devices if it is slow.
-func (e *Engine) adoptRooms() error {
+func (e *Engine) adoptRooms() error { return adoptListedRooms(e, e.rooms.Deferred.ListInOrder) }
+
+// adoptListedRooms calls listRooms on the event loop.
+func adoptListedRooms(e *Engine, listRooms func() []preload.Room) error {
 	var rooms []preload.Room
-	if err := e.stage(func() error { rooms = e.rooms.Deferred.ListInOrder(); return nil }); err != nil {
+	if err := e.stage(func() error { rooms = listRooms(); return nil }); err != nil {
 		return err
 	}
 	var group errgroup.Group
@@ -109,6 +117,13 @@ func (e *Engine) completeTakeover() {
 		if !isServing {
 			_ = e.waitForSignal(context.Background(), changed) // The next stage reports a stop.
 		}
+	}
+	hasUrgentLease := func(id event.MembershipID) bool {
+		keepAliveAt, isKnown := e.options.LeaseReplica.FindKeepAlive(id)
+		return isKnown && e.loop.Now.Sub(keepAliveAt) >= urgentLeaseAge
+	}
+	if adoptListedRooms(e, func() []preload.Room { return e.rooms.Deferred.ListRoomsWithEntry(hasUrgentLease) }) != nil {
+		return
 	}
 	if e.options.AdoptionDelay > 0 {
 		isDue := make(chan struct{})
