@@ -38,7 +38,7 @@ An attendee's entry is shown by the resolved state alone: its server user is joi
 ## What remains
 
 - A lock and an end of the call take 7 and 8 bytes for each attendee, for good. A year of weekly locks of 2,000 is 730 KB, or 1.8 s on that link by calculation.
-- Recent departures are only in memory. A lock within a minute of a failover omits an attendee who was reloading its page during both.
+- A departure from before a failover, or a fetched one, is dated by its origin's wall clock; see [the review](review-of-room-version-4.md).
 - A server cannot tell a past attendee from a misspelt ID without reading the history. So a kick of either succeeds, and reports an unknown user.
 
 ## Rooms with a history of members

@@ -21,6 +21,9 @@ var abc = []string{"a", "b", "c"}
 func (f *testFederation) startCall(names []string) (roomID string, devices []*testDevice) {
 	roomID = f.servers[names[0]].createRoom()
 	for _, name := range names {
+		if needsExplicitRoomJoin(f.t) {
+			must(0, f.servers[name].joinRoom("u", roomID))
+		}
 		devices = append(devices, f.servers[name].join("u", roomID))
 		time.Sleep(time.Second)
 	}

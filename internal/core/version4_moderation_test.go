@@ -15,7 +15,12 @@ func selectTestRoomVersion(t *testing.T) uint32 {
 	return event.RoomVersion3
 }
 
-// The users who join a call in these tests are attendees here, and members elsewhere.
+// needsExplicitRoomJoin reports whether the users of startCall must be members of a room of version 4.
+func needsExplicitRoomJoin(t *testing.T) bool {
+	return strings.HasPrefix(t.Name(), "TestModerationAndMisbehaviourInRoomVersion4/members/")
+}
+
+// Each test runs with the users of startCall as members, and as attendees. Its other users are attendees in both runs.
 func TestModerationAndMisbehaviourInRoomVersion4(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"EntrantAdmitsNobodyWhomAWaitingModerationEventExcludes":        TestEntrantAdmitsNobodyWhomAWaitingModerationEventExcludes,
@@ -37,6 +42,9 @@ func TestModerationAndMisbehaviourInRoomVersion4(t *testing.T) {
 		"EveryRoomViewSaysWhetherItIsRestricted":                        TestEveryRoomViewSaysWhetherItIsRestricted,
 		"LevelThatCannotBeSetIsRefusedWithItsCause":                     TestLevelThatCannotBeSetIsRefusedWithItsCause,
 	} {
-		t.Run(name, test)
+		t.Run("members/"+name, test)
+		if !strings.HasSuffix(name, "ModerationEventExcludes") { // Those sign a ban by a user of startCall, which needs a join.
+			t.Run("attendees/"+name, test)
+		}
 	}
 }

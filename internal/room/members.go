@@ -23,11 +23,14 @@ type MemberList struct {
 	members  []*pb.RoomMember
 	next     keyIndex
 	textSize int
+	// hasServerUsers is unset before version 4, in which such an ID is that of an ordinary member.
+	hasServerUsers bool
 }
 
 // ReadMemberPage extends list, and reports whether it is complete. The graph may change between two pages. It
 // fails with LIMIT_EXCEEDED beyond maxMemberListSize.
 func (g *Graph) ReadMemberPage(list *MemberList) (isComplete bool, err error) {
+	list.hasServerUsers = g.GetVersion() >= event.RoomVersion4
 	for end := min(list.next+MemberPageLength, g.keys.Len()); list.next < end; list.next++ {
 		g.countStep()
 		if index := cmp.Or(g.findRetained(list.next), g.keys.At(list.next).current); index != noNode && g.nodes.At(index).kind == kindMember {
@@ -51,6 +54,6 @@ func (l *MemberList) SortMembers() []*pb.RoomMember {
 	slices.SortStableFunc(l.members, func(a, b *pb.RoomMember) int { return strings.Compare(a.UserId, b.UserId) })
 	l.members = slices.CompactFunc(l.members, func(a, b *pb.RoomMember) bool { return a.UserId == b.UserId })
 	return slices.DeleteFunc(l.members, func(member *pb.RoomMember) bool {
-		return event.IsServerUserID(member.UserId) && member.Membership != membershipBan
+		return l.hasServerUsers && event.IsServerUserID(member.UserId) && member.Membership != membershipBan
 	})
 }
