@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/writeepoch"
@@ -72,30 +73,28 @@ func (e requestHost) Wait(ctx context.Context, signal <-chan struct{}) error {
 	return e.waitForSignal(ctx, signal)
 }
 
-func (e requestHost) RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error {
+func (e requestHost) RunWithRosters(ctx context.Context, selection rooms.Selection, change func()) error {
 	var request roomsync.Request
 	for {
 		var changed <-chan struct{}
 		err := e.updateWhenIdle(ctx, controlLane, func() error {
 			request.ArrivedAt = cmp.Or(request.ArrivedAt, e.loop.Now)
-			if hasAdopted, err := e.rooms.Deferred.RequireSelected(isSelected); err != nil || hasAdopted {
+			if hasAdopted, err := e.rooms.Deferred.RequireSelected(selection); err != nil || hasAdopted {
 				changed = e.loop.Pipeline.GetReleased() // The next finalisation publishes the rooms.
 				return err
 			}
 			changed = nil
 			isComplete := e.recovery.IsServing()
 			for r := range e.calls.ListAbsentRooms() {
-				isComplete = isComplete && (!isSelected(r.ID) || e.rooms.Loaded[r.ID].RequireRoster(false) == nil)
+				isComplete = isComplete && (!selection.Includes(r.ID) || e.rooms.Loaded[r.ID].RequireRoster(false) == nil)
 			}
 			if !isComplete {
 				changed = e.rooms.ReadinessChanged
 				return nil
 			}
-			for roomID, r := range e.rooms.Loaded {
-				if isSelected(roomID) {
-					if err := r.RequireOperation(roomsync.ListMembers, request); err != nil {
-						return err
-					}
+			for _, r := range rooms.ListSelected(selection, e.rooms.Loaded) {
+				if err := r.RequireOperation(roomsync.ListMembers, request); err != nil {
+					return err
 				}
 			}
 			change()

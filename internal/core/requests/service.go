@@ -27,7 +27,7 @@ type Host interface {
 	Read(ctx context.Context, read func() error) error
 	// RunWithRosters calls change in an iteration, once the rosters of the selected rooms no longer omit members that
 	// are expected to return within seconds, as they do just after a restart, and allow roomsync.ListMembers.
-	RunWithRosters(ctx context.Context, isSelected func(roomID string) bool, change func()) error
+	RunWithRosters(ctx context.Context, selection rooms.Selection, change func()) error
 	// Wait reads from signal, unless ctx ends or the core stops first.
 	Wait(ctx context.Context, signal <-chan struct{}) error
 
@@ -44,7 +44,7 @@ type Room struct{ *rooms.Room }
 type Service struct {
 	rooms      *rooms.Table
 	host       Host
-	watchers   map[*watcher]struct{}
+	watchers   watcherIndex
 	queries    map[uint64]*rosterQuery
 	queryCount uint64
 }
@@ -60,7 +60,7 @@ type Hooks struct {
 // New returns a Service and its Hooks.
 func New(table *rooms.Table, host Host) (*Service, Hooks) {
 	s := &Service{
-		rooms: table, host: host, watchers: make(map[*watcher]struct{}), queries: make(map[uint64]*rosterQuery),
+		rooms: table, host: host, queries: make(map[uint64]*rosterQuery),
 	}
 	return s, Hooks{s.notifyWatchers, s.handleRosterReport}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -28,7 +29,7 @@ var (
 // watcher is the queue between the commit pipeline and one WatchRosters call.
 type watcher struct {
 	// roomIDs is empty to watch every room.
-	roomIDs map[string]bool
+	roomIDs rooms.Selection
 	// available has a value when the fields below have changed.
 	available chan struct{}
 	// awaited has, by room ID and membership ID, the absent members that no change has named yet. Only iterations use it.
@@ -39,8 +40,6 @@ type watcher struct {
 	// err ends the stream.
 	err error
 }
-
-func (w *watcher) isWatching(roomID string) bool { return len(w.roomIDs) == 0 || w.roomIDs[roomID] }
 
 func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 	w.mu.Lock()
@@ -63,31 +62,28 @@ func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
 // Without roomIDs it watches every room. An empty response after the first is a keep-alive.
 func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(*pb.WatchRostersResponse) error) error {
-	w := &watcher{roomIDs: make(map[string]bool, len(roomIDs)), available: make(chan struct{}, 1), awaited: make(map[string]map[string]*roster.Entry)}
+	w := &watcher{roomIDs: make(rooms.Selection, len(roomIDs)), available: make(chan struct{}, 1), awaited: make(map[string]map[string]*roster.Entry)}
 	for _, roomID := range roomIDs {
 		w.roomIDs[roomID] = true
 	}
 	response := &pb.WatchRostersResponse{}
 	var released <-chan struct{}
 	var readAt clock.Time
-	err := s.host.RunWithRosters(ctx, w.isWatching, func() {
-		for roomID, r := range s.rooms.Loaded {
-			if w.isWatching(roomID) {
-				s.appendRoster(w, response, &Room{r})
-			}
+	err := s.host.RunWithRosters(ctx, w.roomIDs, func() {
+		for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {
+			s.appendRoster(w, response, &Room{r})
 		}
-		for roomID := range s.rooms.Loads {
-			if w.isWatching(roomID) {
-				s.appendStoredMembers(w, response, roomID)
-			}
+		for roomID := range rooms.ListSelected(w.roomIDs, s.rooms.Loads) {
+			s.appendStoredMembers(w, response, roomID)
 		}
-		s.watchers[w], released, readAt = struct{}{}, s.rooms.Pipeline.GetReleased(), s.rooms.Now
+		s.watchers.addWatcher(w)
+		released, readAt = s.rooms.Pipeline.GetReleased(), s.rooms.Now
 	})
 	if err != nil {
 		return err
 	}
 	defer func() {
-		_ = s.host.Run(context.WithoutCancel(ctx), func() error { delete(s.watchers, w); return nil }) // A stopped engine notifies nobody.
+		_ = s.host.Run(context.WithoutCancel(ctx), func() error { s.watchers.removeWatcher(w); return nil }) // A stopped engine notifies nobody.
 	}()
 	if err := s.host.Wait(ctx, released); err != nil {
 		return err
@@ -208,7 +204,8 @@ func (s *Service) expireAwaitedMembers(w *watcher, roomID string, changes []*pb.
 }
 
 func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
-	if len(s.watchers) == 0 {
+	watchers := s.watchers.listWatchers(roomID)
+	if len(watchers) == 0 {
 		return
 	}
 	var encoded []*pb.RosterChange
@@ -221,7 +218,7 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 		}
 		encoded = append(encoded, s.newRosterChange(roomID, change.Entry, change.LeaveReason))
 	}
-	for w := range s.watchers {
+	for _, w := range watchers {
 		s.expireAwaitedMembers(w, roomID, encoded)
 	}
 	if len(encoded) == 0 {
@@ -236,9 +233,7 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 			isOutdated = isOutdated || isLate && change.LeaveReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		}
 	})
-	for w := range s.watchers {
-		if w.isWatching(roomID) {
-			s.rooms.Pipeline.AddEffect(func() { w.enqueue(encoded, isOutdated) })
-		}
+	for _, w := range watchers {
+		s.rooms.Pipeline.AddEffect(func() { w.enqueue(encoded, isOutdated) })
 	}
 }

@@ -68,20 +68,18 @@ const maxInlineAdoptionCount = 64
 
 // RequireSelected adopts the selected rooms if they are few, and is otherwise RequireNone. With isUnpublished, the caller must
 // wait for the next finalisation.
-func (d *DeferredRooms) RequireSelected(isSelected func(roomID string) bool) (isUnpublished bool, _ error) {
+func (d *DeferredRooms) RequireSelected(selection Selection) (isUnpublished bool, _ error) {
 	var roomIDs []string
-	for roomID := range d.rooms.ByID {
-		if isSelected(roomID) {
-			if roomIDs = append(roomIDs, roomID); len(roomIDs) > maxInlineAdoptionCount {
-				return false, d.RequireNone()
-			}
+	for roomID := range ListSelected(selection, d.rooms.ByID) {
+		if roomIDs = append(roomIDs, roomID); len(roomIDs) > maxInlineAdoptionCount {
+			return false, d.RequireNone()
 		}
 	}
 	for _, roomID := range roomIDs {
 		d.Adopt(roomID)
 	}
 	for _, r := range d.table.Replication.ListDirtyRooms() {
-		isUnpublished = isUnpublished || d.hasUnpublishedRoom && !d.table.Loaded[r.ID].IsPublished && isSelected(r.ID)
+		isUnpublished = isUnpublished || d.hasUnpublishedRoom && !d.table.Loaded[r.ID].IsPublished && selection.Includes(r.ID)
 	}
 	return isUnpublished, nil
 }
