@@ -31,9 +31,7 @@ func (e *Engine) GetStatus() Status {
 	status := Status{Peers: make(map[string]PeerStatus)}
 	status.Unready = e.stage(func() error {
 		status.DeviceCount, status.LoadedRoomCount = e.calls.CountMemberships(), len(e.rooms.Loaded)
-		for _, r := range e.rooms.Loaded {
-			status.CallCount += min(r.Roster.Len(), 1)
-		}
+		status.CallCount = e.calls.CallCounter.GetCount()
 		for p := range e.replication.ListPeers() {
 			age := e.loop.Now.Sub(cmp.Or(p.ConfirmedAt, e.options.StartedAt))
 			isRenewing := age < limits.LinkTimeout || p.HasEntries()

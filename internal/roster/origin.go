@@ -291,7 +291,7 @@ func (o *Origin) hide(entry *Entry, reason pb.LeaveReason) {
 func (o *Origin) setShown(entry *Entry, isShown bool, countChange int) {
 	entry.isShown = isShown
 	o.roster.updateSuspicion(entry)
-	o.roster.shownCount += countChange
+	o.roster.addShownCount(countChange)
 	o.roster.digest ^= entry.ID.GetPrefix()
 	o.roster.markDirty(entry)
 }

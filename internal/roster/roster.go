@@ -85,6 +85,7 @@ type Roster struct {
 	origins      []*Origin
 	dirtyEntries []*Entry
 	shownCount   int
+	callCounter  *CallCounter
 	digest       uint64
 }
 

@@ -81,6 +81,9 @@ type Recovery interface {
 
 // Machine is the calls of one run of a server. It is not safe for concurrent use.
 type Machine struct {
+	// CallCounter follows the rosters of the registered rooms.
+	CallCounter roster.CallCounter
+
 	options  Options
 	host     Host
 	recovery Recovery

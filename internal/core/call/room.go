@@ -81,6 +81,7 @@ type Room struct {
 func (m *Machine) AddRoom(roomID string, members *roster.Roster, own *roster.Origin, state RoomState) *Room {
 	r := &Room{ID: roomID, roster: members, own: own, state: state, mayExcludeOwn: true}
 	m.rooms[roomID] = r
+	m.CallCounter.AddRoster(members)
 	resumeDeferredJoins(m, roomID)
 	return r
 }
@@ -88,6 +89,7 @@ func (m *Machine) AddRoom(roomID string, members *roster.Roster, own *roster.Ori
 // RemoveRoom unregisters a room, which must have no memberships.
 func (m *Machine) RemoveRoom(r *Room) {
 	delete(m.rooms, r.ID)
+	m.CallCounter.RemoveRoster(r.roster)
 	delete(m.absences, r)
 	m.roomUpdates = append(m.roomUpdates, &pb.RoomUpdate{RoomId: r.ID, IsUnloaded: true})
 }
