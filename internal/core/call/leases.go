@@ -144,7 +144,7 @@ func (m *Machine) markLeaseChanged(member *membership) {
 func (m *Machine) takeChangedLeases() (all, common []*pb.Lease) {
 	all, common = slices.Grow(m.extendedLeases, len(m.changedLeases)), slices.Clip(m.extendedLeases)
 	for _, member := range m.changedLeases {
-		described := m.describeLease(member)
+		described := member.describeLease()
 		member.isLeaseChanged, all = false, append(all, described)
 		switch isRunning := described.KeepAliveAtUs != 0 && !described.HasEnded; {
 		case !isRunning || !member.isLeaseListed:
@@ -170,13 +170,13 @@ func (e *Edge) selectLeases(update *pb.LeaseUpdate, common []*pb.Lease, newLease
 func (m *Machine) listLeases() []*pb.Lease {
 	leases := make([]*pb.Lease, 0, len(m.memberships))
 	for _, member := range m.memberships {
-		leases = append(leases, m.describeLease(member))
+		leases = append(leases, member.describeLease())
 	}
 	return leases
 }
 
-func (m *Machine) describeLease(member *membership) *pb.Lease {
-	described := &pb.Lease{MembershipId: member.entry.ID[:], HasEnded: m.memberships[member.entry.ID] != member}
+func (member *membership) describeLease() *pb.Lease {
+	described := &pb.Lease{MembershipId: member.entry.ID[:], HasEnded: member.isRemoved}
 	if !member.isUnresumed {
 		described.KeepAliveAtUs = int64(member.keepAliveAt)
 	}

@@ -27,7 +27,9 @@ type membership struct {
 	isNew bool
 	// isEnding is set once a Commit of its leave has been requested.
 	isEnding bool
-	// isRemovalProvisional is set if that leave is a provisional removal (provisional.go).
+	// isRemoved is set once Machine.memberships no longer has the membership.
+	isRemoved bool
+	// isRemovalProvisional is set if its leave is a provisional removal (provisional.go).
 	isRemovalProvisional bool
 	// isUnresumed is set while the disk may have lost the membership's leave (resume.go).
 	isUnresumed bool
@@ -102,6 +104,7 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 	m.removeAbsence(removed)
 	m.addEffect(DeleteJoinRecord{id})
 	delete(m.memberships, removed.entry.ID)
+	removed.isRemoved = true
 	m.membershipsOf[userID] = slices.DeleteFunc(m.membershipsOf[userID], func(member *membership) bool { return member == removed })
 	if len(m.membershipsOf[userID]) == 0 {
 		delete(m.membershipsOf, userID)

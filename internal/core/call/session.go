@@ -117,7 +117,7 @@ func (m *Machine) FinishBatch(edge *Edge, batch *pb.EdgeBatch, convertTime func(
 		id, writtenAt := event.MembershipID(keepAlive.MembershipId), convertTime(clock.Time(keepAlive.KeepAliveAtUs))
 		if member := m.memberships[id]; member != nil {
 			if m.extendLease(member, writtenAt); edge.servesOnlyDevices {
-				edge.ownLeases = append(edge.ownLeases, m.describeLease(member)) // No session names the edge.
+				edge.ownLeases = append(edge.ownLeases, member.describeLease()) // No session names the edge.
 			}
 		} else {
 			m.extendInheritedLease(id, writtenAt, m.options.LeaseReplica)
