@@ -61,6 +61,16 @@ describe("createServices", { concurrency: true }, () => {
     await rooms.getRoster({}, { timeoutMs: 7_000 });
   });
 
+  test("fails a write on a hung node, and does not repeat it", async (context) => {
+    let postCount = 0;
+    const { rooms } = await startServer(context, hang, (response) => {
+      if (response.req.method === "POST") postCount++;
+      answer(response);
+    });
+    await assert.rejects(rooms.banUser({}, { timeoutMs: 7_000 }), { code: Code.Unavailable });
+    assert.equal(postCount, 0);
+  });
+
   const beginAnswer: Handler = (response) =>
     response.writeHead(200, { "Content-Type": "application/proto" }).flushHeaders();
   for (const [name, handler] of Object.entries({ before: hang, after: beginAnswer })) {
