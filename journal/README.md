@@ -94,6 +94,7 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [stream-reuse](stream-reuse.md), [graph-bounds](graph-bounds.md), [awaited-events](awaited-events.md) | Stream digests, and the bounds on one server's streams, heads and control events |
 | | [security-review](security-review.md), [promise-audit](promise-audit.md) | Reviews by models that wrote none of the code |
 | | [limit-review](limit-review.md) | Review of the limits |
+| | [takeover-review](takeover-review.md) | Review of the takeover and of nodes that only serve devices |
 | | [upgrade-rehearsal](upgrade-rehearsal.md) | The upgrade from release 0.3 on real processes |
 | | [deleted-code](deleted-code.md) | Deleted and shared code |
 | | [independent-check](independent-check.md) | The independent check |
