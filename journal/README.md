@@ -29,11 +29,21 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [room-version-2-migration](room-version-2-migration.md) | Migrating rooms of version 2 |
 | | [unconfirmed-dates](unconfirmed-dates.md) | An unconfirmed date deletes and discloses nothing |
 | | [unproved-bans](unproved-bans.md) | Failing closed against hostile servers |
+| | [attendees](attendees.md) | Attendees write no control event |
+| | [erasure-by-index](erasure-by-index.md) | Erasure and export by an index |
+| | [joins-in-transit](joins-in-transit.md) | A removal and a join in transit |
+| | [key-retirement](key-retirement.md) | The retirement of stolen keys |
+| | [room-version-4](room-version-4.md) | Room version 4: one setting event, and older servers refused |
+| | [summary-rosters](summary-rosters.md) | Summary rosters |
 | Keys | [key-bundles](key-bundles.md) | Bundles, not one message for each recipient |
 | | [key-repair](key-repair.md) | Only unconfirmed keys are repeated; reports wait for slow devices |
 | | [key-rotation](key-rotation.md) | Rotation by deadline, not by a fixed window |
 | | [sdk-memory](sdk-memory.md) | Key state for four million pairs |
 | | [late-frames](late-frames.md) | Replay windows and key retention by time |
+| | [bucket-keys](bucket-keys.md) | Bucket keys |
+| | [key-replies](key-replies.md) | The members' replies to a joiner |
+| | [leaderless-keys](leaderless-keys.md) | Keys without a leader |
+| | [unmuting](unmuting.md) | Unmuting |
 | Failures | [mirror-wait](mirror-wait.md) | An acknowledgement waits for one mirror |
 | | [mirror-recovery](mirror-recovery.md) | When a restore may end |
 | | [lost-leaves](lost-leaves.md) | Which memberships go on when a disk may have lost their leaves |
@@ -62,6 +72,10 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [quarantine](quarantine.md) | The end of a Raft log is quarantined |
 | | [store-format-6](store-format-6.md) | One resumable migration to format 6 |
 | | [early-vote](early-vote.md) | A bare majority votes before it serves |
+| | [lapsed-leases](lapsed-leases.md) | Lapsed leases while no leader lasts |
+| | [large-server-leads](large-server-leads.md) | Three leads from runs on one machine |
+| | [node-loss-detection](node-loss-detection.md) | How a device learns that its node is lost |
+| | [takeover](takeover.md) | A takeover that costs what changed |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
 | | [edge](edge.md) | Outboxes that hold state, and resume by difference |
 | | [device-sessions](device-sessions.md) | Round trips, silence and failover in the SDKs |
@@ -77,6 +91,8 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [pending-writes](pending-writes.md) | Pages list their unanswered writes instead of passing a client ID on |
 | | [sdk-faults](sdk-faults.md) | Each fault of one SDK, looked for in the other |
 | | [site-faults](site-faults.md) | Logs, DNS, files and local commands at a real site |
+| | [device-nodes](device-nodes.md) | Nodes that only serve devices, and the leader's share |
+| | [lobby](lobby.md) | A lobby that knows its room |
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |
 | | [earlier-measurements](earlier-measurements.md) | Figures of version 0.1 and before |
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | The correctness fixes against release 0.2 |
@@ -87,6 +103,12 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [hand-written-code](hand-written-code.md) | Which fast paths save 3% |
 | | [join-latency](join-latency.md) | Windows, fsyncs and rounds on the path of a join |
 | | [generator-speed](generator-speed.md), [load-generator](load-generator.md) | The SDK's cost, and the generator's layout |
+| | [cold-join](cold-join.md) | The round trips of a cold join |
+| | [delivery-cost](delivery-cost.md) | The server's cost for each delivered key |
+| | [device-memory](device-memory.md) | Resident memory and keep-alives for each device |
+| | [join-rate](join-rate.md) | Signing and reading beside the event loop |
+| | [packet-budget-causes](packet-budget-causes.md) | The packet budget throttled for causes that it cannot relieve |
+| | [runs-on-many-machines](runs-on-many-machines.md) | Runs of the large server and large calls on many machines |
 | Checking | [checker](checker.md) | Promises judged from what clients observe |
 | | [simulation](simulation.md) | The real server on virtual time |
 | | [protocol-model](protocol-model.md) | Leases and key validity in Spin |
@@ -99,6 +121,8 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [deleted-code](deleted-code.md) | Deleted and shared code |
 | | [independent-check](independent-check.md) | The independent check |
 | | [seed-campaign](seed-campaign.md) | New seeds of every simulation schedule |
+| | [key-review](key-review.md) | Review of buckets, unmuting, summaries and lobbies |
+| | [review-of-room-version-4](review-of-room-version-4.md) | Review of room version 4, attendees and key retirement |
 
 ## Bugs
 
