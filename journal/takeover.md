@@ -39,6 +39,21 @@ With 20,000 devices and `-large-room-count 20`, one run had a gap of 606 ms, and
 Only the last two rows have devices on the lost leader. Their absence hid a fault that `site-loss` then showed on separate machines: their resumes had every room adopted ahead of the stale rooms and the joins,
 for gaps of up to 6.4 s. With early answers its gaps were 0.9 to 2.3 s, on hosts that took 40 to 70% of the CPU time. That run still failed, by joins that the core refused and that were retried.
 
+### Work on the event loop that followed the server's size
+
+A CPU profile of a new leader with 100,000 devices in 18,000 rooms and 1,100 joins a second had 5.55 s on the event loop, from 5 to 14 s after the failover.
+The second column is the removed code's share of it; the profile was not repeated. The last is `BenchmarkRequestsOnALargeServer`, with 18,000 empty rooms on three shared cores, in three alternating runs.
+
+| Change | Share of the profile | Benchmark |
+| --- | --- | --- |
+| The rosters count the calls (`roster.CallCounter`), so a scrape scans no rooms | 0.44 s, 8% | 1.0 to 2.2 ms, then 1.6 to 1.7 µs |
+| A watch looks up its rooms (`rooms.ListSelected`), and does not scan all | 0.29 s, 5% | 1.4 to 3.4 ms, then 12 to 14 µs |
+| Watchers are indexed by room | 0.15 s, 3%, less one lookup for each changed room | |
+| A flag says that a membership has ended, in place of a lookup for each keep-alive | 0.19 s, 3% | |
+
+The store reads remain: 0.25 s to load rooms, 0.22 s to answer peers' summaries, and 0.06 s for read limits.
+`JoinRecords.Take` had 0.42 s in a profile of the first 7 s. That was no store read, as first guessed: 0.28 s of it decodes the records of adopted rooms.
+
 ## Not built
 
 - The background adoption and the summaries for peers still visit every room: 2.5 to 5 s in the benchmark, and 8 s in that run. Until then, the limit of devices for each user counts only adopted rooms.

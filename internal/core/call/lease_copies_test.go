@@ -44,3 +44,17 @@ func TestKeepAliveIsCopiedOnlyToVotersAndToItsOwnEdge(t *testing.T) {
 	s.sendLeave(11, 1)
 	expectCopies("leave", map[*Edge]bool{own: true, voter: true, other: true})
 }
+
+func TestLeaseIsDescribedAsEndedOnlyAfterItsMembershipIsRemoved(t *testing.T) {
+	s := newTranscript(t, 10)
+	s.sendJoin(1, 1, false)
+	s.seal()
+	member := s.edge.sessions[1].membership
+	if member.describeLease().HasEnded {
+		t.Error("HasEnded is true for a live membership, expected false")
+	}
+	s.RemoveMembership(member.entry.ID, pb.LeaveReason_LEAVE_REASON_HANG_UP)
+	if all, _ := s.takeChangedLeases(); len(all) != 1 || !all[0].HasEnded {
+		t.Errorf("the changed leases are %v, expected one with HasEnded", all)
+	}
+}
