@@ -44,8 +44,6 @@ func TestExportShowsTheEndOfAStayThatItsOriginHasDeleted(t *testing.T) {
 	requireSuccess(t, peer.Restart(newStepContext(t)))
 	visitCall(t, home, "later", roomID, "")
 	waitUntil(t, stepTimeout, func() error { return checkContains(exportUser(peer, "later"), "leave_reason") })
-	// A push can overtake the history, which the peer fetches 1 s after it has seen the gap.
-	waitUntil(t, 3*time.Second, func() error { return checkContains(exportUser(peer, "alice"), "leave_reason") })
 	if export := exportUser(peer, "alice"); !strings.Contains(export, `"leave_reason": "unknown"`) || strings.Contains(export, "left_at") {
 		t.Errorf("the peer exports %s, expected a stay that ended at an unknown time", export)
 	}

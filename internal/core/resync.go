@@ -27,7 +27,7 @@ func (e *Engine) startResync() {
 	}
 	isExchanged := func(roomID, peerName string) bool {
 		r := e.rooms.Loaded[roomID]
-		return r != nil && r.FindOrigin(peerName) != nil && r.FindOrigin(peerName).HasSummary()
+		return r != nil && r.FindOrigin(peerName) != nil && r.FindOrigin(peerName).IsExchanged()
 	}
 	e.resync = resync.New(resync.Options{ServerName: e.options.ServerName, Directory: e.options.Directory, Replication: e.replication, State: e.loop, FindRoom: findRoom, IsExchanged: isExchanged}, needsRestore)
 	e.resync.RecordStart()

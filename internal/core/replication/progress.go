@@ -136,6 +136,9 @@ func (o *Origin) hasBacklog() bool {
 	return !o.isNonMember() && (o.hasOmittedOffers || slices.ContainsFunc(o.offers, o.Room.isUnmetBacklog))
 }
 
+// IsExchanged reports whether the peer has sent a summary on its present link, and this server has the backlog that it names.
+func (o *Origin) IsExchanged() bool { return o.hasSummary && !o.hasBacklog() }
+
 // hasBacklogOf reports whether events that the server originName signed may be being fetched from any peer.
 func (r *Room) hasBacklogOf(originName string) bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {

@@ -51,7 +51,7 @@ type Options struct {
 	Replication *replication.Machine
 	// FindRoom loads a room if needed. It returns nil for an unknown room, and an error while the room is loading.
 	FindRoom func(roomID string) (*replication.Room, error)
-	// IsExchanged reports whether a room is loaded, and has the summary of a peer's present link.
+	// IsExchanged reports whether a room is loaded, and has the events that a peer has named on its present link.
 	IsExchanged func(roomID, peerName string) bool
 	*loopstate.State
 }
