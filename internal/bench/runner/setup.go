@@ -21,7 +21,6 @@ import (
 	"github.com/rollcall/rollcall/internal/bench/plan"
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/textfile"
 )
@@ -216,14 +215,7 @@ func (r *run) getServerEnvironment() []string {
 func (r *run) configureServer(server *localServer) error {
 	s, c := r.plan.Scenario, &server.Config
 	server.Environment = r.getServerEnvironment()
-	// Vanished devices count until their leases fire, hence the factor.
-	const headroomFactor = 2
-	c.Limits.MaxDeviceCount = max(c.Limits.MaxDeviceCount, headroomFactor*s.Servers.GetCapacity(server.Index))
-	for _, group := range s.CallGroups {
-		c.Limits.MaxCallSize = max(c.Limits.MaxCallSize, min(group.Devices.Max+group.Devices.Max/5, limits.MaxCallSize))
-		c.Limits.MaxDevicesPerUser = max(c.Limits.MaxDevicesPerUser, headroomFactor*group.DevicesPerUser)
-		c.Limits.MaxConnectionsPerUser = max(c.Limits.MaxConnectionsPerUser, 2*c.Limits.MaxDevicesPerUser)
-	}
+	server.RaiseLimits(s)
 	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.FaultClockSkew }) {
 		c.Debug.WallClockOffsetFile = filepath.Join(filepath.Dir(server.ConfigFile), "clock-offset")
 		if err := os.RemoveAll(c.Debug.WallClockOffsetFile); err != nil {

@@ -64,6 +64,8 @@ type Options struct {
 	LoadDuration time.Duration
 	// AdoptionDelay is how long a new leader leaves its rooms deferred unless something needs them, as that of a large server does.
 	AdoptionDelay time.Duration
+	// Scenario, unless it is nil, raises the servers' limits as the benchmark does for it.
+	Scenario *scenario.Scenario
 }
 
 // Federation is a set of simulated servers. It implements driver.Environment.
@@ -116,6 +118,13 @@ func Start(options Options) (*Federation, error) {
 	f.cluster, err = cluster.New(cluster.Options{RootDirectory: "/", Secret: fmt.Sprint(options.Seed), UsePlainHTTP: true, Servers: servers, MinimumRoomVersion: options.MinimumRoomVersion})
 	if err != nil {
 		return nil, err
+	}
+	if options.Scenario != nil {
+		for _, identity := range f.cluster.Servers {
+			for _, node := range identity.Nodes {
+				node.RaiseLimits(options.Scenario)
+			}
+		}
 	}
 	if err := f.startServers(); err != nil {
 		return nil, errors.Join(err, f.Close())

@@ -83,6 +83,7 @@ func simulateScenario(t *testing.T, s *scenario.Scenario) { simulateScenarioWith
 // simulateScenarioWith takes the seed and the servers from s.
 func simulateScenarioWith(t *testing.T, s *scenario.Scenario, options Options) {
 	options.Seed, options.ServerCount, options.NodeCounts, options.EdgeCounts = s.Seed, s.Servers.Count, s.Servers.NodeCounts, s.Servers.EdgeCounts
+	options.Scenario = s
 	simulate(t, options, func(f *fixture) { f.verifyScenario(s) })
 }
 
