@@ -80,3 +80,19 @@ func TestRestartedPeerGetsAnAbsentEntryAfterItsOriginRestartsAgain(t *testing.T)
 		}
 	})
 }
+
+// P3: server 1 admits a member while server 0 has no majority, and then dies. A bare majority of server 0 is elected 5.5 s before
+// its start time, and refuses server 2's forwarded renewal of that member.
+func TestBareMajorityAgreesInTimeOnTheMembersOfADeadPeer(t *testing.T) {
+	t.Parallel()
+	for _, downtimeSeconds := range []float64{16, 16.5, 17, 17.5} {
+		t.Run(fmt.Sprintf("downtime=%vs", downtimeSeconds), func(t *testing.T) {
+			simulateScenarioFile(t, fmt.Sprintf(`{"seed": 1, "duration_s": 75, "servers": {"count": 3, "node_counts": [3]}, "network": {"round_trip_ms": 40},
+				"call_groups": [{"count": 1, "devices": 9, "servers_per_call": 3, "phases": [
+					{"at_s": 0, "action": "join"}, {"at_s": 5, "action": "leave", "count": 1, "servers": [1]}, {"at_s": 15, "action": "join"}]}],
+				"faults": [{"at_s": 12, "kind": "kill", "servers": [0], "node": "follower", "for_s": 45},
+					{"at_s": 12.5, "kind": "kill", "servers": [0], "node": "leader", "for_s": %v},
+					{"at_s": 20, "kind": "kill", "servers": [1], "for_s": 40}]}`, downtimeSeconds))
+		})
+	}
+}

@@ -17,6 +17,8 @@ type Options struct {
 	StartedAt   clock.Time
 	// ServerStartedAt precedes StartedAt after a failover. The store may lack events that arrived before it.
 	ServerStartedAt clock.Time
+	// CreatedAt is the time of the call of New. It precedes both start times after an early election (journal/early-vote.md).
+	CreatedAt clock.Time
 	// TickInterval is the time between two calls of Tick.
 	TickInterval  time.Duration
 	GetSigningKey func() ed25519.PrivateKey
@@ -132,11 +134,13 @@ type Machine struct {
 	searches map[string]*Room
 
 	nextRenewalAt, nextForwardingAt clock.Time
+	refusalTimer                    refusalTimer
 }
 
 // New returns a Machine without rooms or links.
 func New(options Options) *Machine {
 	m := &Machine{options: options, peers: make(map[string]*Peer), timedRooms: make(map[*Room]struct{}), searches: make(map[string]*Room), congestedPeers: make(map[*Peer]struct{})}
+	m.refusalTimer = newRefusalTimer(options)
 	m.self = m.EnsurePeer(options.ServerName)
 	m.self.incarnation = options.Incarnation
 	return m
@@ -173,6 +177,7 @@ func (m *Machine) Tick() {
 			delete(m.timedRooms, r)
 		}
 	}
+	m.refusalTimer.requestForwardedRenewals(m)
 	if m.now >= m.nextForwardingAt {
 		m.nextForwardingAt = m.now.Add(comparisonInterval)
 		m.scheduleForwarding()

@@ -91,7 +91,7 @@ func (m *Machine) returnRenewal(p *Peer) {
 // if p is unreachable, or if they may show absent entries of p, which its own partial renewals never add here
 // (P3).
 func (m *Machine) lacksRenewals(p *Peer) bool {
-	return p != m.self && (p.hasHiddenAbsentEntry || m.now.Sub(max(p.ConfirmedAt, m.options.StartedAt)) > outageThreshold)
+	return p != m.self && (p.hasHiddenAbsentEntry || m.now.Sub(max(p.ConfirmedAt, min(m.options.StartedAt, m.options.CreatedAt))) > outageThreshold)
 }
 
 // HandleRenewal applies a renewal of p, and fails if it is malformed.

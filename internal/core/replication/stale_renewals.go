@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
 // A server cannot tell its own disk from a snapshot of it, so it may have lost any leave that it showed before its start.
@@ -12,8 +13,38 @@ import (
 // still agree, so the forwarder then hides those members too. See journal/lost-leave-of-a-peer.md.
 
 // refusalDelay is how long after its start a server tells no forwarder of a refusal, since the origin may be starting too.
-// P3: 6 s + limits.RenewalInterval + a round trip < limits.ConvergenceTimeout.
+// P3: an early election + 6 s + two round trips < limits.ConvergenceTimeout.
 const refusalDelay = 6 * time.Second
+
+// refusalTimer is the end of refusalDelay, and the one request that follows it.
+type refusalTimer struct {
+	dueAt                clock.Time
+	hasRequestedRenewals bool
+}
+
+// newRefusalTimer counts from an early election, because that leader has links from then on.
+func newRefusalTimer(options Options) refusalTimer {
+	return refusalTimer{dueAt: min(options.ServerStartedAt, options.CreatedAt).Add(refusalDelay)}
+}
+
+// requestForwardedRenewals asks once, at the end of refusalDelay, for the summaries of each room with a silent origin. The
+// forwarders repeat their renewals only every comparisonInterval, and only once this server is ready.
+func (t *refusalTimer) requestForwardedRenewals(m *Machine) {
+	if t.hasRequestedRenewals || m.now < t.dueAt {
+		return
+	}
+	t.hasRequestedRenewals = true
+	for _, name := range m.listUnreachableOrigins() {
+		for silent := range m.peers[name].origins {
+			for _, forwarder := range silent.Room.ListRemoteOrigins() {
+				if forwarder.IsParticipant && !m.lacksRenewals(forwarder.Peer) {
+					forwarder.needsAnswer = true
+					m.MarkDirty(silent.Room)
+				}
+			}
+		}
+	}
+}
 
 // isStale reports whether forwarded, and each renewal of o that has been applied, precedes the server's start or a peer's refusal.
 func (m *Machine) isStale(o *Origin, forwarded *forwardedRenewal) bool {
@@ -21,9 +52,9 @@ func (m *Machine) isStale(o *Origin, forwarded *forwardedRenewal) bool {
 	return latestAt < max(o.refusedAt, m.options.ServerStartedAt)
 }
 
-// refuseForwardedRenewal tells forwarder that this server shows no entry of o. A forwarder repeats its renewal each second.
+// refuseForwardedRenewal tells forwarder that this server shows no entry of o.
 func (m *Machine) refuseForwardedRenewal(o, forwarder *Origin) {
-	if m.now.Sub(m.options.ServerStartedAt) >= refusalDelay && !slices.Contains(forwarder.refusedOrigins, o.Peer.Name) {
+	if m.now >= m.refusalTimer.dueAt && !slices.Contains(forwarder.refusedOrigins, o.Peer.Name) {
 		forwarder.refusedOrigins, forwarder.needsSummary = append(forwarder.refusedOrigins, o.Peer.Name), true
 		m.MarkDirty(o.Room)
 	}
