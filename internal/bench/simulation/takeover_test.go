@@ -69,3 +69,19 @@ func TestLeaveOnAPeerDuringTheElectionReachesADeferredRoom(t *testing.T) {
 		})
 	})
 }
+
+// P1, P3: the request itself adopts the room, whose own entries are shown only by the next finalisation.
+func TestGetRosterOfADeferredRoomListsEveryMember(t *testing.T) {
+	simulateSlowAdoption(t, func(f *nodeFixture) {
+		// No device is on the leader, so no resume adopts the room.
+		f.devices[0].hangUp()
+		time.Sleep(5 * time.Second)
+		f.nodes[0].CutPower()
+		time.Sleep(1500 * time.Millisecond) // The read then waits for no peer.
+		roster, err := f.newNodeServices(2, f.issueToken(serverA, creatorName)).Rooms.GetRoster(f.Context(), &pb.GetRosterRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+		if expectedCount := len(f.devices) - 1; len(roster.Entries) != expectedCount {
+			t.Errorf("GetRoster has %d entries after the failover, expected %d", len(roster.Entries), expectedCount)
+		}
+	})
+}

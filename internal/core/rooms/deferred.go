@@ -23,6 +23,8 @@ type DeferredRooms struct {
 	rooms preload.Rooms
 	// hasUnpublishedRoom is set from an adoption until the next finalisation.
 	hasUnpublishedRoom bool
+	// awaitedRoomIDs has the rooms whose queues the next finalisation resumes.
+	awaitedRoomIDs []string
 }
 
 // SetRooms takes ownership of the maps of rooms.
@@ -84,6 +86,14 @@ func (d *DeferredRooms) RequireSelected(selection Selection) (isUnpublished bool
 	return isUnpublished, nil
 }
 
+// awaitFinalization returns a *BusyError that lasts until the next finalisation.
+func (d *DeferredRooms) awaitFinalization(r *Room) error {
+	d.awaitedRoomIDs = append(d.awaitedRoomIDs, r.ID)
+	r.MarkDirty()
+	d.table.Pipeline.Wake()
+	return NewBusyError(r.ID)
+}
+
 // MarkPublished follows each finalisation of a server that is serving.
 func (d *DeferredRooms) MarkPublished() {
 	if d.hasUnpublishedRoom {
@@ -92,6 +102,12 @@ func (d *DeferredRooms) MarkPublished() {
 			d.table.ResumeWaiting(allRooms)
 			d.table.Pipeline.Wake()
 		}
+	}
+	roomIDs := d.awaitedRoomIDs
+	d.awaitedRoomIDs = nil
+	for _, roomID := range roomIDs {
+		d.table.ResumeWaiting(roomID)
+		d.table.Pipeline.Wake()
 	}
 }
 
@@ -190,6 +206,7 @@ func (r *Room) continueEarlierRun() {
 // FinishRecovery follows both the load of such a room and the replay of the mirrors. It continues the roster from the previous
 // leader's. The server does not wait for its peers after a failover, so a room that has nothing to inherit does.
 func (r *Room) FinishRecovery() {
+	r.lacksOwnRenewal = true
 	r.table.Replication.AskFormerServers(r.Room)
 	if r.table.GetPublishedRoom == nil {
 		return

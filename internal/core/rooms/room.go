@@ -37,6 +37,8 @@ type Room struct {
 	IsPublished bool
 	// lacksInheritedRoster delays that until the peers have answered, since another edge may show their members.
 	lacksInheritedRoster bool
+	// lacksOwnRenewal is set from FinishRecovery until the next finalisation, whose renewal first shows the own entries.
+	lacksOwnRenewal bool
 	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
 	hasFailedMigration bool
 	// hasFailedRetirement is the same for a key retirement. mayLackOwnEvents makes that wait for the peers' events.
@@ -84,6 +86,7 @@ func (r *Room) markTimed() { r.table.timedRooms[r] = struct{}{} }
 
 // PublishRoster passes the roster's changes to notifyWatchers and to the edges.
 func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster.Change)) {
+	r.lacksOwnRenewal = r.lacksOwnRenewal && !r.table.Recovery.IsServing()
 	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
 	// removal from a room that was never published.
 	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay() && (!r.lacksInheritedRoster || !r.sync.IsPending(roomsync.PeerEvents))) {

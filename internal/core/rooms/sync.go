@@ -29,6 +29,7 @@ func (r *Room) IsBlocked(operation roomsync.Operation) bool {
 }
 
 // RequireOperation returns a *BusyError for roomsync.Wait, and a retryable error for roomsync.Retry.
+// roomsync.ListMembers also waits until the roster of an adopted room shows the own entries.
 func (r *Room) RequireOperation(operation roomsync.Operation, request roomsync.Request) error {
 	switch r.CheckOperation(operation, request) {
 	case roomsync.Wait:
@@ -37,6 +38,9 @@ func (r *Room) RequireOperation(operation roomsync.Operation, request roomsync.R
 	case roomsync.Retry:
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, time.Second,
 			"server %s is still fetching events of room %s, which may change the answer", r.table.ServerName, r.ID)
+	}
+	if operation == roomsync.ListMembers && r.lacksOwnRenewal {
+		return r.table.Deferred.awaitFinalization(r)
 	}
 	return nil
 }
