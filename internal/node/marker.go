@@ -15,11 +15,18 @@ import (
 // A majority of continuous logs has every committed entry, even if too few nodes run for the guard to verify one. A leader's own log
 // stays continuous only if it covers such a majority or is verified, so its report tells the followers whether it has every entry.
 
-// loadMarker sets guard.isContinuous at the start.
-func (n *Node) loadMarker() {
+// loadMarker sets guard.isContinuous at the start. A log that ends before the marker has been rolled back, so it gets
+// the mark of a copy (copies.go).
+func (n *Node) loadMarker() error {
 	position := n.options.Marker.GetPosition()
 	nodeID, term := binary.BigEndian.Uint64(position.Segment[:]), binary.BigEndian.Uint64(position.Segment[8:])
 	n.guard.isContinuous = position.Index > 0 && nodeID == n.log.state.NodeId && n.log.hasEntry(&pb.LogPosition{Term: term, Index: position.Index})
+	if nodeID != n.log.state.NodeId || position.Index <= n.log.getLastEntry().GetIndex() || n.guard.hasCopyMark {
+		return nil
+	}
+	n.options.Logger.Warn("the marker shows that the data directory is old, so this node waits for every mirror if it leads before it has caught up")
+	n.guard.hasCopyMark = true
+	return n.options.Store.MarkNodeCopy()
 }
 
 // recordEntries follows the sync of entries, and precedes their acknowledgement.

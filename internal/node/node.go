@@ -152,7 +152,9 @@ func New(options Options) (*Node, error) {
 	if n.guard.hasCopyMark, err = options.Store.HasNodeCopyMark(); err != nil {
 		return nil, err
 	}
-	n.loadMarker()
+	if err := n.loadMarker(); err != nil {
+		return nil, err
+	}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.guard.lastLeaderContactAt, n.waitReason = n.now, "it is waiting for the other nodes"
 	n.SetProblem("")
