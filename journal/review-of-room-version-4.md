@@ -25,5 +25,5 @@ The failure of `TestLockKeepsTheFirstAttendeesThatFitInAnEvent` was deterministi
 
 - After a restart or a fetch, an origin whose wall clock is behind by over a minute loses its recent leavers from a lock. One that is ahead has earlier ones kept.
 - A retirement needs only a rotated key, not a reported theft, and a sender with any membership. So the server of a banned former moderator can revoke that user's bans, locks and
-  invites under its earlier key. It is [a known issue](../test/known-issues/backdated-retirement-lifts-a-ban). Requiring `last_stolen_key` would make an event's validity depend on each server's version of the directory.
+  invites under its earlier key. A retirement [now needs the report](key-retirement.md).
 - No test ran the pages, the SFU guide, the recorder or the recipes of release 0.3.

@@ -3,12 +3,14 @@ package core
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/requests"
 	"github.com/rollcall/rollcall/internal/core/rooms"
+	"github.com/rollcall/rollcall/internal/directory"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/room"
@@ -90,6 +92,38 @@ func TestRetiredKeyCannotLiftABan(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The server of a banned former moderator signs a retirement at the parents of that moderator's ban of another user.
+func TestRetirementWithoutATheftReportLiftsNoBan(t *testing.T) {
+	runFederation(t, acm, func(f *testFederation) {
+		a, c, roomID := f.servers["a"], f.servers["c"], f.startRoomWithABan()
+		oldHeads, oldKeyID := a.listHeads(roomID), event.ComputeKeyID(c.key.Public().(ed25519.PublicKey))
+		c.applyMemberAction("u", roomID, "@spammer:m", requests.ActionBan)
+		time.Sleep(time.Second)
+		a.applyMemberAction("owner", roomID, "@u:c", requests.ActionBan)
+		time.Sleep(time.Second)
+		c.crash()
+		publicKey, privateKey, _ := ed25519.GenerateKey(nil)
+		c.key = privateKey
+		raised := must(f.holder.Get().RaiseMinimumRoomVersion(f.authority, event.RoomVersion4))
+		must(0, f.holder.Install(must(raised.RotateKey(f.authority, "c", publicKey)).Encode()))
+		content := &pb.Event_KeyRetirement{KeyRetirement: &pb.KeyRetirement{StolenKeyId: oldKeyID}}
+		retirement := c.newForger(roomID).signEvent(&pb.Event{Sender: "@u:c", Content: content}, oldHeads...)
+		if err := f.injectEvents("m", "a", roomID, retirement); !errors.Is(err, directory.ErrUnreportedTheft) {
+			t.Errorf("the retirement gave %v, expected ErrUnreportedTheft", err)
+		}
+		time.Sleep(time.Second)
+		a.expectMembership(roomID, "@spammer:m", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)
+
+		// The refusal is not final: the same event counts under a directory with the report.
+		must(0, f.holder.Install(must(f.holder.Get().ReportStolenKeys(f.authority, "c")).Encode()))
+		must(0, f.injectEvents("m", "a", roomID, retirement))
+		time.Sleep(time.Second)
+		if !inspectRoom(a, roomID, func(r *rooms.Room) bool { return room.Retirements{Graph: r.GetState()}.IsRetired("c", oldKeyID) }) {
+			t.Errorf("key %08x is not retired after the report", oldKeyID)
+		}
+	})
 }
 
 func TestRetirementRevokesWhatAThiefSignedDuringACut(t *testing.T) {

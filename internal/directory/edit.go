@@ -93,7 +93,14 @@ func (d *Directory) ReplaceAuthority(authority ed25519.PrivateKey, untrusted ...
 	if size := archive.computeEncodedSize(); size > maxArchiveSize {
 		return nil, fmt.Errorf("%w: the archive has %d bytes, limit is %d", ErrMalformed, size, maxArchiveSize)
 	}
-	return sign(authority, cmp.Or(version, maxInheritedVersion), minimumRoomVersion, listing.ListServers(), archive)
+	servers := listing.ListServers()
+	for index := range servers {
+		for _, installed := range untrusted { // Rooms may have retirements that only its reports permit.
+			other, _ := installed.GetServer(servers[index].Name)
+			servers[index].LastStolenKey = servers[index].mergeTheftReports(other)
+		}
+	}
+	return sign(authority, cmp.Or(version, maxInheritedVersion), minimumRoomVersion, servers, archive)
 }
 
 func (d *Directory) isWithinHalfLimits() bool {

@@ -25,7 +25,8 @@ func (s Server) listMissingKeys(earlier Server) []ed25519.PublicKey {
 }
 
 // checkSuccession returns ErrOmission unless d has every key of earlier, which stored events may need. It must have every
-// revocation too, unless it is from a new authority, which may undo those of a thief.
+// revocation too, unless it is from a new authority, which may undo those of a thief. Stored retirements need the theft reports, so
+// a new authority may omit one only for a key that it makes current or archives.
 func (d *Directory) checkSuccession(earlier *Directory) error {
 	if d.minimumRoomVersion < earlier.minimumRoomVersion && d.authority.Equal(earlier.authority) {
 		return fmt.Errorf("%w, but version %d omits minimum_room_version %d, which the installed version %d has", ErrOmission, d.version, earlier.minimumRoomVersion, earlier.version)
@@ -41,7 +42,8 @@ func (d *Directory) checkSuccession(earlier *Directory) error {
 			omitted = "the key " + FormatPublicKey(missingKeys[0])
 		case previous.IsRevoked && !server.IsRevoked && d.authority.Equal(earlier.authority):
 			omitted = "the revocation"
-		case previous.LastStolenKey != nil && server.LastStolenKey == nil && d.authority.Equal(earlier.authority):
+		case previous.LastStolenKey != nil && (!server.mergeTheftReports(previous).Equal(server.LastStolenKey) ||
+			server.LastStolenKey == nil && d.authority.Equal(earlier.authority)):
 			omitted = "the stolen key"
 		default:
 			continue
@@ -89,9 +91,7 @@ func (d *Directory) retainOmitted(earlier *Directory) *Directory {
 		}
 		server.RetiredKeys = slices.Concat(server.RetiredKeys, server.listMissingKeys(other))
 		server.IsRevoked = server.IsRevoked || previous.IsRevoked
-		if server.LastStolenKey == nil {
-			server.LastStolenKey = previous.LastStolenKey
-		}
+		server.LastStolenKey = server.mergeTheftReports(merged.servers[index], previous)
 		merged.servers[index] = server
 	}
 	return &merged

@@ -55,7 +55,7 @@ type Change struct {
 type Graph struct {
 	// LocalServer affects only Result.Changes and the events that migration.go builds.
 	LocalServer string
-	// KeyOrder must be set before the first event. If it is nil, a retirement revokes nothing.
+	// KeyOrder must be set before the first event. If it is nil, every retirement is rejected.
 	KeyOrder KeyOrder
 	// Yield is nil, or is called regularly while Add or Prepare does work in proportion to the graph, so that the
 	// owner can serve other requests. During the callback the owner may trim the cache and read the graph, in
@@ -313,7 +313,7 @@ func (g *Graph) findReplacedEvent(added *action, auth authEvents, state stateSet
 // pages.
 func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, parents []nodeIndex, result outcome) {
 	g.cache.Trim()
-	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership), signingKeyID: added.signingKeyID}
+	appended := node{id: id, createdAtMs: createdAtMs, kind: added.kind, membership: uint8(added.membership), keyID: added.signingKeyID}
 	if added.kind == kindCreate {
 		appended.sender, g.creator, g.roomVersion = g.internKey(added.sender), added.sender, added.roomVersion
 		g.heads = append(g.heads, g.appendNode(appended))
@@ -331,8 +331,11 @@ func (g *Graph) appendEvent(id event.ID, createdAtMs int64, added *action, paren
 		return
 	}
 
-	if added.kind == kindUpgrade {
+	switch added.kind {
+	case kindUpgrade:
 		g.extendLineages()
+	case kindKeyRetirement:
+		appended.keyID = added.stolenKeyID
 	}
 	appended.sender, appended.key = g.internKey(added.sender), g.internKey(added.keyName)
 	appended.auth, appended.state = result.auth, result.state

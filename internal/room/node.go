@@ -117,7 +117,8 @@ type node struct {
 	isIsolatedJoin bool
 	// lastLevelChange is set for power levels.
 	lastLevelChange levelChangeIndex
-	signingKeyID    uint32
+	// keyID is the signing key, or for kindKeyRetirement the stolen key.
+	keyID uint32
 }
 
 func (n *node) getMembership() pb.RoomMembership { return pb.RoomMembership(n.membership) }
@@ -158,6 +159,7 @@ type action struct {
 	intentUserID string
 	roomVersion  uint32
 	signingKeyID uint32
+	stolenKeyID  uint32
 	isBaseline   bool
 	repeatedID   []byte
 }
@@ -180,6 +182,7 @@ func describeBody(body *pb.Event) action {
 		}
 	case *pb.Event_KeyRetirement:
 		described.kind, described.keyName = kindKeyRetirement, formatRetirementKey(event.GetServerName(body.Sender))
+		described.stolenKeyID = content.KeyRetirement.GetStolenKeyId()
 	case *pb.Event_RoomSetting:
 		described.kind, described.keyName, described.content = kindSetting, formatSettingKey(content.RoomSetting.GetName()), content.RoomSetting
 	case *pb.Event_Name:

@@ -10,10 +10,13 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// No clock says when an event was signed, so every key that a server ever had verifies events. A retirement, which the server signs
-// with a later key, says which of them count: its ancestors. A descendant under an earlier key is rejected, and a concurrent event
-// is dropped. A server that has lost its retirement with a disk writes another, perhaps at older parents. So an event counts if any
-// retirement under the same key descends from it. See journal/key-retirement.md.
+// No clock says when an event was signed, so every key that a server ever had verifies events. A retirement names a stolen key and
+// is signed with a later one. It says which events under the stolen key and earlier ones count: its ancestors. A descendant under
+// such a key is rejected, and a concurrent event is dropped. A server that has lost its retirement with a disk writes another, perhaps
+// at older parents. So an event counts if any retirement of the same key descends from it.
+//
+// The graph does not know which thefts were reported. The receiver of a retirement must call Directory.CheckTheftReport before it
+// stores the event. See journal/key-retirement.md.
 
 // KeyOrder is the order in which servers had their signing keys. It must be a strict partial order.
 type KeyOrder interface {
@@ -29,7 +32,7 @@ func (r Retirements) isEarlierKey(serverName string, earlierID, laterID uint32) 
 	return r.Graph.KeyOrder != nil && r.Graph.KeyOrder.IsEarlierKey(serverName, earlierID, laterID)
 }
 
-// findRetirement returns the retirement of serverName in state, or noNode. It has the latest key, since it drops those under earlier ones.
+// findRetirement returns the retirement of serverName in state, or noNode. It has the latest stolen key, since it drops those of earlier ones.
 func (r Retirements) findRetirement(state stateSet, serverName string) nodeIndex {
 	if g := r.Graph; len(g.retirements) > 0 {
 		return g.lookup(state, g.findKey(formatRetirementKey(serverName)))
@@ -39,7 +42,11 @@ func (r Retirements) findRetirement(state stateSet, serverName string) nodeIndex
 
 func (r Retirements) isRetiredIn(state stateSet, serverName string, keyID uint32) bool {
 	retirement := r.findRetirement(state, serverName)
-	return retirement != noNode && r.isEarlierKey(serverName, keyID, r.Graph.nodes.At(retirement).signingKeyID)
+	if retirement == noNode {
+		return false
+	}
+	stolenKeyID := r.Graph.nodes.At(retirement).keyID
+	return keyID == stolenKeyID || r.isEarlierKey(serverName, keyID, stolenKeyID)
 }
 
 // IsRetired reports whether the resolved state retires the key keyID of serverName.
@@ -47,13 +54,13 @@ func (r Retirements) IsRetired(serverName string, keyID uint32) bool {
 	return r.isRetiredIn(r.Graph.current, serverName, keyID)
 }
 
-// BuildRetirement returns the unsigned retirement of serverName, or nil if none of its users has a membership.
-func (r Retirements) BuildRetirement(serverName string) *pb.Event {
+// BuildRetirement returns the unsigned retirement of the key stolenKeyID of serverName, or nil if none of its users has a membership.
+func (r Retirements) BuildRetirement(serverName string, stolenKeyID uint32) *pb.Event {
 	g := r.Graph
 	for key := range g.keys.Len() {
 		g.countStep()
 		if g.nodes.At(g.keys.At(key).current).getMembership() != membershipNone && event.GetServerName(g.getKeyName(key)) == serverName {
-			return &pb.Event{Sender: g.copyKeyName(key), Content: &pb.Event_KeyRetirement{KeyRetirement: &pb.KeyRetirement{}}}
+			return &pb.Event{Sender: g.copyKeyName(key), Content: &pb.Event_KeyRetirement{KeyRetirement: &pb.KeyRetirement{StolenKeyId: stolenKeyID}}}
 		}
 	}
 	return nil
@@ -71,30 +78,32 @@ func (r Retirements) checkSigningKey(checked *action, state stateSet) error {
 }
 
 // checkRetirement is the auth rule of a retirement. Any membership suffices, since the thief could ban or remove its sender. A second
-// retirement under one key would descend from the events that the first has dropped, and restore them.
+// retirement of one key would descend from the events that the first has dropped, and restore them.
 func (r Retirements) checkRetirement(checked *action, auth authEvents, state stateSet) error {
 	g := r.Graph
-	switch previous := r.findRetirement(state, event.GetServerName(checked.sender)); {
+	switch origin := event.GetServerName(checked.sender); {
 	case !g.isVersion3(state):
 		return newForbiddenError("a key retirement needs room version %d or later", event.RoomVersion3)
 	case auth[authSender] == noNode:
 		return newForbiddenError("%s has no membership in the room", checked.sender)
-	case previous != noNode && g.nodes.At(previous).signingKeyID == checked.signingKeyID:
-		return newForbiddenError("the keys before %08x are retired already", checked.signingKeyID)
+	case !r.isEarlierKey(origin, checked.stolenKeyID, checked.signingKeyID):
+		return newForbiddenError("stolen_key_id %08x does not precede the signing key %08x of server %s", checked.stolenKeyID, checked.signingKeyID, origin)
+	case r.isRetiredIn(state, origin, checked.stolenKeyID):
+		return newForbiddenError("the keys up to %08x are retired already", checked.stolenKeyID)
 	}
 	return nil
 }
 
-// selectDistinctRetirements returns, for each origin and signing key, the retirement with the lowest ID.
+// selectDistinctRetirements returns, for each origin and stolen key, the retirement with the lowest ID.
 func (r Retirements) selectDistinctRetirements() []nodeIndex {
-	type signer struct {
-		key          keyIndex
-		signingKeyID uint32
+	type retiredKey struct {
+		key         keyIndex
+		stolenKeyID uint32
 	}
-	g, selected := r.Graph, make(map[signer]nodeIndex)
+	g, selected := r.Graph, make(map[retiredKey]nodeIndex)
 	for _, index := range g.retirements {
 		g.countStep()
-		by := signer{g.nodes.At(index).key, g.nodes.At(index).signingKeyID}
+		by := retiredKey{g.nodes.At(index).key, g.nodes.At(index).keyID}
 		if previous := selected[by]; previous == noNode || g.compareIDs(index, previous) < 0 {
 			selected[by] = index
 		}
@@ -106,14 +115,14 @@ func (r Retirements) selectDistinctRetirements() []nodeIndex {
 type retirementSet struct {
 	Retirements
 	events []nodeIndex
-	// groups has them by origin and signing key.
+	// groups has them by origin and stolen key.
 	groups map[string][]*retirementGroup
 }
 
 type retirementGroup struct {
-	signingKeyID uint32
-	events       []nodeIndex
-	isDecided    bool
+	stolenKeyID uint32
+	events      []nodeIndex
+	isDecided   bool
 	// ancestors is the events from which a kept one of them descends, or 0 if none is kept.
 	ancestors stateSet
 }
@@ -130,10 +139,10 @@ func newRetirementSet(g *Graph, set stateSet) retirementSet {
 		if s.groups == nil {
 			s.groups = make(map[string][]*retirementGroup)
 		}
-		origin, keyID := strings.Clone(g.getOrigin(index)), g.nodes.At(index).signingKeyID
-		groupIndex := slices.IndexFunc(s.groups[origin], func(group *retirementGroup) bool { return group.signingKeyID == keyID })
+		origin, keyID := strings.Clone(g.getOrigin(index)), g.nodes.At(index).keyID
+		groupIndex := slices.IndexFunc(s.groups[origin], func(group *retirementGroup) bool { return group.stolenKeyID == keyID })
 		if groupIndex < 0 {
-			groupIndex, s.groups[origin] = len(s.groups[origin]), append(s.groups[origin], &retirementGroup{signingKeyID: keyID})
+			groupIndex, s.groups[origin] = len(s.groups[origin]), append(s.groups[origin], &retirementGroup{stolenKeyID: keyID})
 		}
 		group := s.groups[origin][groupIndex]
 		group.events, s.events = append(group.events, index), append(s.events, index)
@@ -149,17 +158,18 @@ func (s retirementSet) release() {
 	}
 }
 
-// isRevoked reports whether a later key of the event's origin has kept retirements, of which none descends from it. The recursion
-// ends, because each step goes to a later key.
+// isRevoked reports whether the event's signing key, or a later one, has kept retirements, of which none descends from it. For a
+// retirement, only those of a later stolen key count, which include all that cover its signing key. So the recursion ends.
 func (s retirementSet) isRevoked(index nodeIndex) bool {
 	if s.groups == nil {
 		return false
 	}
 	g := s.Graph
 	g.countStep()
-	origin, keyID := strings.Clone(g.getOrigin(index)), g.nodes.At(index).signingKeyID
+	origin, keyID := strings.Clone(g.getOrigin(index)), g.nodes.At(index).keyID
+	isRetirement := g.nodes.At(index).kind == kindKeyRetirement
 	return slices.ContainsFunc(s.groups[origin], func(group *retirementGroup) bool {
-		if !s.isEarlierKey(origin, keyID, group.signingKeyID) {
+		if isCovered := keyID == group.stolenKeyID && !isRetirement || s.isEarlierKey(origin, keyID, group.stolenKeyID); !isCovered {
 			return false
 		}
 		if !group.isDecided {

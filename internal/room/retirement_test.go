@@ -23,8 +23,9 @@ func setSigningKey(body *pb.Event, keyID uint32) *pb.Event {
 	return body
 }
 
+// retireKeys returns the retirement of the key before signingID.
 func retireKeys(sender string, signingID uint32) *pb.Event {
-	return &pb.Event{Sender: sender, KeyId: signingID, Content: &pb.Event_KeyRetirement{KeyRetirement: &pb.KeyRetirement{}}}
+	return &pb.Event{Sender: sender, KeyId: signingID, Content: &pb.Event_KeyRetirement{KeyRetirement: &pb.KeyRetirement{StolenKeyId: signingID - 1}}}
 }
 
 // newRetirementFixture returns an upgraded room in which the moderator has banned the member, and that ban.
@@ -58,9 +59,11 @@ func TestRetirementIsAuthorized(t *testing.T) {
 	f, _ := newRetirementFixture(t)
 	expectError(t, f.Authorize(retireKeys(outsider, 1)), "has no membership")
 	retirements := Retirements{f.Graph}
-	f.send(setSigningKey(retirements.BuildRetirement("c"), 1)) // Its only user is banned.
+	f.send(setSigningKey(retirements.BuildRetirement("c", 0), 1)) // Its only user is banned.
 	expectError(t, f.Authorize(retireKeys(member, 1)), "are retired already")
 	expectError(t, f.Authorize(retireKeys(member, 0)), "has retired its signing key")
+	expectError(t, f.Authorize(setSigningKey(retireKeys(member, 1), 2)), "are retired already")
+	expectError(t, f.Authorize(setSigningKey(retireKeys(member, 2), 1)), "does not precede the signing key")
 	if retirements.IsRetired("b", 0) || !retirements.IsRetired("c", 0) || retirements.IsRetired("c", 1) {
 		t.Error("the retirement must apply to the key of its own origin alone")
 	}
@@ -82,6 +85,16 @@ func TestRetirementAtOldParentsRevokesNoHistory(t *testing.T) {
 			f.sendAt(retireKeys(moderator, 1), upgrade)
 			f.expectMembership(member, membershipBan)
 		})
+	}
+}
+
+func TestRetirementRevokesNoEventUnderAKeyAfterTheStolenOne(t *testing.T) {
+	f, parentID := newRetirementFixture(t)
+	f.send(setSigningKey(ban(moderator, outsider), 1))
+	f.sendAt(setSigningKey(retireKeys(moderator, 1), 2), parentID)
+	f.expectMembership(outsider, membershipBan)
+	if retirements := (Retirements{f.Graph}); !retirements.IsRetired("b", 0) || retirements.IsRetired("b", 1) {
+		t.Error("expected key 0 to be retired, and key 1 not to be")
 	}
 }
 
@@ -108,12 +121,19 @@ func listRevokedEvents(events []*event.Event, isAccepted map[event.ID]bool) map[
 		}
 	}
 	isRevoked := map[event.ID]bool{}
-	for _, checked := range slices.SortedFunc(slices.Values(events), func(a, b *event.Event) int { return int(b.Body.KeyId) - int(a.Body.KeyId) }) {
+	// A retirement counts as signed with the key that follows its stolen key.
+	getKeyID := func(signed *event.Event) uint32 {
+		if retirement := signed.Body.GetKeyRetirement(); retirement != nil {
+			return retirement.StolenKeyId + 1
+		}
+		return signed.Body.KeyId
+	}
+	for _, checked := range slices.SortedFunc(slices.Values(events), func(a, b *event.Event) int { return int(getKeyID(b)) - int(getKeyID(a)) }) {
 		// isAncestorByKey has an element for each later key with a kept retirement.
 		isAncestorByKey := map[uint32]bool{}
 		for _, other := range events {
-			if keyID := other.Body.KeyId; other.Body.GetKeyRetirement() != nil && isAccepted[other.ID] && !isRevoked[other.ID] &&
-				other.Body.Origin == checked.Body.Origin && keyID > checked.Body.KeyId {
+			if keyID := getKeyID(other); other.Body.GetKeyRetirement() != nil && isAccepted[other.ID] && !isRevoked[other.ID] &&
+				other.Body.Origin == checked.Body.Origin && keyID > getKeyID(checked) {
 				isAncestorByKey[keyID] = isAncestorByKey[keyID] || ancestors[other.ID][checked.ID]
 			}
 		}
@@ -129,7 +149,7 @@ func (f *fixture) generateRetirements(random *rand.Rand) map[event.ID]bool {
 		sender, target := pick(random, users...), pick(random, users...)
 		body := pick(random, join(sender), join(sender), leave(sender), ban(sender, target), invite(sender, target), NewUpgradeBody(sender, event.RoomVersion3),
 			setIntent(kick(sender, target), pick(random, intentKick, intentUnban), ""), setJoinRule(sender, pick(random, public, inviteOnly)),
-			f.BuildLevelChange(target, pick[int64](random, 0, 50)), retireKeys(sender, 0))
+			f.BuildLevelChange(target, pick[int64](random, 0, 50)), retireKeys(sender, 1), retireKeys(sender, 2))
 		body.Sender, body.KeyId, body.CreatedAtMs = sender, random.Uint32N(3), int64(index)
 		var parents []event.ID
 		for range 1 + random.IntN(3) {

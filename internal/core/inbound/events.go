@@ -162,11 +162,15 @@ func (r *receiver) verifyEvents(signed []*pb.SignedEvent) ([]*event.Event, error
 		return nil, err
 	}
 	events := make([]*event.Event, len(signed))
-	roomID, lookupKey := r.current.Message.RoomId, r.Directory.Get().LookupKeys
+	installed := r.Directory.Get()
+	roomID, lookupKey := r.current.Message.RoomId, installed.LookupKeys
 	verifyChunk := func(start int) (err error) {
 		for index := start; index < min(start+eventChunkSize, len(signed)); index++ {
 			events[index], err = event.Verify(signed[index], lookupKey)
 			if err != nil {
+				return err
+			}
+			if err := installed.CheckTheftReport(events[index]); err != nil {
 				return err
 			}
 			if events[index].RoomID != roomID {

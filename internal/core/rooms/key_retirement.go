@@ -97,7 +97,7 @@ func (k *KeyRetirer) RetireKeys(r *Room) {
 		r.markTimed()
 		return
 	}
-	body := retirements.BuildRetirement(t.ServerName)
+	body := retirements.BuildRetirement(t.ServerName, event.ComputeKeyID(k.stolenKey))
 	if body == nil {
 		return
 	}

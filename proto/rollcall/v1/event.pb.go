@@ -942,10 +942,12 @@ func (*RoomSetting_Number) isRoomSetting_Value() {}
 
 func (*RoomSetting_Text) isRoomSetting_Value() {}
 
-// KeyRetirement revokes the control events that its origin has signed with an earlier key than this event's, other than its own
+// KeyRetirement revokes the control events that its origin has signed with the stolen key or an earlier one, other than its own
 // ancestors. Only servers that support room version 4 decode it. Its sender is a user of that server with any membership.
 type KeyRetirement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The directory must report the theft of this key or of a later one, and a later key must sign the event.
+	StolenKeyId   uint32 `protobuf:"fixed32,1,opt,name=stolen_key_id,json=stolenKeyId,proto3" json:"stolen_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -978,6 +980,13 @@ func (x *KeyRetirement) ProtoReflect() protoreflect.Message {
 // Deprecated: Use KeyRetirement.ProtoReflect.Descriptor instead.
 func (*KeyRetirement) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KeyRetirement) GetStolenKeyId() uint32 {
+	if x != nil {
+		return x.StolenKeyId
+	}
+	return 0
 }
 
 // PowerLevels is m.room.power_levels. An absent level has its Matrix default. From room version 2 on,
@@ -1598,8 +1607,9 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04text\x18\x04 \x01(\tH\x00R\x04text\x12\x1f\n" +
 	"\vis_critical\x18\x05 \x01(\bR\n" +
 	"isCriticalB\a\n" +
-	"\x05value\"\x0f\n" +
-	"\rKeyRetirement\"\xdc\x03\n" +
+	"\x05value\"3\n" +
+	"\rKeyRetirement\x12\"\n" +
+	"\rstolen_key_id\x18\x01 \x01(\aR\vstolenKeyId\"\xdc\x03\n" +
 	"\vPowerLevels\x129\n" +
 	"\x05users\x18\x01 \x03(\v2#.rollcall.v1.PowerLevels.UsersEntryR\x05users\x12(\n" +
 	"\rusers_default\x18\x02 \x01(\x03H\x00R\fusersDefault\x88\x01\x01\x12<\n" +
