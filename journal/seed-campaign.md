@@ -38,6 +38,21 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 
 ## What remains
 
+At ef4acf39, `TestNodeSchedules` passed **995 of the seeds 510000 to 510999**. It then drew nodes that only serve devices, key links, lobbies, speakers, summary rosters and room version 4.
+
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| Nodes 510832 | `key_missing`, in 4 of 4 runs | **Not traced**, and it may be a fault of the checker. A speaker of server 0 sends frames from 74.4 s to the end of the run, 7 s later, under a key that receivers on three servers lack, its own included. The only faults were a failover and the loss of two device-only nodes, from 39.3 to 41.9 s, while listeners of that call began to speak. |
+| Nodes 510713 | `roster_unavailable` for 10.8 s, in 2 of 3 runs | The leader was wiped while both device-only nodes were paused. Its successor was ready after 0.5 s, but the benchmark's roster stream reached a running node only after 10.8 s. That fits one timeout for each paused node, which was not confirmed. |
+| Nodes 510406, 510606, 510675 | `blocked_device_removed` | [A stated limit](../test/known-issues/blocked-device-loses-its-node) |
+
+Overlapping 9027 had [a late refusal of a forwarded renewal](lost-leave-of-a-peer.md), which e34d2195 fixes. With a draft of that fix, 100 runs of seven other schedules passed (seeds 520000 to 520019).
+`TestOverlappingNodeSchedules` draws no device-only nodes, lobbies or speakers.
+
+### From campaigns 1 to 5
+
+These seeds were not played again. The generator has changed since, so they name other scenarios now.
+
 | Seeds | Violation | Cause |
 | --- | --- | --- |
 | Random 201078, 204027; short pauses 203056, 203077 | `rejoin_after_short_outage` | Three lose the only copy of an unmirrored join, and in 204027 a wipe follows a long pause by 0.8 s. [P4 wins](memberships-that-cannot-be-kept.md), and the promises excuse neither. |
