@@ -89,3 +89,34 @@ Seed 9100, 16 runs, beside other load, with a driver lag of at most 108 ms. Both
 | --- | --- | --- |
 | `quarantine`, `node-disks` | After nodes started from old disks, rosters were refused for 10.17 s and 10.08 s | Open. By the code, a known loss refuses them for the grace period of 9 s, to which the nodes' start adds. It had been over 14 s. |
 | `mixed` | A join obeyed a ban that had been lifted 24 s before | The checker's, by the record. The ban came 2.2 s into a one-way cut, in the direction that still worked, and the unban after the link's timeout of 3 s. The checker allows 1 s. |
+
+## Repetition after the new takeover, key links and room version 4
+
+A model that wrote none of these ran the checker with up to ten runs on six cores, and a driver lag of at most 150 ms. It still finds the 38 seeded errors; the control on release 0.3 was not repeated.
+No rule changed. The driver gained nodes that only serve devices (`edges`, `edge-outages`), and `hall`, which adds a call of 150 devices with 15% senders. In the runs marked *,
+three joins in four follow a lobby of up to 4 s, half of the rooms show names to lobbies, and listeners call `PrepareToSpeak`, `StartSpeaking` and `StopSpeaking`.
+
+| Commit | Runs (profile and seed) | Result |
+| --- | --- | --- |
+| 4c2fa476 | failovers 21 and 22, five-nodes 21, mixed 21, disks3 21 | Pass |
+| 4c2fa476 | * edges 23 and 24, edge-outages 24, failovers 24, mixed 24, links 24 | Pass |
+| 4c2fa476 | * hall 24 | Finding 5 |
+| 4c2fa476 | node-disks 21 | Finding 7 |
+| 4c2fa476 | quarantine 21 | Finding 4: rosters were refused for 10.3 s |
+| 4c2fa476 | majority 21, restarts 21 | The checker's. It expects a change for a silent device in `absent_members`, but a fault ended each stream within 7 s, [during the grace period](watch-reports-expiries-and-absences.md). |
+| 8a791474 | Seed 25 of disks2, disks5, recovery-crashes, upgrade, upgrade-faults, beside-old | Pass |
+| 8a791474 | node-disks 25 | Finding 6 |
+| 8a791474 | double-loss 25 | A [stated limit](../test/known-issues/rollback-past-a-join): a device rejoined whose unacknowledged join preceded the crash and rollback by 11 ms. |
+| 157a156a | node-disks 21 and 25 | Findings 7 and 6, so both are older than these changes |
+| With the fix of finding 5 | * hall 24, failovers 26 and edges 26, with 60 reads a second instead of 6 | Pass |
+| 4bbb3383 | node-disks 25, failovers 27 | Pass |
+
+5. **`GetRoster` omitted all of the server's own members** just after a failover. The request itself adopted the deferred room, and read it before the finalisation whose renewal shows those entries.
+   Fixed: each listing of an adopted room waits for that finalisation (`TestGetRosterOfADeferredRoomListsEveryMember`).
+6. **Three nodes that were rolled back without a reboot served after a read quorum,** although their markers showed the loss. With one mirror paused, four acknowledged joins ended and a kicked member was listed for 5 s.
+   A node's marker could only prove its log, not show it to be old. Fixed: a log that ends before the marker gets the mark of a copy (`TestNodesThatWereRolledBackWithoutARebootWaitForEveryMirror`).
+7. **Open: after a reboot onto snapshots, four devices rejoined** whose acknowledged joins could only be on the mirror that was down for 10 s (P6). Nothing shows that loss, so the start needs only a read quorum.
+   Devices also saw updates undone, for 0.1 s in the one case that was traced. In the same run a kicked member was listed for 6 s, and two writes without an answer returned with the mirror. The kick had `is_mirrored` false, so that is
+   a [stated limit](../test/known-issues/snapshot-revives-a-membership).
+
+Not covered: unmuting without preparation, `DecryptOrHold`, summary rosters, redirects, and what a lobby is shown (P9).
