@@ -42,7 +42,7 @@ At ef4acf39, `TestNodeSchedules` passed **995 of the seeds 510000 to 510999**. I
 
 | Seeds | Violation | Cause |
 | --- | --- | --- |
-| Nodes 510832 | `key_missing`, in 4 of 4 runs | **Not traced**, and it may be a fault of the checker. A speaker of server 0 sends frames from 74.4 s to the end of the run, 7 s later, under a key that receivers on three servers lack, its own included. The only faults were a failover and the loss of two device-only nodes, from 39.3 to 41.9 s, while listeners of that call began to speak. |
+| Nodes 510832 | `key_missing` | A fault of the checker, since fixed. It forgot the holders of a muted speaker's generation as soon as the next one was created, and the speaker used it 3.8 s later. The 20 s of retention now count from that creation, and the seed passes. |
 | Nodes 510713 | `roster_unavailable` for 10.8 s, in 2 of 3 runs | The leader was wiped while both device-only nodes were paused. Its successor was ready after 0.5 s, but the benchmark's roster stream reached a running node only after 10.8 s. That fits one timeout for each paused node, which was not confirmed. |
 | Nodes 510406, 510606, 510675 | `blocked_device_removed` | [A stated limit](../test/known-issues/blocked-device-loses-its-node) |
 

@@ -180,6 +180,10 @@ func (c *Call) touchGeneration(sender *membership, keys *senderKeys, number uint
 			return candidate
 		}
 	}
+	if count := len(keys.active); count > 0 {
+		// generationRetention counts from here. A muted speaker has no current generation, and may still return to this one.
+		keys.active[count-1].touchedAt = now
+	}
 	keys.active = slices.DeleteFunc(keys.active, func(old *generation) bool {
 		return old != keys.current && now > old.touchedAt+generationRetention && c.retireGeneration(sender, old)
 	})

@@ -164,3 +164,24 @@ func TestSummaryBoundaries(t *testing.T) {
 		}, 25, 25.001, []Rule{RuleGhost}},
 	})
 }
+
+func TestMutedSpeakerReturnsToAGenerationThatWasJustSuperseded(t *testing.T) {
+	runBoundaryTests(t, []boundaryTest{
+		{"its holders are known, and the leaver is locked out in time", nil, func(h *history, seconds float64) {
+			dave := h.joinListener("dave", false)
+			h.advanceTo(20)
+			h.startSpeech(dave, h.alice, h.bob, h.carol)
+			h.advanceTo(22)
+			dave.RecordSpeechEnd(h.now)
+			h.advanceTo(50)
+			h.leave(h.carol, 0, 1, 2)
+			h.advanceTo(52)
+			h.shareKey(dave, newKeyIndex(2, 0), h.alice, h.bob)
+			h.advanceTo(seconds)
+			dave.RecordKeySwitch(h.now, newKeyIndex(1, 0))
+			dave.RecordSpeechStart(h.now)
+			h.sendSpeechFrame(dave)
+			dave.RecordSpeechEnd(h.now)
+		}, 64.999, 65.001, []Rule{RuleKeyUsedAfterLeave}},
+	})
+}
