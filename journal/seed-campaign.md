@@ -49,6 +49,14 @@ At ef4acf39, `TestNodeSchedules` passed **995 of the seeds 510000 to 510999**. I
 Overlapping 9027 had [a late refusal of a forwarded renewal](lost-leave-of-a-peer.md), which e34d2195 fixes. With a draft of that fix, 100 runs of seven other schedules passed (seeds 520000 to 520019).
 `TestOverlappingNodeSchedules` draws no device-only nodes, lobbies or speakers.
 
+At e34d2195, five other schedules passed 327 of 330 runs (seeds 530000 to about 530069). The last two rows fail at ef4acf39 too.
+
+| Seeds | Violation | Cause |
+| --- | --- | --- |
+| Coincident 530015 | `blocked_device_removed` | The same limit |
+| Overlapping 530063 | `roster_unavailable` for 63 s | By its log, a fault of the checker: one of three nodes was wiped and had no leader to copy from, and a second was paused. The server was ready 0.8 s after that pause. |
+| Snapshot 530059 | `roster_unavailable` for 89 s | **Not fully traced.** Server 2 rebooted three times, and server 1 was wiped and rolled back. Both became ready only after the last partition of server 4 had ended, 31 s after server 2's own. |
+
 ### From campaigns 1 to 5
 
 These seeds were not played again. The generator has changed since, so they name other scenarios now.
