@@ -120,7 +120,9 @@ func (s *lossSample) finish() {
 	}
 	after := s.socket.ReadCounters()
 	s.socket = nil
-	if after.RetransmissionCount > s.before.RetransmissionCount {
+	if after.IsRefusedLocally {
+		s.lossShare = 1
+	} else if after.RetransmissionCount > s.before.RetransmissionCount {
 		lostCount := after.RetransmissionCount - s.before.RetransmissionCount
 		s.lossShare = float64(lostCount) / float64(max(after.SegmentCount-s.before.SegmentCount-lostCount, lostCount))
 	}

@@ -52,6 +52,9 @@ type Counters struct {
 	SegmentCount, RetransmissionCount int
 	// SegmentSize is the most bytes in one.
 	SegmentSize int
+	// IsRefusedLocally is set if data waits although none is in flight and the peer's window is open. This host has then dropped
+	// it, as a firewall's rate limit does, and TCP counts no retransmission for that.
+	IsRefusedLocally bool
 }
 
 func newConn(socket net.Conn) *Conn {
