@@ -55,7 +55,7 @@ At e34d2195, five other schedules passed 327 of 330 runs (seeds 530000 to about 
 | --- | --- | --- |
 | Coincident 530015 | `blocked_device_removed` | The same limit |
 | Overlapping 530063 | `roster_unavailable` for 63 s | By its log, a fault of the checker: one of three nodes was wiped and had no leader to copy from, and a second was paused. The server was ready 0.8 s after that pause. |
-| Snapshot 530059 | `roster_unavailable` for 89 s | **Not fully traced.** Server 2 rebooted three times, and server 1 was wiped and rolled back. Both became ready only after the last partition of server 4 had ended, 31 s after server 2's own. |
+| Snapshot 530059 | `roster_unavailable` for 89 s | A fault of the product, since fixed, which 157a156a has too. Rebooted server 2 needed two of the mirrors 3, 4 and 5. It heard 3 at 46 s, and 3 rebooted at 67 s. At 92 s it heard 5, but 3's new inventory (`may_be_old`) replaced the first, so it waited for 4 until 120 s. An answer now counts for the whole start, as it already did if the mirror stayed down. The seed passes 3 of 3 runs. |
 
 ### From campaigns 1 to 5
 

@@ -163,6 +163,9 @@ type Mirror struct {
 	hasHeardAllHolders bool
 	// heard has the copies, by peer, whose records are all in the store. It outlives the link.
 	heard map[string]heardCopy
+	// provenVersions has, by peer, the directory version of the last heard copy that was filled and not old. A later reboot or
+	// disk loss of that peer removes no entry: the store has that copy's records, and recovery adds none to the log.
+	provenVersions map[string]uint64
 	// heardAllAt is when a restore had first heard every holder, or zero.
 	heardAllAt clock.Time
 	// abandoned and allowsEmptyDatabase are the arguments of AcceptLoss.
@@ -214,7 +217,7 @@ func New(options Options) (*Mirror, error) {
 		purgeSignal: newSignal(), stateSignal: newSignal(),
 		lostSegments: map[string][]listedSegment{},
 		earlierLock:  make(chan struct{}, 1),
-		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, abandoned: map[string]bool{},
+		acknowledged: map[string]recordCounts{}, heard: map[string]heardCopy{}, provenVersions: map[string]uint64{}, abandoned: map[string]bool{},
 		sessions: map[string]*session{}, held: heldLogs{}, fetchFailureCounts: map[string]int{},
 	}
 	if err := m.load(); err != nil {

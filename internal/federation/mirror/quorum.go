@@ -67,11 +67,10 @@ func (m *Mirror) listAwaitedServers() (names []string, neededCount int) {
 	}
 	set, neededCount := m.getReadQuorum()
 	for _, name := range m.listActive(set.ServerNames) {
-		// A copy that was never filled may have been released, or lost with its mirror's disk.
-		heard, isHeard := m.heard[name]
-		isFilled := heard.isComplete || heard.directoryVersion > 0
+		_, isHeard := m.heard[name]
+		version, isProven := m.provenVersions[name]
 		switch {
-		case m.abandoned[name] || isHeard && isFilled && !heard.mayBeOld && heard.directoryVersion <= set.DirectoryVersion:
+		case m.abandoned[name] || isProven && version <= set.DirectoryVersion:
 			neededCount--
 		case !isHeard:
 			names = append(names, name)

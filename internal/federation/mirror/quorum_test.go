@@ -120,6 +120,32 @@ func TestStartCountsARebootedMirrorOnceItsCopyIsConfirmed(t *testing.T) {
 	})
 }
 
+// The owner has every record of b before the fault, and writes none while it waits.
+func TestStartStillCountsAMirrorThatFailsAfterItsAnswer(t *testing.T) {
+	for _, fault := range []string{"reboot", "wipe"} {
+		t.Run(fault, func(t *testing.T) {
+			runFederation(t, 6, func(f *testFederation) {
+				f.keepMarker("b")
+				f.keepMarker("c")
+				f.fillMirrors()
+				f.crash("a", "c", "d")
+				f.start("a")
+				f.requireWait("a", "1 of c, d;")
+				f.crash("b")
+				f.servers["b"].marker = &marker.Marker{}
+				if fault == "wipe" {
+					f.wipe("b")
+				}
+				f.start("b")
+				time.Sleep(time.Second)
+				f.requireWait("a", "1 of c, d;")
+				f.start("c")
+				requireDuration(t, "the wait", f.waitRecovered("a"), 0, limits.RecoveryTimeout)
+			})
+		})
+	}
+}
+
 // Release 0.3 stored no mirror set, and its receipts needed one of the first two mirrors.
 func TestFirstStartAfterTheUpgradeHearsBothEarlierMirrors(t *testing.T) {
 	runFederation(t, 4, func(f *testFederation) {

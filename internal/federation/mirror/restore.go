@@ -25,12 +25,19 @@ type heardCopy struct {
 	directoryVersion uint64
 }
 
+// isProven reports whether the copy has every record that its mirror has acknowledged. A copy that was never filled may
+// have been released, or lost with its mirror's disk.
+func (c heardCopy) isProven() bool { return (c.isComplete || c.directoryVersion > 0) && !c.mayBeOld }
+
 // recordHeardCopies adds the linked peers whose records are all in the store to m.heard. The caller must hold
 // m.mutex.
 func (m *Mirror) recordHeardCopies() {
 	for name, s := range m.sessions {
 		if m.isDrained(s) {
 			m.heard[name] = s.source.listedCopy
+			if s.source.listedCopy.isProven() {
+				m.provenVersions[name] = s.source.listedCopy.directoryVersion
+			}
 		}
 	}
 }
