@@ -76,6 +76,8 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [large-server-leads](large-server-leads.md) | Three leads from runs on one machine |
 | | [node-loss-detection](node-loss-detection.md) | How a device learns that its node is lost |
 | | [takeover](takeover.md) | A takeover that costs what changed |
+| | [locally-dropped-packets](locally-dropped-packets.md) | The budget did not see the packets that its own host dropped |
+| | [stalled-uplink](stalled-uplink.md) | Key requests hid a stalled uplink |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
 | | [edge](edge.md) | Outboxes that hold state, and resume by difference |
 | | [device-sessions](device-sessions.md) | Round trips, silence and failover in the SDKs |

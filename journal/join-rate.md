@@ -17,7 +17,8 @@ Release 0.3 reached 3,900, and no benchmark showed that its fixes had cost a qua
 These are single runs on a shared machine. The first two changes were measured together: only the signing affects the loop's time, and only the reads the time between its tasks.
 
 On a separate machine of 32 cores, in turns, the rate went from 2,668, 3,358 and 2,380 to 4,586, 3,554 and 4,831 with all changes: **1.7 times, where the target needs about 3.**
-That machine's cores waited for their host for 60 to 430 s in each run, so its rates are low, and no quiet machine has measured the final code.
+That machine's cores waited for their host for 60 to 430 s in each run, so its rates are low. On 32 cores with a load average of 10, also in turns, the rate went from 5,002, 4,465 and 4,996 to 7,155, 6,744 and 7,798:
+**1.45 times, and 60% of the target.** The floor of this design is the loop's 70 to 90 µs, or 11,000 to 14,000 a second. What limits the final code below that has not been profiled.
 
 ## Signing
 

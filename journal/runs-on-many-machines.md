@@ -50,3 +50,14 @@ The server cores of `peak` hardly fell. After the ramp, 36% of them are system c
 ## What does the corrected code give in `big-city`, from lobbies, and in `address`?
 
 `big-city` last ran before the adoption left the path of joins, `address` before reports were bounded, and `peak-lobby` never.
+All four ran commit a37138c8 without a violation, and with a generator lag of 2.0 to 3.2 ms at p99.
+
+| Scenario, seed | Figures |
+| --- | --- |
+| `big-city`, 9109 | Gap 0.53 to 0.69 s. Joins in the failovers: p99 0.8 to 1.7 s, max 2.0 s. None was shed. A hall's device 12.6 KB/s |
+| `peak-lobby`, 9110 | Hall p50 95 ms, p99 533 ms. Meetings p50 60 ms, p99 173 ms. 14.2 KB/s. 11.2 cores. 6 machines lost over half of their CPU time at some moment |
+| `site-loss`, 9111 | Gap 0.7 to 1.8 s. Joins in the failover: p99 7.2 s, max 10.4 s, and 4,000 shed. Otherwise p99 1.1 s. The adoption took 5.5 s |
+| `address`, 9112 | Join p50 549 ms, p99 1,851 ms, and 298 shed. A listener 1.0 KB/s, a sender 63 KB/s. 26.9 server cores |
+
+The cause of the shed joins in `address` is unknown, and the earlier run had none. In `site-loss`, the adoption of 18,000 rooms still shares the event loop with the joins.
+[Four costs of that loop](takeover.md) were removed after this commit.
