@@ -61,16 +61,6 @@ describe("createServices", { concurrency: true }, () => {
     await rooms.getRoster({}, { timeoutMs: 7_000 });
   });
 
-  test("fails a write on a hung node, and does not repeat it", async (context) => {
-    let postCount = 0;
-    const { rooms } = await startServer(context, hang, (response) => {
-      if (response.req.method === "POST") postCount++;
-      answer(response);
-    });
-    await assert.rejects(rooms.banUser({}, { timeoutMs: 7_000 }), { code: Code.Unavailable });
-    assert.equal(postCount, 0);
-  });
-
   const beginAnswer: Handler = (response) =>
     response.writeHead(200, { "Content-Type": "application/proto" }).flushHeaders();
   for (const [name, handler] of Object.entries({ before: hang, after: beginAnswer })) {
@@ -285,4 +275,15 @@ test("raises the epoch after a refusal that may answer only a browser's second c
   });
   while (statuses.length > 0) await assert.rejects(createServices({ serverUrl, token: "token" }).rooms.unbanUser({}));
   assert.equal(new Set(epochs).size, 4);
+});
+
+// It raises the write epoch of this process, so it follows the test that expects epoch 0.
+test("fails a write on a hung node, and does not repeat it", async (context) => {
+  let postCount = 0;
+  const { rooms } = await startServer(context, hang, (response) => {
+    if (response.req.method === "POST") postCount++;
+    answer(response);
+  });
+  await assert.rejects(rooms.banUser({}, { timeoutMs: 7_000 }), { code: Code.Unavailable });
+  assert.equal(postCount, 0);
 });
