@@ -9,6 +9,10 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
+// maxLoadDelay bounds the sum of one load's step delays. A room with past members has so many steps that their delays alone,
+// with the start that precedes them, would exceed the 10 s of P3.
+const maxLoadDelay = 6 * time.Second
+
 // newGraphTuning returns nil unless the federation has low thresholds. Computation takes no virtual time, and
 // a scenario's rooms are small, so without them no graph ever has a job.
 //
@@ -41,8 +45,15 @@ func (f *Federation) newGraphTuning(processClock clock.Clock) *graph.Tuning {
 		graph.JobResolution: f.drawDuration(0, 40*time.Millisecond),
 		graph.JobReview:     f.drawDuration(0, 10*time.Millisecond),
 	}
-	tuning.Throttle = func(ctx context.Context, _ string, kind graph.JobKind) {
-		_ = processClock.Sleep(ctx, f.drawDuration(0, maxStepDurations[kind])) // The job notices the end of ctx.
+	var loadDelays sync.Map
+	tuning.Throttle = func(ctx context.Context, roomID string, kind graph.JobKind) {
+		delay := f.drawDuration(0, maxStepDurations[kind])
+		if kind == graph.JobLoad {
+			total, _ := loadDelays.LoadOrStore([2]any{ctx, roomID}, new(time.Duration))
+			delay = min(delay, maxLoadDelay-*total.(*time.Duration))
+			*total.(*time.Duration) += delay
+		}
+		_ = processClock.Sleep(ctx, delay) // The job notices the end of ctx.
 	}
 	return tuning
 }
