@@ -80,5 +80,5 @@ With the marker's count of acknowledgements, seeds 800000 to 800059 of five sche
 ## Injected load delays
 
 Seed 8 of `TestLowThresholdSchedules` failed about one run in ten with `P3.member_missing`, once schedules drew past members. That schedule delays each step of a load by up to 100 ms, and a room with
-80 more members has that many more steps. Of 66 runs, all 9 failures had 7.5 to 8.8 s of injected delay in one load, and none of the 48 with under 7 s failed. A load's delays now add up to at most 6 s.
+80 more members has that many more steps. Of 66 runs, all 9 failures had 7.5 to 8.8 s of injected delay in one load, and none of the 48 with under 7 s failed. The delays of a room's loads now add up to at most 6 s in one run of a core. Before past members were drawn, they reached 1.7 s in 16 seeds.
 A real load of over 7 s would break P3 after a restart in the same way.
