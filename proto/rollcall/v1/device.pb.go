@@ -468,8 +468,10 @@ type Join struct {
 	// Asks for a summary in place of the whole roster; see RosterSnapshot.is_summary. A device that has had the whole
 	// roster must not set it again for that membership.
 	PrefersSummary bool `protobuf:"varint,30,opt,name=prefers_summary,json=prefersSummary,proto3" json:"prefers_summary,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks for RoomState messages. A server of release 0.3 sends none.
+	AcceptsRoomState bool `protobuf:"varint,60,opt,name=accepts_room_state,json=acceptsRoomState,proto3" json:"accepts_room_state,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -645,6 +647,13 @@ func (x *Join) GetAcceptsBuckets() bool {
 func (x *Join) GetPrefersSummary() bool {
 	if x != nil {
 		return x.PrefersSummary
+	}
+	return false
+}
+
+func (x *Join) GetAcceptsRoomState() bool {
+	if x != nil {
+		return x.AcceptsRoomState
 	}
 	return false
 }
@@ -1398,6 +1407,7 @@ type ServerMessage struct {
 	//	*ServerMessage_NodeList
 	//	*ServerMessage_LobbyRoster
 	//	*ServerMessage_RosterPage
+	//	*ServerMessage_RoomState
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1566,6 +1576,15 @@ func (x *ServerMessage) GetRosterPage() *RosterPage {
 	return nil
 }
 
+func (x *ServerMessage) GetRoomState() *RoomState {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_RoomState); ok {
+			return x.RoomState
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -1629,6 +1648,10 @@ type ServerMessage_RosterPage struct {
 	RosterPage *RosterPage `protobuf:"bytes,30,opt,name=roster_page,json=rosterPage,proto3,oneof"`
 }
 
+type ServerMessage_RoomState struct {
+	RoomState *RoomState `protobuf:"bytes,60,opt,name=room_state,json=roomState,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Reply) isServerMessage_Body() {}
@@ -1656,6 +1679,8 @@ func (*ServerMessage_NodeList) isServerMessage_Body() {}
 func (*ServerMessage_LobbyRoster) isServerMessage_Body() {}
 
 func (*ServerMessage_RosterPage) isServerMessage_Body() {}
+
+func (*ServerMessage_RoomState) isServerMessage_Body() {}
 
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
 // already need not wait.
@@ -1801,6 +1826,102 @@ func (x *NodeList) GetNodeUrls() []string {
 	return nil
 }
 
+// RoomState precedes the snapshot or delta that answers a Join, and is repeated in full after each change.
+type RoomState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These five are as in GetRoomResponse.
+	Name        string            `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Creator     string            `protobuf:"bytes,2,opt,name=creator,proto3" json:"creator,omitempty"`
+	JoinRule    JoinRule          `protobuf:"varint,3,opt,name=join_rule,json=joinRule,proto3,enum=rollcall.v1.JoinRule" json:"join_rule,omitempty"`
+	RoomVersion uint32            `protobuf:"varint,4,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
+	Settings    map[string]string `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The power levels from 50 on, by user ID. The creator is not listed.
+	ModeratorLevels map[string]int64 `protobuf:"bytes,6,rep,name=moderator_levels,json=moderatorLevels,proto3" json:"moderator_levels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The power level of the device's user. That of the creator is the greatest int64.
+	OwnLevel      int64 `protobuf:"varint,7,opt,name=own_level,json=ownLevel,proto3" json:"own_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomState) Reset() {
+	*x = RoomState{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomState) ProtoMessage() {}
+
+func (x *RoomState) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomState.ProtoReflect.Descriptor instead.
+func (*RoomState) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RoomState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RoomState) GetCreator() string {
+	if x != nil {
+		return x.Creator
+	}
+	return ""
+}
+
+func (x *RoomState) GetJoinRule() JoinRule {
+	if x != nil {
+		return x.JoinRule
+	}
+	return JoinRule_JOIN_RULE_UNSPECIFIED
+}
+
+func (x *RoomState) GetRoomVersion() uint32 {
+	if x != nil {
+		return x.RoomVersion
+	}
+	return 0
+}
+
+func (x *RoomState) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *RoomState) GetModeratorLevels() map[string]int64 {
+	if x != nil {
+		return x.ModeratorLevels
+	}
+	return nil
+}
+
+func (x *RoomState) GetOwnLevel() int64 {
+	if x != nil {
+		return x.OwnLevel
+	}
+	return 0
+}
+
 // ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
 // server sends one when it admits or sheds a Join, and then every hour.
 type ResumeMark struct {
@@ -1815,7 +1936,7 @@ type ResumeMark struct {
 
 func (x *ResumeMark) Reset() {
 	*x = ResumeMark{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1948,7 @@ func (x *ResumeMark) String() string {
 func (*ResumeMark) ProtoMessage() {}
 
 func (x *ResumeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1961,7 @@ func (x *ResumeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
 func (*ResumeMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResumeMark) GetText() string {
@@ -1871,7 +1992,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2004,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2017,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -1968,7 +2089,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2101,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2114,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -2069,7 +2190,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2202,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2215,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -2137,7 +2258,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2270,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2283,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -2198,7 +2319,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2331,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2344,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -2294,7 +2415,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2427,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2440,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -2401,7 +2522,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2534,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2547,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -2479,7 +2600,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2612,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2625,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -2543,7 +2664,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2676,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2689,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -2601,7 +2722,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2734,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2747,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -2647,7 +2768,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2780,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2793,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -2712,7 +2833,7 @@ type LobbyRequest struct {
 
 func (x *LobbyRequest) Reset() {
 	*x = LobbyRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2845,7 @@ func (x *LobbyRequest) String() string {
 func (*LobbyRequest) ProtoMessage() {}
 
 func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2858,7 @@ func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRequest.ProtoReflect.Descriptor instead.
 func (*LobbyRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LobbyRequest) GetRoomId() string {
@@ -2793,7 +2914,7 @@ type LobbyRoster struct {
 
 func (x *LobbyRoster) Reset() {
 	*x = LobbyRoster{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2926,7 @@ func (x *LobbyRoster) String() string {
 func (*LobbyRoster) ProtoMessage() {}
 
 func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2939,7 @@ func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRoster.ProtoReflect.Descriptor instead.
 func (*LobbyRoster) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LobbyRoster) GetRequestId() uint32 {
@@ -2904,7 +3025,7 @@ type LobbyBundle struct {
 
 func (x *LobbyBundle) Reset() {
 	*x = LobbyBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3037,7 @@ func (x *LobbyBundle) String() string {
 func (*LobbyBundle) ProtoMessage() {}
 
 func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3050,7 @@ func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyBundle.ProtoReflect.Descriptor instead.
 func (*LobbyBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LobbyBundle) GetReplicaId() uint64 {
@@ -2980,7 +3101,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
 	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
 	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\x12)\n" +
-	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\"\xb2\x06\n" +
+	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\"\xe0\x06\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -3007,7 +3128,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"writeEpoch\x12%\n" +
 	"\x0erejoin_context\x18\x14 \x01(\fR\rrejoinContext\x12'\n" +
 	"\x0faccepts_buckets\x18\x15 \x01(\bR\x0eacceptsBuckets\x12'\n" +
-	"\x0fprefers_summary\x18\x1e \x01(\bR\x0eprefersSummary\"?\n" +
+	"\x0fprefers_summary\x18\x1e \x01(\bR\x0eprefersSummary\x12,\n" +
+	"\x12accepts_room_state\x18< \x01(\bR\x10acceptsRoomState\"?\n" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
@@ -3065,7 +3187,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x122\n" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
-	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xb0\x06\n" +
+	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xe9\x06\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -3086,7 +3208,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12=\n" +
 	"\flobby_roster\x18\r \x01(\v2\x18.rollcall.v1.LobbyRosterH\x00R\vlobbyRoster\x12:\n" +
 	"\vroster_page\x18\x1e \x01(\v2\x17.rollcall.v1.RosterPageH\x00R\n" +
-	"rosterPageB\x06\n" +
+	"rosterPage\x127\n" +
+	"\n" +
+	"room_state\x18< \x01(\v2\x16.rollcall.v1.RoomStateH\x00R\troomStateB\x06\n" +
 	"\x04body\"\x8e\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
@@ -3100,7 +3224,21 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vhas_lobbies\x18\x0f \x01(\bR\n" +
 	"hasLobbies\"'\n" +
 	"\bNodeList\x12\x1b\n" +
-	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"C\n" +
+	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\xc8\x03\n" +
+	"\tRoomState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\acreator\x18\x02 \x01(\tR\acreator\x122\n" +
+	"\tjoin_rule\x18\x03 \x01(\x0e2\x15.rollcall.v1.JoinRuleR\bjoinRule\x12!\n" +
+	"\froom_version\x18\x04 \x01(\rR\vroomVersion\x12@\n" +
+	"\bsettings\x18\x05 \x03(\v2$.rollcall.v1.RoomState.SettingsEntryR\bsettings\x12V\n" +
+	"\x10moderator_levels\x18\x06 \x03(\v2+.rollcall.v1.RoomState.ModeratorLevelsEntryR\x0fmoderatorLevels\x12\x1b\n" +
+	"\town_level\x18\a \x01(\x03R\bownLevel\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +
+	"\x14ModeratorLevelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"C\n" +
 	"\n" +
 	"ResumeMark\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12!\n" +
@@ -3211,7 +3349,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
 	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
@@ -3231,29 +3369,33 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*ServerMessage)(nil),      // 15: rollcall.v1.ServerMessage
 	(*Welcome)(nil),            // 16: rollcall.v1.Welcome
 	(*NodeList)(nil),           // 17: rollcall.v1.NodeList
-	(*ResumeMark)(nil),         // 18: rollcall.v1.ResumeMark
-	(*Reply)(nil),              // 19: rollcall.v1.Reply
-	(*Member)(nil),             // 20: rollcall.v1.Member
-	(*Confirmation)(nil),       // 21: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),      // 22: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),     // 23: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 24: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 25: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 26: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 27: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 28: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 29: rollcall.v1.MemberIdentity
-	(*LobbyRequest)(nil),       // 30: rollcall.v1.LobbyRequest
-	(*LobbyRoster)(nil),        // 31: rollcall.v1.LobbyRoster
-	(*LobbyBundle)(nil),        // 32: rollcall.v1.LobbyBundle
-	(*Stamp)(nil),              // 33: rollcall.v1.Stamp
-	(*Error)(nil),              // 34: rollcall.v1.Error
-	(*Receipt)(nil),            // 35: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 36: rollcall.v1.LeaveReason
-	(*Denial)(nil),             // 37: rollcall.v1.Denial
+	(*RoomState)(nil),          // 18: rollcall.v1.RoomState
+	(*ResumeMark)(nil),         // 19: rollcall.v1.ResumeMark
+	(*Reply)(nil),              // 20: rollcall.v1.Reply
+	(*Member)(nil),             // 21: rollcall.v1.Member
+	(*Confirmation)(nil),       // 22: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),      // 23: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),     // 24: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),        // 25: rollcall.v1.RosterDelta
+	(*Removal)(nil),            // 26: rollcall.v1.Removal
+	(*MembershipEnded)(nil),    // 27: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),     // 28: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),       // 29: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),     // 30: rollcall.v1.MemberIdentity
+	(*LobbyRequest)(nil),       // 31: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),        // 32: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),        // 33: rollcall.v1.LobbyBundle
+	nil,                        // 34: rollcall.v1.RoomState.SettingsEntry
+	nil,                        // 35: rollcall.v1.RoomState.ModeratorLevelsEntry
+	(*Stamp)(nil),              // 36: rollcall.v1.Stamp
+	(*Error)(nil),              // 37: rollcall.v1.Error
+	(JoinRule)(0),              // 38: rollcall.v1.JoinRule
+	(*Receipt)(nil),            // 39: rollcall.v1.Receipt
+	(LeaveReason)(0),           // 40: rollcall.v1.LeaveReason
+	(*Denial)(nil),             // 41: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	33, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	36, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -3264,49 +3406,53 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	9,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	10, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	11, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	30, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
-	32, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
+	31, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
+	33, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
 	12, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	22, // 14: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	23, // 14: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
 	4,  // 15: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	20, // 16: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	33, // 17: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	21, // 16: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	36, // 17: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
 	15, // 18: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
 	16, // 19: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	19, // 20: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	23, // 21: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	24, // 22: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	26, // 23: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	27, // 24: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	20, // 20: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	24, // 21: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	25, // 22: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	27, // 23: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	28, // 24: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
 	9,  // 25: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	28, // 26: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	34, // 27: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	18, // 28: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	29, // 26: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	37, // 27: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	19, // 28: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
 	17, // 29: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	31, // 30: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	32, // 30: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
 	13, // 31: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
-	35, // 32: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	34, // 33: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	20, // 34: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	21, // 35: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	22, // 36: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	25, // 37: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	20, // 38: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	21, // 39: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	36, // 40: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	36, // 41: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	37, // 42: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	29, // 43: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	22, // 44: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
-	20, // 45: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
-	21, // 46: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
-	22, // 47: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
-	8,  // 48: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	18, // 32: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
+	38, // 33: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
+	34, // 34: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
+	35, // 35: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
+	39, // 36: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	37, // 37: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	21, // 38: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	22, // 39: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	23, // 40: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	26, // 41: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	21, // 42: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	22, // 43: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	40, // 44: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	40, // 45: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	41, // 46: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	30, // 47: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	23, // 48: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	21, // 49: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	22, // 50: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	23, // 51: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	8,  // 52: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -3345,8 +3491,9 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_NodeList)(nil),
 		(*ServerMessage_LobbyRoster)(nil),
 		(*ServerMessage_RosterPage)(nil),
+		(*ServerMessage_RoomState)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[19].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[20].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -3356,7 +3503,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

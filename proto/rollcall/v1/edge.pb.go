@@ -725,7 +725,9 @@ type RoomUpdate struct {
 	// The first update is still to come, and the edge may lack a leave. No renewal confirms the room until then.
 	IsStale bool `protobuf:"varint,20,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	// Set in a room's first update, in a complete batch, and after a change. A core of release 0.3 omits it.
-	Moderators    *Moderators `protobuf:"bytes,7,opt,name=moderators,proto3" json:"moderators,omitempty"`
+	Moderators *Moderators `protobuf:"bytes,7,opt,name=moderators,proto3" json:"moderators,omitempty"`
+	// Set together with `moderators`.
+	Description   *RoomDescription `protobuf:"bytes,60,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,6 +814,13 @@ func (x *RoomUpdate) GetIsStale() bool {
 func (x *RoomUpdate) GetModerators() *Moderators {
 	if x != nil {
 		return x.Moderators
+	}
+	return nil
+}
+
+func (x *RoomUpdate) GetDescription() *RoomDescription {
+	if x != nil {
+		return x.Description
 	}
 	return nil
 }
@@ -925,6 +934,61 @@ func (x *Moderators) GetUserIds() []string {
 	return nil
 }
 
+// RoomDescription has the RoomState of every user.
+type RoomDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without `own_level`.
+	State *RoomState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The levels below 50 of this server's users, except those of 0.
+	LocalLevels   map[string]int64 `protobuf:"bytes,2,rep,name=local_levels,json=localLevels,proto3" json:"local_levels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoomDescription) Reset() {
+	*x = RoomDescription{}
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoomDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoomDescription) ProtoMessage() {}
+
+func (x *RoomDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoomDescription.ProtoReflect.Descriptor instead.
+func (*RoomDescription) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RoomDescription) GetState() *RoomState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *RoomDescription) GetLocalLevels() map[string]int64 {
+	if x != nil {
+		return x.LocalLevels
+	}
+	return nil
+}
+
 type RoomRemoval struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
@@ -936,7 +1000,7 @@ type RoomRemoval struct {
 
 func (x *RoomRemoval) Reset() {
 	*x = RoomRemoval{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1012,7 @@ func (x *RoomRemoval) String() string {
 func (*RoomRemoval) ProtoMessage() {}
 
 func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[11]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1025,7 @@ func (x *RoomRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomRemoval.ProtoReflect.Descriptor instead.
 func (*RoomRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RoomRemoval) GetMembershipId() []byte {
@@ -992,7 +1056,7 @@ type RoomEntry struct {
 
 func (x *RoomEntry) Reset() {
 	*x = RoomEntry{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1068,7 @@ func (x *RoomEntry) String() string {
 func (*RoomEntry) ProtoMessage() {}
 
 func (x *RoomEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[12]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1081,7 @@ func (x *RoomEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomEntry.ProtoReflect.Descriptor instead.
 func (*RoomEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RoomEntry) GetMembershipId() []byte {
@@ -1080,7 +1144,7 @@ type RoomOrigin struct {
 
 func (x *RoomOrigin) Reset() {
 	*x = RoomOrigin{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1156,7 @@ func (x *RoomOrigin) String() string {
 func (*RoomOrigin) ProtoMessage() {}
 
 func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[13]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1169,7 @@ func (x *RoomOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomOrigin.ProtoReflect.Descriptor instead.
 func (*RoomOrigin) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoomOrigin) GetServerName() string {
@@ -1185,7 +1249,7 @@ type EntryDates struct {
 
 func (x *EntryDates) Reset() {
 	*x = EntryDates{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1261,7 @@ func (x *EntryDates) String() string {
 func (*EntryDates) ProtoMessage() {}
 
 func (x *EntryDates) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[14]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1274,7 @@ func (x *EntryDates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryDates.ProtoReflect.Descriptor instead.
 func (*EntryDates) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EntryDates) GetMembershipPrefixes() []uint64 {
@@ -1254,7 +1318,7 @@ type ServerRenewal struct {
 
 func (x *ServerRenewal) Reset() {
 	*x = ServerRenewal{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1330,7 @@ func (x *ServerRenewal) String() string {
 func (*ServerRenewal) ProtoMessage() {}
 
 func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[15]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1343,7 @@ func (x *ServerRenewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerRenewal.ProtoReflect.Descriptor instead.
 func (*ServerRenewal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServerRenewal) GetServerName() string {
@@ -1348,7 +1412,7 @@ type SessionOutput struct {
 
 func (x *SessionOutput) Reset() {
 	*x = SessionOutput{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1424,7 @@ func (x *SessionOutput) String() string {
 func (*SessionOutput) ProtoMessage() {}
 
 func (x *SessionOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[16]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1437,7 @@ func (x *SessionOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionOutput.ProtoReflect.Descriptor instead.
 func (*SessionOutput) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SessionOutput) GetSession() uint64 {
@@ -1488,7 +1552,7 @@ type Attachment struct {
 
 func (x *Attachment) Reset() {
 	*x = Attachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1564,7 @@ func (x *Attachment) String() string {
 func (*Attachment) ProtoMessage() {}
 
 func (x *Attachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[17]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1577,7 @@ func (x *Attachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
 func (*Attachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Attachment) GetRoomId() string {
@@ -1559,7 +1623,7 @@ type Detachment struct {
 
 func (x *Detachment) Reset() {
 	*x = Detachment{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1635,7 @@ func (x *Detachment) String() string {
 func (*Detachment) ProtoMessage() {}
 
 func (x *Detachment) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[18]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1648,7 @@ func (x *Detachment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
 func (*Detachment) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{19}
 }
 
 // LobbyGrant lets the edge answer one LobbyRequest.
@@ -1601,7 +1665,7 @@ type LobbyGrant struct {
 
 func (x *LobbyGrant) Reset() {
 	*x = LobbyGrant{}
-	mi := &file_rollcall_v1_edge_proto_msgTypes[19]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1677,7 @@ func (x *LobbyGrant) String() string {
 func (*LobbyGrant) ProtoMessage() {}
 
 func (x *LobbyGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_edge_proto_msgTypes[19]
+	mi := &file_rollcall_v1_edge_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1690,7 @@ func (x *LobbyGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyGrant.ProtoReflect.Descriptor instead.
 func (*LobbyGrant) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_edge_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LobbyGrant) GetRequestId() uint32 {
@@ -1715,7 +1779,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05Lease\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
 	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
-	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xdf\x02\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\x9f\x03\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +
@@ -1728,7 +1792,8 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\bis_stale\x18\x14 \x01(\bR\aisStale\x127\n" +
 	"\n" +
 	"moderators\x18\a \x01(\v2\x17.rollcall.v1.ModeratorsR\n" +
-	"moderators\"\xce\x01\n" +
+	"moderators\x12>\n" +
+	"\vdescription\x18< \x01(\v2\x1c.rollcall.v1.RoomDescriptionR\vdescription\"\xce\x01\n" +
 	"\rRosterDigests\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.rollcall.v1.RosterDigests.SumsEntryR\x04sums\x126\n" +
@@ -1738,7 +1803,13 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"'\n" +
 	"\n" +
 	"Moderators\x12\x19\n" +
-	"\buser_ids\x18\x01 \x03(\tR\auserIds\"b\n" +
+	"\buser_ids\x18\x01 \x03(\tR\auserIds\"\xd1\x01\n" +
+	"\x0fRoomDescription\x12,\n" +
+	"\x05state\x18\x01 \x01(\v2\x16.rollcall.v1.RoomStateR\x05state\x12P\n" +
+	"\flocal_levels\x18\x02 \x03(\v2-.rollcall.v1.RoomDescription.LocalLevelsEntryR\vlocalLevels\x1a>\n" +
+	"\x10LocalLevelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"b\n" +
 	"\vRoomRemoval\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12.\n" +
 	"\aremoval\x18\x02 \x01(\v2\x14.rollcall.v1.RemovalR\aremoval\"\xc3\x01\n" +
@@ -1824,73 +1895,79 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_rollcall_v1_edge_proto_goTypes = []any{
-	(*EdgeBatch)(nil),     // 0: rollcall.v1.EdgeBatch
-	(*SessionInput)(nil),  // 1: rollcall.v1.SessionInput
-	(*SessionOpen)(nil),   // 2: rollcall.v1.SessionOpen
-	(*SessionClose)(nil),  // 3: rollcall.v1.SessionClose
-	(*CoreBatch)(nil),     // 4: rollcall.v1.CoreBatch
-	(*BatchPosition)(nil), // 5: rollcall.v1.BatchPosition
-	(*LeaseUpdate)(nil),   // 6: rollcall.v1.LeaseUpdate
-	(*Lease)(nil),         // 7: rollcall.v1.Lease
-	(*RoomUpdate)(nil),    // 8: rollcall.v1.RoomUpdate
-	(*RosterDigests)(nil), // 9: rollcall.v1.RosterDigests
-	(*Moderators)(nil),    // 10: rollcall.v1.Moderators
-	(*RoomRemoval)(nil),   // 11: rollcall.v1.RoomRemoval
-	(*RoomEntry)(nil),     // 12: rollcall.v1.RoomEntry
-	(*RoomOrigin)(nil),    // 13: rollcall.v1.RoomOrigin
-	(*EntryDates)(nil),    // 14: rollcall.v1.EntryDates
-	(*ServerRenewal)(nil), // 15: rollcall.v1.ServerRenewal
-	(*SessionOutput)(nil), // 16: rollcall.v1.SessionOutput
-	(*Attachment)(nil),    // 17: rollcall.v1.Attachment
-	(*Detachment)(nil),    // 18: rollcall.v1.Detachment
-	(*LobbyGrant)(nil),    // 19: rollcall.v1.LobbyGrant
-	nil,                   // 20: rollcall.v1.EdgeBatch.ResumeProbesEntry
-	nil,                   // 21: rollcall.v1.RosterDigests.SumsEntry
-	(*ClientMessage)(nil), // 22: rollcall.v1.ClientMessage
-	(*Removal)(nil),       // 23: rollcall.v1.Removal
-	(*CallEntry)(nil),     // 24: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil), // 25: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil), // 26: rollcall.v1.ServerMessage
-	(*Error)(nil),         // 27: rollcall.v1.Error
-	(*LobbyRequest)(nil),  // 28: rollcall.v1.LobbyRequest
+	(*EdgeBatch)(nil),       // 0: rollcall.v1.EdgeBatch
+	(*SessionInput)(nil),    // 1: rollcall.v1.SessionInput
+	(*SessionOpen)(nil),     // 2: rollcall.v1.SessionOpen
+	(*SessionClose)(nil),    // 3: rollcall.v1.SessionClose
+	(*CoreBatch)(nil),       // 4: rollcall.v1.CoreBatch
+	(*BatchPosition)(nil),   // 5: rollcall.v1.BatchPosition
+	(*LeaseUpdate)(nil),     // 6: rollcall.v1.LeaseUpdate
+	(*Lease)(nil),           // 7: rollcall.v1.Lease
+	(*RoomUpdate)(nil),      // 8: rollcall.v1.RoomUpdate
+	(*RosterDigests)(nil),   // 9: rollcall.v1.RosterDigests
+	(*Moderators)(nil),      // 10: rollcall.v1.Moderators
+	(*RoomDescription)(nil), // 11: rollcall.v1.RoomDescription
+	(*RoomRemoval)(nil),     // 12: rollcall.v1.RoomRemoval
+	(*RoomEntry)(nil),       // 13: rollcall.v1.RoomEntry
+	(*RoomOrigin)(nil),      // 14: rollcall.v1.RoomOrigin
+	(*EntryDates)(nil),      // 15: rollcall.v1.EntryDates
+	(*ServerRenewal)(nil),   // 16: rollcall.v1.ServerRenewal
+	(*SessionOutput)(nil),   // 17: rollcall.v1.SessionOutput
+	(*Attachment)(nil),      // 18: rollcall.v1.Attachment
+	(*Detachment)(nil),      // 19: rollcall.v1.Detachment
+	(*LobbyGrant)(nil),      // 20: rollcall.v1.LobbyGrant
+	nil,                     // 21: rollcall.v1.EdgeBatch.ResumeProbesEntry
+	nil,                     // 22: rollcall.v1.RosterDigests.SumsEntry
+	nil,                     // 23: rollcall.v1.RoomDescription.LocalLevelsEntry
+	(*ClientMessage)(nil),   // 24: rollcall.v1.ClientMessage
+	(*RoomState)(nil),       // 25: rollcall.v1.RoomState
+	(*Removal)(nil),         // 26: rollcall.v1.Removal
+	(*CallEntry)(nil),       // 27: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil),   // 28: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil),   // 29: rollcall.v1.ServerMessage
+	(*Error)(nil),           // 30: rollcall.v1.Error
+	(*LobbyRequest)(nil),    // 31: rollcall.v1.LobbyRequest
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
-	20, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
+	21, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
 	7,  // 2: rollcall.v1.EdgeBatch.dormant_keep_alives:type_name -> rollcall.v1.Lease
 	2,  // 3: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	22, // 4: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	24, // 4: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 5: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
 	8,  // 6: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	16, // 7: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	15, // 8: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	17, // 7: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	16, // 8: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
 	5,  // 9: rollcall.v1.CoreBatch.position:type_name -> rollcall.v1.BatchPosition
 	6,  // 10: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
 	7,  // 11: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
-	11, // 12: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	12, // 13: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	13, // 14: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	12, // 12: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	13, // 13: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	14, // 14: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
 	10, // 15: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
-	21, // 16: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	5,  // 17: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
-	23, // 18: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	24, // 19: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	25, // 20: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	14, // 21: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	25, // 22: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	17, // 23: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	18, // 24: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	26, // 25: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	27, // 26: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	19, // 27: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
-	28, // 28: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	11, // 16: rollcall.v1.RoomUpdate.description:type_name -> rollcall.v1.RoomDescription
+	22, // 17: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	5,  // 18: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
+	25, // 19: rollcall.v1.RoomDescription.state:type_name -> rollcall.v1.RoomState
+	23, // 20: rollcall.v1.RoomDescription.local_levels:type_name -> rollcall.v1.RoomDescription.LocalLevelsEntry
+	26, // 21: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	27, // 22: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	28, // 23: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 24: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	28, // 25: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	18, // 26: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	19, // 27: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	29, // 28: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	30, // 29: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	20, // 30: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
+	31, // 31: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -1907,8 +1984,8 @@ func file_rollcall_v1_edge_proto_init() {
 		(*SessionInput_Request)(nil),
 		(*SessionInput_Close)(nil),
 	}
-	file_rollcall_v1_edge_proto_msgTypes[15].OneofWrappers = []any{}
-	file_rollcall_v1_edge_proto_msgTypes[16].OneofWrappers = []any{
+	file_rollcall_v1_edge_proto_msgTypes[16].OneofWrappers = []any{}
+	file_rollcall_v1_edge_proto_msgTypes[17].OneofWrappers = []any{
 		(*SessionOutput_Attachment)(nil),
 		(*SessionOutput_Detachment)(nil),
 		(*SessionOutput_Message)(nil),
@@ -1921,7 +1998,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

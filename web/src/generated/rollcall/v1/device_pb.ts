@@ -6,7 +6,7 @@ import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Denial, Error, Receipt, Stamp } from "./common_pb.js";
 import { file_rollcall_v1_common } from "./common_pb.js";
-import type { LeaveReason } from "./event_pb.js";
+import type { JoinRule, LeaveReason } from "./event_pb.js";
 import { file_rollcall_v1_event } from "./event_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIt0ECg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAQgYKBGJvZHkipQEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIEhgKEGFjY2VwdHNfcmVkaXJlY3QYFCABKAgilwQKBEpvaW4SDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhQKDGlkZW50aXR5X2tleRgDIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYBCABKAwSEQoJaXNfc2VuZGVyGAUgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYBiABKAwSEQoJaXNfcmVzdW1lGAcgASgIEhEKCWlzX3Jlam9pbhgIIAEoCBIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIWCg51bmNvbmZpcm1lZF9tcxgKIAEoDRIOCgZhZ2VfbXMYCyABKA0SGwoTcHJldmlvdXNfcHVibGljX2tleRgMIAEoDBIVCg1kZWNpZGVkX2F0X3VzGA0gASgDEjIKDnJvc3Rlcl92ZXJzaW9uGA8gASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxsZWFzZV9hZ2VfbXMYECABKA0SEgoKbWluX2FnZV9tcxgRIAEoDRIYChBkZXBhcnR1cmVfcHJvb2ZzGBIgAygGEiwKC3dyaXRlX2Vwb2NoGBMgASgLMhcucm9sbGNhbGwudjEuV3JpdGVFcG9jaBIWCg5yZWpvaW5fY29udGV4dBgUIAEoDBIXCg9hY2NlcHRzX2J1Y2tldHMYFSABKAgSFwoPcHJlZmVyc19zdW1tYXJ5GB4gASgIIi4KCldyaXRlRXBvY2gSEQoJY2xpZW50X2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIjUKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDCJACgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSEgoKbWF5X3Jlam9pbhgDIAEoCCILCglLZWVwQWxpdmUitQEKCUtleUJ1bmRsZRIRCglrZXlfaW5kZXgYASABKAQSEgoKcmVjaXBpZW50cxgCIAMoDRITCgtjaXBoZXJ0ZXh0cxgDIAEoDBIRCglyZXBvcnRfaWQYBCABKA0SGAoQY2FuX2RlZmVyX3JlcG9ydBgFIAEoCBIUCgxidWNrZXRfc2l6ZXMYBiADKA0SFwoPZW5yb2xtZW50X2NvdW50GAcgASgNEhAKCHNsYWNrX21zGAggASgNIjUKCktleVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIWCg5pc19jb25kaXRpb25hbBgCIAEoCCInChJLZXlBY2tub3dsZWRnZW1lbnQSEQoJa2V5X2NvdW50GAEgASgEIiIKD0lkZW50aXR5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNIlwKC1Jvc3RlclF1ZXJ5Eg4KBnNlYXJjaBgBIAEoCRIVCg1hZnRlcl91c2VyX2lkGAIgASgJEhcKD2FmdGVyX2RldmljZV9pZBgDIAEoCRINCgVsaW1pdBgEIAEoDSJuCgpSb3N0ZXJQYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIQCghoYXNfbW9yZRgDIAEoCBIUCgxsaXN0ZWRfYXRfdXMYBCABKAMimQIKC1NlcnZlckZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5TZXJ2ZXJNZXNzYWdlEgwKBGtleXMYAyABKAwSGAoQYWNrbm93bGVkZ2Vfa2V5cxgEIAEoCBIPCgdwYWNlX21zGAUgASgNEhoKEnJlZGlhbF9pbnRlcnZhbF9tcxgGIAEoDRIQCghmcmFnbWVudBgHIAEoDBIYChBpc19sYXN0X2ZyYWdtZW50GAggASgIEh0KFWhlYXJ0YmVhdF9pbnRlcnZhbF9tcxgKIAEoDRIZChFoYXNfc2hvcnRfcmVjb3JkcxgJIAEoCCKRBQoNU2VydmVyTWVzc2FnZRInCgd3ZWxjb21lGAEgASgLMhQucm9sbGNhbGwudjEuV2VsY29tZUgAEiMKBXJlcGx5GAIgASgLMhIucm9sbGNhbGwudjEuUmVwbHlIABIvCghzbmFwc2hvdBgDIAEoCzIbLnJvbGxjYWxsLnYxLlJvc3RlclNuYXBzaG90SAASKQoFZGVsdGEYBCABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJEZWx0YUgAEjgKEG1lbWJlcnNoaXBfZW5kZWQYBSABKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwRW5kZWRIABI2Cg9kZWxpdmVyeV9yZXBvcnQYBiABKAsyGy5yb2xsY2FsbC52MS5EZWxpdmVyeVJlcG9ydEgAEi4KC2tleV9yZXF1ZXN0GAcgASgLMhcucm9sbGNhbGwudjEuS2V5UmVxdWVzdEgAEi8KCmlkZW50aXRpZXMYCCABKAsyGS5yb2xsY2FsbC52MS5JZGVudGl0eUxpc3RIABIjCgVlcnJvchgJIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySAASLgoLcmVzdW1lX21hcmsYCiABKAsyFy5yb2xsY2FsbC52MS5SZXN1bWVNYXJrSAASGAoOcmVqb2luX2NvbnRleHQYCyABKAxIABIqCglub2RlX2xpc3QYDCABKAsyFS5yb2xsY2FsbC52MS5Ob2RlTGlzdEgAEjAKDGxvYmJ5X3Jvc3RlchgNIAEoCzIYLnJvbGxjYWxsLnYxLkxvYmJ5Um9zdGVySAASLgoLcm9zdGVyX3BhZ2UYHiABKAsyFy5yb2xsY2FsbC52MS5Sb3N0ZXJQYWdlSABCBgoEYm9keSKtAQoHV2VsY29tZRIPCgd1c2VyX2lkGAEgASgJEhMKC3NlcnZlcl9uYW1lGAIgASgJEhEKCW5vZGVfdXJscxgDIAMoCRIUCgxvd25fbm9kZV91cmwYBCABKAkSJQodaGFzX2Nyb3NzX29yaWdpbl9oZWFsdGhfY2hlY2sYBSABKAgSFwoPc2VuZHNfZnJhZ21lbnRzGAYgASgIEhMKC2hhc19sb2JiaWVzGA8gASgIIh0KCE5vZGVMaXN0EhEKCW5vZGVfdXJscxgBIAMoCSIwCgpSZXN1bWVNYXJrEgwKBHRleHQYASABKAkSFAoMaXNfc3ViZG9tYWluGAIgASgIInMKBVJlcGx5EhIKCnJlcXVlc3RfaWQYASABKA0SJwoHcmVjZWlwdBgCIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHRIABIjCgVlcnJvchgDIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySABCCAoGcmVzdWx0IqYBCgZNZW1iZXISDgoGaGFuZGxlGAEgASgNEg4KBm9yaWdpbhgCIAEoDRIPCgd1c2VyX2lkGAMgASgJEhEKCWRldmljZV9pZBgEIAEoCRISCgpwdWJsaWNfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgIIAEoCCJkCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNEhcKD3JlZnVzZXNfYnVja2V0cxgEIAEoCCI0Cg1Sb3N0ZXJWZXJzaW9uEhIKCnJlcGxpY2FfaWQYASABKAYSDwoHY291bnRlchgCIAEoBCLZAQoOUm9zdGVyU25hcHNob3QSJAoHbWVtYmVycxgBIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAIgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhgKEGtlZXBfYWxpdmVfYXRfdXMYBCABKAMSEgoKaXNfc3VtbWFyeRgHIAEoCBIUCgxtZW1iZXJfY291bnQYCCABKA0ilgIKC1Jvc3RlckRlbHRhEiYKCHJlbW92YWxzGAEgAygLMhQucm9sbGNhbGwudjEuUmVtb3ZhbBIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAyADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SDwoHY291bnRlchgEIAEoBBIRCglpc19yZXN1bWUYBSABKAgSGAoQa2VlcF9hbGl2ZV9hdF91cxgGIAEoAxIUCgxtZW1iZXJfY291bnQYCCABKA0SGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSGAoQZGVwYXJ0dXJlX3Byb29mcxgKIAMoBiKMAQoHUmVtb3ZhbBIOCgZoYW5kbGUYASABKA0SKAoGcmVhc29uGAIgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFwoPY29uZmlybWVkX2F0X3VzGAMgASgDEhcKD2RlcGFydHVyZV9wcm9vZhgOIAEoBhIVCg1hcnJpdmVkX2F0X3VzGA8gASgDInQKD01lbWJlcnNoaXBFbmRlZBIoCgZyZWFzb24YASABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhISCgpwdWJsaWNfa2V5GAIgASgMEiMKBmRlbmlhbBgDIAEoCzITLnJvbGxjYWxsLnYxLkRlbmlhbCJRCg5EZWxpdmVyeVJlcG9ydBIRCglyZXBvcnRfaWQYASABKA0SDwoHb3JpZ2lucxgCIAMoDRIbChN1bmNvbmZpcm1lZF9tZW1iZXJzGAMgAygNIj8KDElkZW50aXR5TGlzdBIvCgppZGVudGl0aWVzGAEgAygLMhsucm9sbGNhbGwudjEuTWVtYmVySWRlbnRpdHkiUgoOTWVtYmVySWRlbnRpdHkSDgoGaGFuZGxlGAEgASgNEhQKDGlkZW50aXR5X2tleRgCIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAwieAoMTG9iYnlSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSFwoPb21pdHNfbGlzdGVuZXJzGAIgASgIEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhEKCWhhc19uYW1lcxgEIAEoCCKjAgoLTG9iYnlSb3N0ZXISEgoKcmVxdWVzdF9pZBgBIAEoDRITCgtpc19jb21wbGV0ZRgCIAEoCBIXCg9yZW1vdmVkX2hhbmRsZXMYAyADKA0SJAoHbWVtYmVycxgEIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAUgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YBiABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDG1lbWJlcl9jb3VudBgHIAEoDRIRCgloYXNfbmFtZXMYCCABKAgSEAoIaXNfa25vd24YCSABKAgSEgoKb3duX29yaWdpbhgKIAEoDSJJCgtMb2JieUJ1bmRsZRISCgpyZXBsaWNhX2lkGAEgASgGEiYKBmJ1bmRsZRgCIAEoCzIWLnJvbGxjYWxsLnYxLktleUJ1bmRsZWIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIt0ECg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAQgYKBGJvZHkipQEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIEhgKEGFjY2VwdHNfcmVkaXJlY3QYFCABKAgiswQKBEpvaW4SDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhQKDGlkZW50aXR5X2tleRgDIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYBCABKAwSEQoJaXNfc2VuZGVyGAUgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYBiABKAwSEQoJaXNfcmVzdW1lGAcgASgIEhEKCWlzX3Jlam9pbhgIIAEoCBIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIWCg51bmNvbmZpcm1lZF9tcxgKIAEoDRIOCgZhZ2VfbXMYCyABKA0SGwoTcHJldmlvdXNfcHVibGljX2tleRgMIAEoDBIVCg1kZWNpZGVkX2F0X3VzGA0gASgDEjIKDnJvc3Rlcl92ZXJzaW9uGA8gASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxsZWFzZV9hZ2VfbXMYECABKA0SEgoKbWluX2FnZV9tcxgRIAEoDRIYChBkZXBhcnR1cmVfcHJvb2ZzGBIgAygGEiwKC3dyaXRlX2Vwb2NoGBMgASgLMhcucm9sbGNhbGwudjEuV3JpdGVFcG9jaBIWCg5yZWpvaW5fY29udGV4dBgUIAEoDBIXCg9hY2NlcHRzX2J1Y2tldHMYFSABKAgSFwoPcHJlZmVyc19zdW1tYXJ5GB4gASgIEhoKEmFjY2VwdHNfcm9vbV9zdGF0ZRg8IAEoCCIuCgpXcml0ZUVwb2NoEhEKCWNsaWVudF9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCI1CgZVcGRhdGUSEQoJaXNfc2VuZGVyGAEgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYAiABKAwiQAoFTGVhdmUSDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhIKCm1heV9yZWpvaW4YAyABKAgiCwoJS2VlcEFsaXZlIrUBCglLZXlCdW5kbGUSEQoJa2V5X2luZGV4GAEgASgEEhIKCnJlY2lwaWVudHMYAiADKA0SEwoLY2lwaGVydGV4dHMYAyABKAwSEQoJcmVwb3J0X2lkGAQgASgNEhgKEGNhbl9kZWZlcl9yZXBvcnQYBSABKAgSFAoMYnVja2V0X3NpemVzGAYgAygNEhcKD2Vucm9sbWVudF9jb3VudBgHIAEoDRIQCghzbGFja19tcxgIIAEoDSI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSJcCgtSb3N0ZXJRdWVyeRIOCgZzZWFyY2gYASABKAkSFQoNYWZ0ZXJfdXNlcl9pZBgCIAEoCRIXCg9hZnRlcl9kZXZpY2VfaWQYAyABKAkSDQoFbGltaXQYBCABKA0ibgoKUm9zdGVyUGFnZRISCgpyZXF1ZXN0X2lkGAEgASgNEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISEAoIaGFzX21vcmUYAyABKAgSFAoMbGlzdGVkX2F0X3VzGAQgASgDIpkCCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCBIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYCiABKA0SGQoRaGFzX3Nob3J0X3JlY29yZHMYCSABKAgivwUKDVNlcnZlck1lc3NhZ2USJwoHd2VsY29tZRgBIAEoCzIULnJvbGxjYWxsLnYxLldlbGNvbWVIABIjCgVyZXBseRgCIAEoCzISLnJvbGxjYWxsLnYxLlJlcGx5SAASLwoIc25hcHNob3QYAyABKAsyGy5yb2xsY2FsbC52MS5Sb3N0ZXJTbmFwc2hvdEgAEikKBWRlbHRhGAQgASgLMhgucm9sbGNhbGwudjEuUm9zdGVyRGVsdGFIABI4ChBtZW1iZXJzaGlwX2VuZGVkGAUgASgLMhwucm9sbGNhbGwudjEuTWVtYmVyc2hpcEVuZGVkSAASNgoPZGVsaXZlcnlfcmVwb3J0GAYgASgLMhsucm9sbGNhbGwudjEuRGVsaXZlcnlSZXBvcnRIABIuCgtrZXlfcmVxdWVzdBgHIAEoCzIXLnJvbGxjYWxsLnYxLktleVJlcXVlc3RIABIvCgppZGVudGl0aWVzGAggASgLMhkucm9sbGNhbGwudjEuSWRlbnRpdHlMaXN0SAASIwoFZXJyb3IYCSABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAEi4KC3Jlc3VtZV9tYXJrGAogASgLMhcucm9sbGNhbGwudjEuUmVzdW1lTWFya0gAEhgKDnJlam9pbl9jb250ZXh0GAsgASgMSAASKgoJbm9kZV9saXN0GAwgASgLMhUucm9sbGNhbGwudjEuTm9kZUxpc3RIABIwCgxsb2JieV9yb3N0ZXIYDSABKAsyGC5yb2xsY2FsbC52MS5Mb2JieVJvc3RlckgAEi4KC3Jvc3Rlcl9wYWdlGB4gASgLMhcucm9sbGNhbGwudjEuUm9zdGVyUGFnZUgAEiwKCnJvb21fc3RhdGUYPCABKAsyFi5yb2xsY2FsbC52MS5Sb29tU3RhdGVIAEIGCgRib2R5Iq0BCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgSEwoLaGFzX2xvYmJpZXMYDyABKAgiHQoITm9kZUxpc3QSEQoJbm9kZV91cmxzGAEgAygJIuUCCglSb29tU3RhdGUSDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEhQKDHJvb21fdmVyc2lvbhgEIAEoDRI2CghzZXR0aW5ncxgFIAMoCzIkLnJvbGxjYWxsLnYxLlJvb21TdGF0ZS5TZXR0aW5nc0VudHJ5EkUKEG1vZGVyYXRvcl9sZXZlbHMYBiADKAsyKy5yb2xsY2FsbC52MS5Sb29tU3RhdGUuTW9kZXJhdG9yTGV2ZWxzRW50cnkSEQoJb3duX2xldmVsGAcgASgDGi8KDVNldHRpbmdzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ARo2ChRNb2RlcmF0b3JMZXZlbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQipgEKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwSFwoPYWNjZXB0c19idWNrZXRzGAggASgIImQKDENvbmZpcm1hdGlvbhIOCgZvcmlnaW4YASABKA0SFwoPY29uZmlybWVkX2F0X3VzGAIgASgDEhIKCmxpbmtfZXBvY2gYAyABKA0SFwoPcmVmdXNlc19idWNrZXRzGAQgASgIIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEItkBCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAxISCgppc19zdW1tYXJ5GAcgASgIEhQKDG1lbWJlcl9jb3VudBgIIAEoDSKWAgoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDEhQKDG1lbWJlcl9jb3VudBgIIAEoDRIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIYChBkZXBhcnR1cmVfcHJvb2ZzGAogAygGIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDCJ4CgxMb2JieVJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIXCg9vbWl0c19saXN0ZW5lcnMYAiABKAgSKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SEQoJaGFzX25hbWVzGAQgASgIIqMCCgtMb2JieVJvc3RlchISCgpyZXF1ZXN0X2lkGAEgASgNEhMKC2lzX2NvbXBsZXRlGAIgASgIEhcKD3JlbW92ZWRfaGFuZGxlcxgDIAMoDRIkCgdtZW1iZXJzGAQgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYBSADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgGIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SFAoMbWVtYmVyX2NvdW50GAcgASgNEhEKCWhhc19uYW1lcxgIIAEoCBIQCghpc19rbm93bhgJIAEoCBISCgpvd25fb3JpZ2luGAogASgNIkkKC0xvYmJ5QnVuZGxlEhIKCnJlcGxpY2FfaWQYASABKAYSJgoGYnVuZGxlGAIgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -342,6 +342,13 @@ export type Join = Message<"rollcall.v1.Join"> & {
    * @generated from field: bool prefers_summary = 30;
    */
   prefersSummary: boolean;
+
+  /**
+   * Asks for RoomState messages. A server of release 0.3 sends none.
+   *
+   * @generated from field: bool accepts_room_state = 60;
+   */
+  acceptsRoomState: boolean;
 };
 
 /**
@@ -834,6 +841,12 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
      */
     value: RosterPage;
     case: "rosterPage";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.RoomState room_state = 60;
+     */
+    value: RoomState;
+    case: "roomState";
   } | { case: undefined; value?: undefined };
 };
 
@@ -924,6 +937,61 @@ export const NodeListSchema: GenMessage<NodeList> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 17);
 
 /**
+ * RoomState precedes the snapshot or delta that answers a Join, and is repeated in full after each change.
+ *
+ * @generated from message rollcall.v1.RoomState
+ */
+export type RoomState = Message<"rollcall.v1.RoomState"> & {
+  /**
+   * These five are as in GetRoomResponse.
+   *
+   * @generated from field: string name = 1;
+   */
+  name: string;
+
+  /**
+   * @generated from field: string creator = 2;
+   */
+  creator: string;
+
+  /**
+   * @generated from field: rollcall.v1.JoinRule join_rule = 3;
+   */
+  joinRule: JoinRule;
+
+  /**
+   * @generated from field: uint32 room_version = 4;
+   */
+  roomVersion: number;
+
+  /**
+   * @generated from field: map<string, string> settings = 5;
+   */
+  settings: { [key: string]: string };
+
+  /**
+   * The power levels from 50 on, by user ID. The creator is not listed.
+   *
+   * @generated from field: map<string, int64> moderator_levels = 6;
+   */
+  moderatorLevels: { [key: string]: bigint };
+
+  /**
+   * The power level of the device's user. That of the creator is the greatest int64.
+   *
+   * @generated from field: int64 own_level = 7;
+   */
+  ownLevel: bigint;
+};
+
+/**
+ * Describes the message rollcall.v1.RoomState.
+ * Use `create(RoomStateSchema)` to create a new message.
+ */
+export const RoomStateSchema: GenMessage<RoomState> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 18);
+
+/**
  * ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
  * server sends one when it admits or sheds a Join, and then every hour.
  *
@@ -950,7 +1018,7 @@ export type ResumeMark = Message<"rollcall.v1.ResumeMark"> & {
  * Use `create(ResumeMarkSchema)` to create a new message.
  */
 export const ResumeMarkSchema: GenMessage<ResumeMark> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 18);
+  messageDesc(file_rollcall_v1_device, 19);
 
 /**
  * @generated from message rollcall.v1.Reply
@@ -984,7 +1052,7 @@ export type Reply = Message<"rollcall.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 19);
+  messageDesc(file_rollcall_v1_device, 20);
 
 /**
  * Member is a roster entry. The device computes the membership ID from it.
@@ -1045,7 +1113,7 @@ export type Member = Message<"rollcall.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 20);
+  messageDesc(file_rollcall_v1_device, 21);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -1086,7 +1154,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 21);
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * RosterVersion names one state of a roster on one node of a server.
@@ -1112,7 +1180,7 @@ export type RosterVersion = Message<"rollcall.v1.RosterVersion"> & {
  * Use `create(RosterVersionSchema)` to create a new message.
  */
 export const RosterVersionSchema: GenMessage<RosterVersion> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -1163,7 +1231,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 24);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -1236,7 +1304,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 24);
+  messageDesc(file_rollcall_v1_device, 25);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -1279,7 +1347,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 25);
+  messageDesc(file_rollcall_v1_device, 26);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -1313,7 +1381,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 26);
+  messageDesc(file_rollcall_v1_device, 27);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -1346,7 +1414,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 27);
+  messageDesc(file_rollcall_v1_device, 28);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -1363,7 +1431,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 28);
+  messageDesc(file_rollcall_v1_device, 29);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -1390,7 +1458,7 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 29);
+  messageDesc(file_rollcall_v1_device, 30);
 
 /**
  * LobbyRequest makes the server ready for a Join to a room, and asks for the part of its roster that the user may see. It is
@@ -1429,7 +1497,7 @@ export type LobbyRequest = Message<"rollcall.v1.LobbyRequest"> & {
  * Use `create(LobbyRequestSchema)` to create a new message.
  */
 export const LobbyRequestSchema: GenMessage<LobbyRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 30);
+  messageDesc(file_rollcall_v1_device, 31);
 
 /**
  * LobbyRoster is applied in field order.
@@ -1505,7 +1573,7 @@ export type LobbyRoster = Message<"rollcall.v1.LobbyRoster"> & {
  * Use `create(LobbyRosterSchema)` to create a new message.
  */
 export const LobbyRosterSchema: GenMessage<LobbyRoster> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 31);
+  messageDesc(file_rollcall_v1_device, 32);
 
 /**
  * LobbyBundle may follow a membership's first Join before its snapshot. The server routes it once that Join is on its disk,
@@ -1532,5 +1600,5 @@ export type LobbyBundle = Message<"rollcall.v1.LobbyBundle"> & {
  * Use `create(LobbyBundleSchema)` to create a new message.
  */
 export const LobbyBundleSchema: GenMessage<LobbyBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 32);
+  messageDesc(file_rollcall_v1_device, 33);
 
