@@ -13,8 +13,9 @@ BUF                := $(TOOLS)/v1.75.0/buf
 GOLANGCI_LINT      := $(TOOLS)/v2.15.0/golangci-lint
 PROTOC_GEN_GO      := $(TOOLS)/v1.36.12/protoc-gen-go
 PROTOC_GEN_CONNECT := $(TOOLS)/v1.21.1/protoc-gen-connect-go
+LIVEKIT_SERVER     := $(TOOLS)/v1.13.11/livekit-server
 
-.PHONY: build test test-all test-race lint generate check-generated check-deploy dist clean
+.PHONY: build test test-all test-race lint generate check-generated check-deploy livekit-server dist clean
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -47,6 +48,10 @@ check-deploy:
 	promtool check rules deploy/prometheus/alerts.yml
 	promtool test rules deploy/prometheus/alerts_test.yml
 
+# Prints the path of LiveKit's server, which tests and the example application start.
+livekit-server: $(LIVEKIT_SERVER)
+	@echo $<
+
 dist:
 	rm -rf dist
 	for architecture in amd64 arm64; do \
@@ -65,3 +70,9 @@ $(PROTOC_GEN_GO): PACKAGE := google.golang.org/protobuf/cmd/protoc-gen-go
 $(PROTOC_GEN_CONNECT): PACKAGE := connectrpc.com/connect/cmd/protoc-gen-connect-go
 $(TOOLS)/%:
 	GOBIN=$(@D) CGO_ENABLED=0 go install $(PACKAGE)@$(notdir $(@D))
+
+# "go install" refuses a module with replace directives. The rename hides a partial file from a concurrent build.
+$(LIVEKIT_SERVER): MODULE = github.com/livekit/livekit-server@$(notdir $(@D))
+$(LIVEKIT_SERVER):
+	cd / && go mod download $(MODULE) && cd "$$(go list -m -f '{{.Dir}}' $(MODULE))" && \
+		$(GO) build -ldflags '-s -w' -o $@.$$$$ ./cmd/server && mv $@.$$$$ $@
