@@ -12,7 +12,7 @@ await build({
     { in: "pages/federation/main.ts", out: "federation" },
     { in: "src/key-worker.ts", out: "key-worker" },
     { in: "src/timer-worker.ts", out: "timer-worker" },
-    { in: "pages/call/media-worker.ts", out: "media-worker" },
+    { in: "pages/call/media/media-worker.ts", out: "media-worker" },
     { in: "pages/call/index.html", out: "index" },
     { in: "pages/federation/index.html", out: "federation" },
     { in: "pages/style.css", out: "style" },

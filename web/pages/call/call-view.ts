@@ -11,11 +11,11 @@ import {
 import { convertToError } from "../../src/errors.js";
 import { formatCount, getElement, setBadge, setText, setVisible } from "../dom.js";
 import type { PageContext } from "./context.js";
-import { ListenerPages } from "./listeners.js";
-import { showMemberDialog } from "./member-dialog.js";
-import { showNotice } from "./notice.js";
-import { FrameReceiver, type Reception } from "./receiver.js";
-import { getDisplayName, type MemberStatus, RosterView } from "./roster-view.js";
+import { ListenerPages } from "./members/listeners.js";
+import { showMemberDialog } from "./members/member-dialog.js";
+import { showNotice } from "./ui/notice.js";
+import { FrameReceiver, type Reception } from "./media/receiver.js";
+import { getDisplayName, type MemberStatus, RosterView } from "./members/roster-view.js";
 import { describeCall } from "./status.js";
 
 /** A sender with no frame for this long is shown as silent. */

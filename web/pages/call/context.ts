@@ -1,8 +1,8 @@
 import type { Client } from "@rollcall/client";
-import type { DepartedUsers } from "./departed-users.js";
-import type { MediaConnection } from "./media.js";
-import type { MessageLog } from "./messages.js";
-import type { PinStore } from "./pins.js";
+import type { DepartedUsers } from "./members/departed-users.js";
+import type { MediaConnection } from "./media/forwarder.js";
+import type { MessageLog } from "./messages/message-log.js";
+import type { PinStore } from "./members/pins.js";
 import type { Room } from "./room.js";
 
 /** The parts of the page that outlive a call. */

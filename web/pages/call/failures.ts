@@ -4,7 +4,7 @@ import { ConnectError } from "@connectrpc/connect";
 import { DenialCause, ErrorCode, RemovedError, ServerError } from "@rollcall/client";
 import { ErrorSchema } from "../../src/generated/rollcall/v1/common_pb.js";
 import { formatError } from "../dom.js";
-import { type Notice, NoticeError } from "./notice.js";
+import { type Notice, NoticeError } from "./ui/notice.js";
 
 export const damagedLinkText =
   "This link is incomplete or damaged. Copy the whole link again, or ask the organiser for a new one.";

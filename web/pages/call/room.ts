@@ -2,7 +2,7 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { type Client, createServices, JoinRule, RoomView, type Services } from "@rollcall/client";
 import type { GetRoomResponse } from "../../src/generated/rollcall/v1/room_service_pb.js";
 import { getElement, setBadge, setText } from "../dom.js";
-import { NoticeError } from "./notice.js";
+import { NoticeError } from "./ui/notice.js";
 
 export const callOptions = { timeoutMs: 10_000 };
 /** Longer than the interval of the polls. */

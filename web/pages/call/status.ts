@@ -3,8 +3,8 @@
 import { type CallState, LeaveReason, ServerError } from "@rollcall/client";
 import type { Status } from "../dom.js";
 import { describeDenial, describeJoinFailure } from "./failures.js";
-import type { MediaState } from "./media.js";
-import type { Notice } from "./notice.js";
+import type { MediaState } from "./media/forwarder.js";
+import type { Notice } from "./ui/notice.js";
 
 export interface CallStatus extends Status {
   /** The explanation under the header, if the condition needs one. */

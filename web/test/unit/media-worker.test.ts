@@ -25,7 +25,7 @@ test("the redials of a dead forwarder do not delay the device's WebSocket", asyn
   const [worker, sockets] = [new EventTarget(), RecordedSocket.instances];
   const addEventListener = worker.addEventListener.bind(worker);
   Object.assign(globalThis, { WebSocket: RecordedSocket, addEventListener, postMessage: () => undefined });
-  await import("../../pages/call/media-worker.js");
+  await import("../../pages/call/media/media-worker.js");
   const { timers } = context.mock;
   timers.enable({ apis: ["setTimeout", "setInterval"] });
   const postToWorker = (data: unknown) => worker.dispatchEvent(new MessageEvent("message", { data }));

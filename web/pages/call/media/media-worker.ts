@@ -1,7 +1,7 @@
 // Owns the WebSocket to the frame forwarder, and passes its messages to the page in batches. A browser
 // spends more time on dispatching a WebSocket message than the page does on decrypting it.
 
-import { concatBytes } from "../../src/bytes.js";
+import { concatBytes } from "../../../src/bytes.js";
 import { ForwarderSocket } from "./forwarder-socket.js";
 import type { PageMessage, WorkerMessage } from "./media-protocol.js";
 

@@ -1,6 +1,6 @@
 // Carries the unsent text of the message box across a reload. It is stored only while the page is unloaded.
 
-import type { CallLink } from "./call-link.js";
+import type { CallLink } from "../entry/call-link.js";
 
 const storageKey = `draft ${location.pathname}`;
 

@@ -1,4 +1,4 @@
-import { createElement, getElement } from "../dom.js";
+import { createElement, getElement } from "../../dom.js";
 
 const maxMessageCount = 200;
 /** In UTF-16 code units. It covers the 2,000 characters of the message box. */

@@ -1,5 +1,5 @@
-import { getElement, setText, setVisible } from "../dom.js";
-import { describeRequestFailure } from "./failures.js";
+import { getElement, setText, setVisible } from "../../dom.js";
+import { describeRequestFailure } from "../failures.js";
 
 /** The dialog with the ID "NAME-dialog", which shows failures in "NAME-error". */
 export class Dialog {

@@ -1,4 +1,4 @@
-import { getElement, setText, setVisible, type Severity } from "../dom.js";
+import { getElement, setText, setVisible, type Severity } from "../../dom.js";
 
 /** The text under the header. It says what happened and what to do. */
 export interface Notice {

@@ -1,12 +1,12 @@
 // The dialog for one member: its identity, and what a moderator can do to it.
 
 import type { Call, Member } from "@rollcall/client";
-import { encodeHex } from "../../src/bytes.js";
-import { getElement, setText, setVisible } from "../dom.js";
-import type { PageContext } from "./context.js";
+import { encodeHex } from "../../../src/bytes.js";
+import { getElement, setText, setVisible } from "../../dom.js";
+import type { PageContext } from "../context.js";
 import type { DepartedUser } from "./departed-users.js";
-import { confirmAction } from "./dialog.js";
-import { callOptions, type Room } from "./room.js";
+import { confirmAction } from "../ui/dialog.js";
+import { callOptions, type Room } from "../room.js";
 import { getDisplayName } from "./roster-view.js";
 
 const dialog = getElement("member-dialog", HTMLDialogElement);

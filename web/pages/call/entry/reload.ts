@@ -2,7 +2,7 @@
 
 import type { Bytes } from "@rollcall/client";
 import type { CallLink } from "./call-link.js";
-import type { CallStatus } from "./status.js";
+import type { CallStatus } from "../status.js";
 
 const storageKey = `call ${location.pathname}`;
 /** A tab that is restored later must not put its user into a call unasked. */

@@ -1,13 +1,13 @@
 // The dialog for the room: its lock, invitations and bans, and the end of the call.
 
 import { JoinRule, RoomMembership, RoomView } from "@rollcall/client";
-import type { GetRoomResponse } from "../../src/generated/rollcall/v1/room_service_pb.js";
-import { addClickListener, createElement, getElement, setChildren, setText, setVisible } from "../dom.js";
-import type { DepartedUsers } from "./departed-users.js";
-import { confirmAction, Dialog } from "./dialog.js";
-import { describeRequestFailure } from "./failures.js";
-import { confirmBan } from "./member-dialog.js";
-import { callOptions, type Room } from "./room.js";
+import type { GetRoomResponse } from "../../../src/generated/rollcall/v1/room_service_pb.js";
+import { addClickListener, createElement, getElement, setChildren, setText, setVisible } from "../../dom.js";
+import type { DepartedUsers } from "../members/departed-users.js";
+import { confirmAction, Dialog } from "../ui/dialog.js";
+import { describeRequestFailure } from "../failures.js";
+import { confirmBan } from "../members/member-dialog.js";
+import { callOptions, type Room } from "../room.js";
 
 /** Keeps the DOM small in a room with thousands of invitations. The filter reaches the others. */
 const maxRowCount = 50;

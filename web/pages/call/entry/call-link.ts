@@ -1,6 +1,6 @@
-import { isWellFormedToken, takeLinkParameters } from "../link.js";
-import { damagedLinkText } from "./failures.js";
-import { NoticeError } from "./notice.js";
+import { isWellFormedToken, takeLinkParameters } from "../../link.js";
+import { damagedLinkText } from "../failures.js";
+import { NoticeError } from "../ui/notice.js";
 
 export interface CallLink {
   readonly roomId: string;

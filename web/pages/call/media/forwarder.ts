@@ -1,5 +1,5 @@
 import { decodeMembershipId, encodeMembershipId, type Frame } from "@rollcall/client";
-import { concatBytes } from "../../src/bytes.js";
+import { concatBytes } from "../../../src/bytes.js";
 import type { PageMessage, WorkerMessage } from "./media-protocol.js";
 
 /** Each message of the forwarder is the sender's membership ID followed by an SFrame. */

@@ -13,7 +13,7 @@ import {
   type MembershipId,
   parseFrameHeader,
 } from "@rollcall/client";
-import { decodeHeader } from "../../src/sframe.js";
+import { decodeHeader } from "../../../src/sframe.js";
 
 /** How long a frame waits for its key, which takes another path than the frame. P5 gives a new sender's key 5 s. */
 const keyTimeoutMs = 5_000;

@@ -1,5 +1,5 @@
 import { formatKeyIndex, type KeyIndex, type Member, type MembershipId } from "@rollcall/client";
-import { createElement, formatCount, getElement, setBadge, setChildren, setText, type Status } from "../dom.js";
+import { createElement, formatCount, getElement, setBadge, setChildren, setText, type Status } from "../../dom.js";
 
 /** Each server shows this many rows at first, so the DOM stays small in a call of any size. */
 const pageSize = 25;
