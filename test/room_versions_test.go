@@ -61,6 +61,8 @@ func TestFederationMovesToRoomVersion4BesideThePreviousRelease(t *testing.T) {
 	north.process.Kill()
 	north.replaceDatabase()
 	north.waitForOutput("invite_level 0", "room", "show", hallID, "--as", "alice")
+	// A starting server lists none of a peer's members that have yet to resume, so the next restart waits for them.
+	north.addMember(call, "frank")
 
 	t.Log("The minimum version is published only once every server has it.")
 	authority.runCommand("directory", "set-minimum-room-version", "4")
