@@ -210,6 +210,7 @@ func (c *connection) hasOutput() bool {
 // queueKeepAlive adds a keep-alive for the next flush.
 func (c *connection) queueKeepAlive(now clock.Time) {
 	c.silence.unansweredAt.CompareAndSwap(0, int64(now))
+	c.silence.unreadAt.CompareAndSwap(0, int64(now))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isKeepAliveDue = true

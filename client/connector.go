@@ -494,7 +494,7 @@ func (c *connector) readFrames(source *connection) error {
 			return err
 		}
 		source.silence.isHandlingFrame.Store(true)
-		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() {
+		if isFirst := !source.isWelcomed.Swap(true); isFirst || c.isSilent.Load() && !frame.GetIsUnsolicited() {
 			c.recordAnswer(source)
 			// P6: until it is echoed, the server dates frames by the WebSocket upgrade, which a slow dial may have read late.
 			if now := c.clock.Now(); isFirst && now.Sub(source.startedAt) >= limits.KeepAliveInterval {
@@ -504,10 +504,24 @@ func (c *connector) readFrames(source *connection) error {
 		if frame != nil {
 			c.handler.handleFrame(source, frame, dating)
 		}
+		c.finishFrame(source, frame, dating.WrittenAt)
 		decoder.Release()
-		source.silence.recordInput(c.clock.Now())
-		source.silence.isHandlingFrame.Store(false)
 	}
+}
+
+// finishFrame passes a handled frame to the silence detector, and schedules the check that this makes due.
+func (c *connector) finishFrame(source *connection, frame *pb.ServerFrame, writtenAt clock.Time) {
+	detector := &source.silence
+	if !c.isSilent.Load() && (!frame.GetIsUnsolicited() || detector.unreadAt.Load() == 0) {
+		detector.recordFrame(frame, writtenAt, c.clock.Now())
+		detector.isHandlingFrame.Store(false)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	detector.recordFrame(frame, writtenAt, c.clock.Now())
+	detector.isHandlingFrame.Store(false)
+	c.wakeBy(0)
 }
 
 // recordAnswer ends the search for a better connection once the active one has delivered a frame.

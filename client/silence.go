@@ -10,6 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
@@ -22,13 +23,17 @@ const (
 	backoffDuration = 30 * time.Second
 )
 
-// silenceDetector decides when a connection is silent: if no byte follows a keep-alive in time, or if the server has not
-// kept its heartbeat interval.
+// silenceDetector decides when a connection is silent: if no byte follows a keep-alive in time, if the server writes
+// without having received it, or if the server has not kept its heartbeat interval.
 type silenceDetector struct {
 	// lastInputAt is the clock.Time of the last received byte, or of the TCP handshake.
 	lastInputAt atomic.Int64
 	// unansweredAt is when the oldest keep-alive was queued that no received byte has followed, or zero.
 	unansweredAt atomic.Int64
+	// unreadAt is when the oldest keep-alive was queued that only unsolicited frames have followed, or zero.
+	unreadAt atomic.Int64
+	// isUplinkStalled is set once the server has lacked that keep-alive for the timeout.
+	isUplinkStalled atomic.Bool
 	// isHandlingFrame is set while the reader goroutine processes a frame. It is not reading then, so that time
 	// must not count as silence.
 	isHandlingFrame atomic.Bool
@@ -47,6 +52,24 @@ func (d *silenceDetector) recordInput(now clock.Time) {
 	d.unansweredAt.Store(0)
 }
 
+// recordFrame follows the handling of a frame, which is nil for a heartbeat. An unsolicited frame leaves the timeout
+// running, less the frame's own delay, since an answer may be behind it on a slow link.
+func (d *silenceDetector) recordFrame(frame *pb.ServerFrame, writtenAt, now clock.Time) {
+	d.recordInput(now)
+	if unreadAt := clock.Time(d.unreadAt.Load()); frame.GetIsUnsolicited() && unreadAt != 0 {
+		unreadDuration := max(writtenAt.Sub(unreadAt), 0)
+		d.unansweredAt.Store(int64(now.Add(-unreadDuration)))
+		d.isUplinkStalled.Store(unreadDuration >= d.getTimeout(unreadAt))
+	} else if frame != nil {
+		d.unreadAt.Store(0)
+		d.isUplinkStalled.Store(false)
+	}
+}
+
+func (d *silenceDetector) getTimeout(keepAliveAt clock.Time) time.Duration {
+	return min(silenceTimeout+2*time.Duration(d.pace.Load())+d.getBackoff(keepAliveAt), maxSilenceTimeout)
+}
+
 func (d *silenceDetector) getLastInputTime() clock.Time { return clock.Time(d.lastInputAt.Load()) }
 
 func (d *silenceDetector) startBackoff(now clock.Time) {
@@ -63,13 +86,16 @@ func (d *silenceDetector) getBackoff(at clock.Time) time.Duration {
 
 // getSilenceTime returns when the connection counts as silent unless a byte arrives first.
 func (d *silenceDetector) getSilenceTime(now clock.Time) clock.Time {
+	if d.isUplinkStalled.Load() {
+		return now
+	}
 	isHandlingFrame := d.isHandlingFrame.Load()
 	silentAt, inputAt, unansweredAt := never, d.getLastInputTime(), clock.Time(d.unansweredAt.Load())
 	if isHandlingFrame {
 		inputAt, unansweredAt = now, 0
 	}
 	if unansweredAt != 0 {
-		silentAt = unansweredAt.Add(min(silenceTimeout+2*time.Duration(d.pace.Load())+d.getBackoff(unansweredAt), maxSilenceTimeout))
+		silentAt = unansweredAt.Add(d.getTimeout(unansweredAt))
 	}
 	if interval := time.Duration(d.heartbeatInterval.Load()); interval != 0 {
 		silentAt = min(silentAt, inputAt.Add(interval+limits.HeartbeatMargin+d.getBackoff(inputAt)))

@@ -1,4 +1,4 @@
-# Key requests hid a stalled uplink
+# The server's writes hid a stalled uplink
 
 **Problem.** In one run of `peak`, a joiner lacked one sender's key for about 12 s. Its load machine lost many packets, and no fault was planned.
 
@@ -10,6 +10,9 @@ takes those bytes for answers to its keep-alives. So it redials late: the first 
 
 | Option | Result |
 | --- | --- |
-| A request causes no write to a sender whose keep-alive is overdue | Chosen. Under 10 s at every phase tested, with no change to the SDKs |
+| A request causes no write to a sender whose keep-alive is overdue | Built first, and deleted. It held in a quiet call, but in a busy one rosters and keys hid the stall for the whole lease |
 | No write at all to such a device | Not built: a device with gaps in its keep-alives is still owed rosters and keys |
-| Frames state the last keep-alive that the node has read | Not built. It changes the protocol and both SDKs, and would also fix [the busy call](../test/known-issues/stalled-uplink-in-a-busy-call) |
+| Frames state the last keep-alive that the node has read | Not built. A keep-alive behind a large bundle on a slow uplink would count as lost, and the redial would send that bundle again |
+| A frame says that it is *unsolicited*: it answers no keep-alive, and the node has received no byte for 1 s | Chosen. The keep-alive's timeout runs on through such frames, by the time of their writing, so a slow downlink causes no redial. Media decrypts within 10 s at every rate and phase tested. It costs 2 bytes in such a frame |
+
+SDKs of release 0.3 ignore the flag, and behave as they did.

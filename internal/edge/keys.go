@@ -28,8 +28,6 @@ const (
 	backlogAge = 2 * time.Second
 	// maxRequestPause leaves the requests most of the 10 s that P5 allows after an outage.
 	maxRequestPause = 4 * time.Second
-	// keepAliveOverdueAge is the age of outbox.activeAt from which a key request causes no write of its own.
-	keepAliveOverdueAge = limits.KeepAliveInterval + time.Second
 )
 
 // splitters holds a *[]*pb.KeyRouteMessage, with one reusable message for each origin of a room.
@@ -317,10 +315,6 @@ func (o *outbox) queueRequest(requesterHandle uint32, isConditional bool, now cl
 	}
 	wasConditional, isMerged := o.requesters[requesterHandle]
 	o.requesters[requesterHandle] = isConditional && (wasConditional || !isMerged)
-	// P5: a device takes any byte for the answer to its keep-alive. If its uplink has stalled, the requests for the keys that
-	// are queued there would keep it from dialling again. They are written with the answer to its next keep-alive or resume.
-	if now.Sub(o.activeAt) < keepAliveOverdueAge {
-		o.writeBy(o.room.reserveBatchTime(now), budget.Update, now)
-	}
+	o.writeBy(o.room.reserveBatchTime(now), budget.Update, now)
 	o.room.edge.metrics.keyRequests.Inc()
 }

@@ -163,7 +163,7 @@ func (s *session) writeFrame(now clock.Time) (packetCount int) {
 	}
 	s.appendLobbyRoster(frame, now)
 	if s.needsConfirmations {
-		s.confirmedAt, frame.kind = now, writeKeepAlive
+		s.confirmedAt, frame.kind, frame.AnswersKeepAlive = now, writeKeepAlive, true
 	}
 	frame.Messages = append(frame.Messages, s.messages[s.leadingSize:]...)
 	s.messages, s.leadingSize, s.needsConfirmations, s.timerAt = nil, 0, false, 0

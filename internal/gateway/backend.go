@@ -49,6 +49,7 @@ type Frame struct {
 	Keys                 []byte
 	HasShortRecords      bool
 	NeedsAcknowledgement bool
+	AnswersKeepAlive     bool
 	Pace, RedialInterval time.Duration
 	// CreatedAt, unless zero, is the time of the stamp, so that a pause before Write counts in the frame's age.
 	CreatedAt clock.Time

@@ -44,6 +44,7 @@ type outboundFrame struct {
 	Frame
 	sentAt, notBefore int64
 	heartbeatInterval time.Duration
+	isUnsolicited     bool
 }
 
 // listParts returns the binary form in pieces, some of which are in scratch. The fields are in ascending order,
@@ -66,7 +67,11 @@ func (f outboundFrame) listParts(scratch []byte) [5][]byte {
 	if f.HasShortRecords {
 		flags = wire.AppendVarint(flags, wire.ShortRecordsField, 1)
 	}
-	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, wire.AppendVarint(flags, wire.HeartbeatIntervalField, uint64(f.heartbeatInterval.Milliseconds()))}
+	flags = wire.AppendVarint(flags, wire.HeartbeatIntervalField, uint64(f.heartbeatInterval.Milliseconds()))
+	if f.isUnsolicited {
+		flags = wire.AppendVarint(flags, wire.UnsolicitedField, 1)
+	}
+	return [...][]byte{stamp, f.Messages, keysHeader, f.Keys, flags}
 }
 
 func checkFrameSize(size int) error {

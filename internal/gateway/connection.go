@@ -22,6 +22,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// unsolicitedInputAge is the time without input after which frames have ServerFrame.is_unsolicited.
+const unsolicitedInputAge = time.Second
+
 // connection is one device's WebSocket. It implements Connection.
 //
 // Every close takes one path. beginClose queues the close frame; the reader stops passing messages
@@ -41,6 +44,9 @@ type connection struct {
 	lastFrameAt     clock.Time
 	hasReadDeadline bool
 
+	// lastInputAt is the clock.Time of the last read that returned a byte. It moves during a large frame on a slow link too.
+	lastInputAt atomic.Int64
+
 	// closing is nil until the first beginClose.
 	closing atomic.Pointer[closing]
 	// cancelWait ends the reader's wait for frame memory.
@@ -55,6 +61,7 @@ type closing struct {
 
 func (g *Gateway) newConnection(socket net.Conn, codec codec, openedAt clock.Time) *connection {
 	c := &connection{gateway: g, socket: socket, codec: codec, echo: clock.NewEcho(openedAt)}
+	c.lastInputAt.Store(int64(openedAt))
 	c.raw, _ = unwrapSocket(socket).(*tcp.Conn)
 	if c.raw != nil {
 		c.raw.BufferWrites()
@@ -112,9 +119,20 @@ func selectSubprotocol(request *http.Request) string {
 	return ""
 }
 
+// progressReader reads the socket, and maintains lastInputAt.
+type progressReader struct{ owner *connection }
+
+func (r progressReader) Read(chunk []byte) (int, error) {
+	size, err := r.owner.socket.Read(chunk)
+	if size > 0 {
+		r.owner.lastInputAt.Store(int64(r.owner.gateway.options.Clock.Now()))
+	}
+	return size, err
+}
+
 // run starts the reader.
 func (c *connection) run(ctx context.Context) {
-	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(c.socket, readBufferSize), tls: newTLSInput(c.socket)}}
+	r := &reader{connection: c, webSocket: webSocketReader{input: bufio.NewReaderSize(progressReader{c}, readBufferSize), tls: newTLSInput(c.socket)}}
 	r.registration = c.gateway.poller.Register(c.raw, func() { r.serve(ctx) })
 	_ = c.socket.SetReadDeadline(time.Now().Add(helloTimeout)) // It fails on a closed socket, as the next read does.
 	r.serve(ctx)

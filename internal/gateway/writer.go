@@ -209,7 +209,10 @@ func (c *connection) encodeFrame(output *bytes.Buffer, frame Frame) error {
 		now, notBefore = frame.CreatedAt, clock.Dating{WrittenAt: notBefore, PeerSentAt: now}.ConvertTime(frame.CreatedAt)
 	}
 	c.lastCreatedAt = now
-	size, err := c.codec.writeFrame(output, outboundFrame{Frame: frame, sentAt: int64(now), notBefore: int64(notBefore), heartbeatInterval: heartbeatInterval})
+	size, err := c.codec.writeFrame(output, outboundFrame{
+		Frame: frame, sentAt: int64(now), notBefore: int64(notBefore), heartbeatInterval: heartbeatInterval,
+		isUnsolicited: !frame.AnswersKeepAlive && now.Sub(clock.Time(c.lastInputAt.Load())) > unsolicitedInputAge,
+	})
 	if err == nil {
 		c.gateway.metrics.framesSent.Inc()
 		c.gateway.metrics.bytesSent.Add(float64(size))

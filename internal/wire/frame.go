@@ -15,6 +15,7 @@ const (
 	RedialIntervalField    protowire.Number = 6
 	HeartbeatIntervalField protowire.Number = 10
 	ShortRecordsField      protowire.Number = 9
+	UnsolicitedField       protowire.Number = 11
 	PaceField              protowire.Number = 5
 )
 

@@ -139,6 +139,8 @@ export class Transport implements ConnectionListener {
   #needsEcho = false;
   readonly #keepAliveTimer: Timer;
   readonly #silenceTimer: Timer;
+  /** When the oldest keep-alive was sent that only unsolicited frames have followed. */
+  #unreadAt: number | undefined;
   readonly #heartbeats: HeartbeatMonitor;
   readonly #redialTimer: Timer;
   /** What the last frame stated, or 0. The first refusal after it draws a phase. */
@@ -191,6 +193,7 @@ export class Transport implements ConnectionListener {
   sendKeepAlive(): void {
     this.#standby?.send({ case: "keepAlive", value: {} });
     this.active?.send({ case: "keepAlive", value: {} });
+    this.#unreadAt ??= this.options.clock.getTime();
     this.#expectAnswer();
   }
 
@@ -246,6 +249,7 @@ export class Transport implements ConnectionListener {
     if (this.#standby) this.active?.close();
     else this.#standby = this.active;
     this.active = connection;
+    this.#unreadAt = undefined;
     this.#mayHaveLease = true;
     const isLinkSlow = this.#silence.isLinkSlow(this.options.clock.getTime());
     this.#expectsFragmentedRoster = !isLinkSlow && this.options.serverUrls.count > 1;
@@ -288,14 +292,24 @@ export class Transport implements ConnectionListener {
     };
     this.#silence.observeFrame(this.options.clock.getTime(), observed);
     if (connection.hasFragments) this.#silence.forgetTransferTime();
-    this.#recordAnswer(frame.heartbeatIntervalMs);
+    if (!frame.isUnsolicited) this.#unreadAt = undefined;
+    const remaining = this.#getRemainingTimeout(dates);
+    if (remaining > 0) this.#recordAnswer(frame.heartbeatIntervalMs);
+    if (remaining < Infinity && (remaining > 0 || !this.failure)) this.#silenceTimer.start(Math.max(remaining, 0));
     this.#preconnectNextNode(dates);
     this.#statedRedialInterval = Math.min(frame.redialIntervalMs * millisecond, maxStatedRedialInterval);
     this.#hasRedialPhase = false;
     if (this.#needsEcho) this.sendKeepAlive();
     this.#needsEcho = false;
     this.listener.handleFrame(connection, frame, dates);
-    this.#clearFailure();
+    if (remaining > 0) this.#clearFailure();
+  }
+
+  /** A frame's own delay does not count against a keep-alive, since the answer may be behind it on a slow link. */
+  #getRemainingTimeout({ writtenAt }: FrameDates): number {
+    if (this.#unreadAt === undefined) return Infinity;
+    const timeout = this.#silence.getTimeout(this.options.clock.getTime(), false);
+    return timeout - Math.max(writtenAt - this.#unreadAt, 0);
   }
 
   handleHeartbeat(connection: Connection, intervalMs: number): void {

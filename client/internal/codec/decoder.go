@@ -67,6 +67,7 @@ func (d *FrameDecoder) DecodeFrame() (*pb.ServerFrame, error) {
 	d.frame.PaceMs, d.frame.RedialIntervalMs = uint32(fields.ReadVarint(wire.PaceField)), uint32(fields.ReadVarint(wire.RedialIntervalField))
 	d.frame.HasShortRecords = fields.ReadVarint(wire.ShortRecordsField) != 0
 	d.frame.HeartbeatIntervalMs = uint32(fields.ReadVarint(wire.HeartbeatIntervalField))
+	d.frame.IsUnsolicited = fields.ReadVarint(wire.UnsolicitedField) != 0
 	if isHeartbeat {
 		d.frame.Stamp = nil
 	}

@@ -52,3 +52,25 @@ func TestSenderWithAStalledUplinkRedialsDespiteKeyRequests(t *testing.T) {
 		}
 	}
 }
+
+// P5. Roster changes and keys keep arriving at the sender, at several rates and phases of its keep-alives.
+func TestSenderWithAStalledUplinkRedialsInABusyCall(t *testing.T) {
+	for _, joinInterval := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
+		for delay := 5 * time.Second; delay < 9*time.Second; delay += 700 * time.Millisecond {
+			t.Run(fmt.Sprintf("join_interval=%v,delay=%v", joinInterval, delay), func(t *testing.T) {
+				simulateRoom(t, 1, func(f *fixture) {
+					sender, stallUplink := f.joinWithLossyUplink()
+					time.Sleep(delay)
+					stallUplink()
+					deadline := time.Now().Add(10 * time.Second)
+					receiver := f.join(serverA, "receiver")
+					for index := 0; time.Until(deadline) > joinInterval; index++ {
+						time.Sleep(joinInterval)
+						f.join(serverA, fmt.Sprint("joiner", index))
+					}
+					f.waitUntil(time.Until(deadline), func() error { return verifyMedia([]*device{sender}, []*device{receiver}) })
+				})
+			})
+		}
+	}
+}

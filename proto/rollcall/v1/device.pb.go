@@ -1285,8 +1285,11 @@ type ServerFrame struct {
 	// Each record of `keys` is instead: the sender's handle (varint), generation * 4 + kind (varint), and then for kind 0
 	// (plain) the step (varint) and 48 bytes, for kind 1 (enrolment) 48 bytes, and for kind 2 (bucket record) 28 bytes.
 	HasShortRecords bool `protobuf:"varint,9,opt,name=has_short_records,json=hasShortRecords,proto3" json:"has_short_records,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The frame answers no keep-alive, and the server has received no byte on this connection for 1 s. So it says
+	// nothing about the device's own direction.
+	IsUnsolicited bool `protobuf:"varint,11,opt,name=is_unsolicited,json=isUnsolicited,proto3" json:"is_unsolicited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerFrame) Reset() {
@@ -1385,6 +1388,13 @@ func (x *ServerFrame) GetHeartbeatIntervalMs() uint32 {
 func (x *ServerFrame) GetHasShortRecords() bool {
 	if x != nil {
 		return x.HasShortRecords
+	}
+	return false
+}
+
+func (x *ServerFrame) GetIsUnsolicited() bool {
+	if x != nil {
+		return x.IsUnsolicited
 	}
 	return false
 }
@@ -3175,7 +3185,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\amembers\x18\x02 \x03(\v2\x13.rollcall.v1.MemberR\amembers\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12 \n" +
 	"\flisted_at_us\x18\x04 \x01(\x03R\n" +
-	"listedAtUs\"\x9b\x03\n" +
+	"listedAtUs\"\xc2\x03\n" +
 	"\vServerFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
 	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ServerMessageR\bmessages\x12\x12\n" +
@@ -3187,7 +3197,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10is_last_fragment\x18\b \x01(\bR\x0eisLastFragment\x122\n" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
-	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\"\xe9\x06\n" +
+	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\x12%\n" +
+	"\x0eis_unsolicited\x18\v \x01(\bR\risUnsolicited\"\xe9\x06\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +

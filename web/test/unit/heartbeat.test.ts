@@ -63,3 +63,22 @@ test("a change of the network replaces a dial at once, and a connection only if 
   }
   call.close();
 });
+
+for (const { isUnsolicited, delay, expectedCount } of [
+  { isUnsolicited: true, delay: 0, expectedCount: 2 },
+  { isUnsolicited: true, delay: 6 * second, expectedCount: 1 },
+  { isUnsolicited: false, delay: 0, expectedCount: 1 },
+]) {
+  test(`frames with isUnsolicited ${isUnsolicited} and a delay of ${delay} us leave ${expectedCount} sockets`, async () => {
+    const { call, clock, sockets, socket } = await joinCall();
+    for (let count = 0; count < 35; count++) {
+      await clock.advance(0.2 * second);
+      socket.deliverFrame({ isUnsolicited, stamp: { sentAtUs: 1n, notBeforeUs: BigInt(clock.now - delay) } });
+    }
+    assert.deepEqual(
+      sockets.map(({ isClosed }) => isClosed),
+      Array.from({ length: expectedCount }, () => false),
+    );
+    call.close();
+  });
+}
