@@ -163,6 +163,9 @@ func (p *terminalParticipant) receiveFrames(ctx context.Context, emit emitFunc) 
 		if err != nil {
 			return fmt.Errorf("receive from the media forwarder: %w", err)
 		}
+		if media.IsVoiceFrame(data) {
+			continue
+		}
 		p.call.DecryptOrHold(client.Frame{Sender: sender, Data: data}, func(text []byte, err error) { printer.printResult(sender, text, err) })
 	}
 }

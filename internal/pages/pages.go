@@ -6,7 +6,6 @@ package pages
 
 import (
 	"embed"
-	"io/fs"
 	"net/http"
 	"regexp"
 )
@@ -35,11 +34,6 @@ type Options struct {
 
 // NewHandler returns the handler of the pages, for the root of a server.
 func NewHandler(options Options) http.Handler {
-	root, err := fs.Sub(files, "static")
-	if err != nil {
-		panic(err) // fs.Sub fails only for an invalid path.
-	}
-	fileServer := http.FileServerFS(root)
 	router := http.NewServeMux()
 	router.HandleFunc("GET /", func(writer http.ResponseWriter, request *http.Request) {
 		header, policy := writer.Header(), contentSecurityPolicy
@@ -52,7 +46,7 @@ func NewHandler(options Options) http.Handler {
 		header.Set("Cross-Origin-Opener-Policy", "same-origin")
 		// File names carry no version, so a cached script could outlive an upgrade of the server.
 		header.Set("Cache-Control", "no-cache")
-		fileServer.ServeHTTP(writer, request)
+		serveAsset(writer, request)
 	})
 	return router
 }

@@ -1,6 +1,9 @@
 package pages
 
 import (
+	"bytes"
+	"compress/gzip"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -67,6 +70,31 @@ func TestPolicyAllowsRequestsToNodesThatAreAddedLater(t *testing.T) {
 	for _, expected := range []string{"https:", "http://127.0.0.1:*", "http://localhost:*"} {
 		if !strings.Contains(sources+" ", " "+expected+" ") {
 			t.Errorf("connect-src is %q, expected it to have %q", sources, expected)
+		}
+	}
+}
+
+func TestScriptIsCompressedAndRevalidated(t *testing.T) {
+	getScript := func(headerName, value string) *httptest.ResponseRecorder {
+		request, response := httptest.NewRequest(http.MethodGet, "/call.js", nil), httptest.NewRecorder()
+		request.Header.Set(headerName, value)
+		NewHandler(Options{}).ServeHTTP(response, request)
+		return response
+	}
+	plain, compressed := getScript("Accept-Encoding", "gzip;q=0"), getScript("Accept-Encoding", "br, gzip")
+	if plain.Header().Get("Content-Encoding") != "" || compressed.Header().Get("Content-Encoding") != "gzip" {
+		t.Fatalf("the headers are %v and %v, expected only the second to state gzip", plain.Header(), compressed.Header())
+	}
+	reader, err := gzip.NewReader(compressed.Body)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if content, err := io.ReadAll(reader); err != nil || !bytes.Equal(content, plain.Body.Bytes()) {
+		t.Errorf("the decompressed script has %d bytes with error %v, expected the %d of the plain one", len(content), err, plain.Body.Len())
+	}
+	for entityTag, expected := range map[string]int{compressed.Header().Get("ETag"): http.StatusNotModified, `W/"0"`: http.StatusOK} {
+		if status := getScript("If-None-Match", entityTag).Code; status != expected {
+			t.Errorf("the status for If-None-Match %s is %d, expected %d", entityTag, status, expected)
 		}
 	}
 }
