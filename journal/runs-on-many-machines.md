@@ -61,3 +61,8 @@ All four ran commit a37138c8 without a violation, and with a generator lag of 2.
 
 The cause of the shed joins in `address` is unknown, and the earlier run had none. In `site-loss`, the adoption of 18,000 rooms still shares the event loop with the joins.
 [Four costs of that loop](takeover.md) were removed after this commit.
+
+## What keeps the new leader of `site-loss` busy, and what sheds the joins of `address`?
+
+`BenchmarkTakeover` has no watchers, no sockets and three nodes, and its joins take 1.3 s at most. So the next run profiles the real leader for the 8 s after the fault.
+The same machines then profile the first seconds of `address`, whose 100 servers do not fit one machine.
