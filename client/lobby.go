@@ -35,9 +35,12 @@ type Preview struct {
 	// IsKnown is false while the home server has no roster, because it cannot enter the room without its user.
 	IsKnown     bool
 	MemberCount int
-	// HasNames is set if the user may read the roster. Members is empty otherwise, and for a listener has only the senders.
+	// HasNames is set if the user may read the roster. Members is empty otherwise, and for a listener has only the senders,
+	// recorders and captioners.
 	HasNames bool
 	Members  []Member
+	// HasRecorder does not depend on HasNames.
+	HasRecorder bool
 	// Err is the last refusal, as a *ServerError. The lobby asks again if that is retryable. Join works in either case, and is decided by itself.
 	Err error
 }

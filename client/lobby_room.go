@@ -248,14 +248,13 @@ func (l *lobbyRoom) finish(now clock.Time, replicaID uint64) {
 
 func (l *lobbyRoom) getPreview() Preview {
 	preview := Preview{IsKnown: l.roster.GetIsKnown(), MemberCount: int(l.roster.GetMemberCount()), HasNames: l.roster.GetHasNames(), Err: l.err}
-	if !preview.HasNames {
-		return preview
-	}
 	for _, member := range l.members {
-		preview.Members = append(preview.Members, Member{
-			ID:     event.ComputeMembershipID(l.roomID, member.UserId, member.DeviceId, member.PublicKey),
-			UserID: member.UserId, DeviceID: member.DeviceId, IsSender: member.IsSender, ApplicationData: slices.Clone(member.ApplicationData),
-		})
+		preview.HasRecorder = preview.HasRecorder || member.Kind == pb.MemberKind_MEMBER_KIND_RECORDER
+		if preview.HasNames {
+			described := newMember(event.ComputeMembershipID(l.roomID, member.UserId, member.DeviceId, member.PublicKey), member)
+			described.ApplicationData = slices.Clone(member.ApplicationData)
+			preview.Members = append(preview.Members, described)
+		}
 	}
 	slices.SortFunc(preview.Members, func(a, b Member) int {
 		return cmp.Or(cmp.Compare(a.UserID, b.UserID), cmp.Compare(a.DeviceID, b.DeviceID))

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"math"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -21,13 +22,18 @@ const spansPerPage = 8
 
 type spanPage [spansPerPage]profileSpan
 
-// profileSpan locates a user ID, a device ID and application data, which follow each other.
+// profileSpan locates a user ID, a device ID, a name and application data, which follow each other.
 type profileSpan struct {
-	offset                                    uint32
-	userIDSize, deviceIDSize, applicationSize uint16
+	offset                                   uint32
+	applicationSize                          uint16
+	userIDSize, deviceIDSize, nameSize, kind uint8
 }
 
-func (s profileSpan) getSize() int { return int(s.userIDSize + s.deviceIDSize + s.applicationSize) }
+func (s profileSpan) getTextSize() int {
+	return int(s.userIDSize) + int(s.deviceIDSize) + int(s.nameSize)
+}
+
+func (s profileSpan) getSize() int { return s.getTextSize() + int(s.applicationSize) }
 
 func (t *profileTable) getSpan(handle uint32) profileSpan {
 	return t.pages[handle/spansPerPage][handle%spansPerPage]
@@ -50,7 +56,7 @@ func (t *profileTable) setSpan(handle uint32, span profileSpan) {
 func (t *profileTable) reserve(members []*pb.Member) {
 	size := 0
 	for _, member := range members {
-		size += len(member.UserId) + len(member.DeviceId) + len(member.ApplicationData)
+		size += len(member.UserId) + len(member.DeviceId) + len(member.Name) + len(member.ApplicationData)
 	}
 	t.pages, t.data = make(map[uint32]spanPage, len(members)/spansPerPage), make([]byte, 0, size)
 }
@@ -58,23 +64,28 @@ func (t *profileTable) reserve(members []*pb.Member) {
 // setProfile stores the text of member, whose sizes must be within their limits. reserve must have been called.
 func (t *profileTable) setProfile(member *pb.Member) {
 	t.deleteProfile(member.Handle)
-	t.setSpan(member.Handle, profileSpan{uint32(len(t.data)), uint16(len(member.UserId)), uint16(len(member.DeviceId)), uint16(len(member.ApplicationData))})
-	t.data = append(append(append(t.data, member.UserId...), member.DeviceId...), member.ApplicationData...)
+	t.setSpan(member.Handle, profileSpan{
+		offset: uint32(len(t.data)), applicationSize: uint16(len(member.ApplicationData)), kind: uint8(min(uint32(member.Kind), math.MaxUint8)),
+		userIDSize: uint8(len(member.UserId)), deviceIDSize: uint8(len(member.DeviceId)), nameSize: uint8(len(member.Name)),
+	})
+	t.data = append(append(append(append(t.data, member.UserId...), member.DeviceId...), member.Name...), member.ApplicationData...)
 }
 
-func (t *profileTable) getProfile(handle uint32) (userID, deviceID string, applicationData []byte) {
+// getProfile returns the fields that setProfile has stored.
+func (t *profileTable) getProfile(handle uint32) Member {
 	span := t.getSpan(handle)
+	text, nameOffset := string(t.data[span.offset:][:span.getTextSize()]), span.getTextSize()-int(span.nameSize)
+	profile := Member{UserID: text[:span.userIDSize], DeviceID: text[span.userIDSize:nameOffset], Name: text[nameOffset:], Kind: pb.MemberKind(span.kind)}
 	if span.applicationSize > 0 {
-		applicationData = bytes.Clone(t.getApplicationData(handle))
+		profile.ApplicationData = bytes.Clone(t.getApplicationData(handle))
 	}
-	names := string(t.data[span.offset:][:span.userIDSize+span.deviceIDSize])
-	return names[:span.userIDSize], names[span.userIDSize:], applicationData
+	return profile
 }
 
 // getApplicationData returns a member's application data. The result shares the table's memory.
 func (t *profileTable) getApplicationData(handle uint32) []byte {
 	span := t.getSpan(handle)
-	return t.data[span.offset:][span.userIDSize+span.deviceIDSize : span.getSize()]
+	return t.data[span.offset:][span.getTextSize():span.getSize()]
 }
 
 func (t *profileTable) deleteProfile(handle uint32) {

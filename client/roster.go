@@ -58,8 +58,8 @@ func (c *Call) listMembers() (members []Member) {
 }
 
 func (m *membership) describeMember(entry keyring.Member) Member {
-	described := Member{ID: entry.ID, IsSender: entry.IsSender}
-	described.UserID, described.DeviceID, described.ApplicationData = m.profiles.getProfile(entry.Handle)
+	described := m.profiles.getProfile(entry.Handle)
+	described.ID, described.IsSender = entry.ID, entry.IsSender
 	return described
 }
 
@@ -276,7 +276,7 @@ func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmati
 	update := keyring.Update{WrittenAt: dating.WrittenAt, Members: make([]keyring.Member, len(members)), Confirmations: make([]keyring.Confirmation, len(confirmations))}
 	for index, member := range members {
 		if member.Handle == 0 || len(member.PublicKey) != event.PublicKeySize || len(member.UserId) > limits.MaxUserIDSize ||
-			len(member.DeviceId) > limits.MaxDeviceIDSize || len(member.ApplicationData) > limits.MaxApplicationDataSize {
+			len(member.DeviceId) > limits.MaxDeviceIDSize || len(member.Name) > limits.MaxNameSize || len(member.ApplicationData) > limits.MaxApplicationDataSize {
 			return keyring.Update{}, fmt.Errorf("member with handle %d has a zero handle or a field of the wrong size", member.Handle)
 		}
 		id := event.ComputeMembershipID(c.roomID, member.UserId, member.DeviceId, member.PublicKey)
@@ -310,9 +310,7 @@ func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 		}
 	}
 	c.membership.forgetDeparture(entry.ID)
-	c.publishChange(RosterChange{Kind: kind, Member: Member{
-		ID: entry.ID, UserID: member.UserId, DeviceID: member.DeviceId, IsSender: member.IsSender, ApplicationData: member.ApplicationData,
-	}})
+	c.publishChange(RosterChange{Kind: kind, Member: newMember(entry.ID, member)})
 }
 
 func (c *Call) publishRemoval(entry keyring.Member, reason pb.LeaveReason, departureProof uint64) {

@@ -106,8 +106,8 @@ func TestProfilesSurviveCompaction(t *testing.T) {
 		table.setProfile(member)
 		table.deleteProfile(member.Handle - 10)
 	}
-	if userID, deviceID, data := table.getProfile(991); userID != "@user991:b.test" || deviceID != "device" || data != nil || len(table.data) > 500 {
-		t.Errorf("profile is %q, %q, %v, in a table of %d bytes", userID, deviceID, data, len(table.data))
+	if profile := table.getProfile(991); profile.UserID != "@user991:b.test" || profile.DeviceID != "device" || profile.ApplicationData != nil || len(table.data) > 500 {
+		t.Errorf("profile is %q, %q, %v, in a table of %d bytes", profile.UserID, profile.DeviceID, profile.ApplicationData, len(table.data))
 	}
 }
 

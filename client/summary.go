@@ -28,7 +28,7 @@ var errSummaryForSender = errors.New("it makes the device a sender, which needs 
 
 // RosterQuery selects members of the whole roster, in the order of their user IDs and device IDs.
 type RosterQuery struct {
-	// Search selects the members whose user IDs contain it, regardless of case.
+	// Search selects the members whose user IDs or names contain it, regardless of case.
 	Search string
 	// After is the last member of the previous page, or zero. Only its UserID and DeviceID are used.
 	After Member
@@ -156,7 +156,7 @@ func (q *rosterQueries) advanceQueries(c *Call, now clock.Time) (wakeAt clock.Ti
 // selectPage needs members in the order of GetRoster.
 func selectPage(members []Member, query *pb.RosterQuery) *RosterPage {
 	members = slices.DeleteFunc(members, func(member Member) bool {
-		return cmp.Or(cmp.Compare(member.UserID, query.AfterUserId), cmp.Compare(member.DeviceID, query.AfterDeviceId)) <= 0 || !wire.MatchesSearch(member.UserID, query.Search)
+		return cmp.Or(cmp.Compare(member.UserID, query.AfterUserId), cmp.Compare(member.DeviceID, query.AfterDeviceId)) <= 0 || !wire.MatchesSearch(member.UserID, member.Name, query.Search)
 	})
 	return &RosterPage{Members: slices.Clone(members[:min(len(members), int(query.Limit))]), HasMore: len(members) > int(query.Limit)}
 }
@@ -191,7 +191,7 @@ func (q *rosterQueries) applyPage(c *Call, page *pb.RosterPage, now clock.Time, 
 	query.page = &RosterPage{HasMore: page.HasMore}
 	for _, listed := range page.Members {
 		if id := event.ComputeMembershipID(c.roomID, listed.UserId, listed.DeviceId, listed.PublicKey); !slices.Contains(c.leftPrefixes, id.GetPrefix()) {
-			query.page.Members = append(query.page.Members, Member{ID: id, UserID: listed.UserId, DeviceID: listed.DeviceId, IsSender: listed.IsSender, ApplicationData: listed.ApplicationData})
+			query.page.Members = append(query.page.Members, newMember(id, listed))
 		}
 	}
 	c.notifyWaiters()

@@ -30,7 +30,20 @@ type Member struct {
 	ID               MembershipID
 	UserID, DeviceID string
 	IsSender         bool
-	ApplicationData  []byte
+	// ApplicationData is the device's own statement.
+	ApplicationData []byte
+	// Name and Kind are the home server's, from the member's token. Name may be empty. Kind is UNSPECIFIED if the member's
+	// home server or this device's runs release 0.3.
+	Name string
+	Kind pb.MemberKind
+}
+
+// newMember shares the application data of listed.
+func newMember(id MembershipID, listed *pb.Member) Member {
+	return Member{
+		ID: id, UserID: listed.UserId, DeviceID: listed.DeviceId, IsSender: listed.IsSender, ApplicationData: listed.ApplicationData,
+		Name: listed.Name, Kind: listed.Kind,
+	}
 }
 
 // ChangeKind is the type of a RosterChange.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -38,6 +39,7 @@ const (
 // Identity is an authenticated user of this server.
 type Identity struct {
 	UserID string
+	event.Profile
 	// ValidUntil is the token's expiry plus ExpiryLeeway.
 	ValidUntil time.Time
 	// key has verified the token. It is the token key, or a public key of the provider.
@@ -147,11 +149,21 @@ func (c claimSet) decodeClaim(name, expectedType string, target any) error {
 	return nil
 }
 
-// newIdentity needs claims that readClaims has accepted.
-func (c claimSet) newIdentity(userID string, key any) (Identity, error) {
+// newIdentity needs claims that readClaims has accepted. An empty nameClaim or kindClaim is not read.
+func (c claimSet) newIdentity(userID, nameClaim, kindClaim string, key any) (Identity, error) {
 	var expiry jwt.NumericDate
-	err := c.decodeClaim("exp", "a number", &expiry)
-	return Identity{UserID: userID, ValidUntil: expiry.Time().Add(ExpiryLeeway), key: key}, err
+	var name, kindName string
+	delete(c, "")
+	_ = c.decodeClaim(nameClaim, "a string", &name) // Release 0.3 accepts a token with a name of any type.
+	if err := cmp.Or(c.decodeClaim("exp", "a number", &expiry), c.decodeClaim(kindClaim, "a string", &kindName)); err != nil {
+		return Identity{}, err
+	}
+	kind, err := event.ParseKind(kindName)
+	if err != nil {
+		return Identity{}, refuseToken("the token's %q claim: %v", kindClaim, err)
+	}
+	profile := event.Profile{Name: event.SanitizeName(name), Kind: kind}
+	return Identity{UserID: userID, Profile: profile, ValidUntil: expiry.Time().Add(ExpiryLeeway), key: key}, nil
 }
 
 // readClaims returns the claims of a token whose signature is valid, after it has checked the issuer, the audience and the times.

@@ -17,6 +17,11 @@ const localAlgorithm = jose.HS256
 
 // IssueToken returns a token for userID that is valid until expiresAt. secrets must be those of the user's server.
 func IssueToken(secrets *config.Secrets, userID string, expiresAt time.Time) (string, error) {
+	return IssueNamedToken(secrets, userID, event.Profile{}, expiresAt)
+}
+
+// IssueNamedToken is IssueToken with the claims "name" and "kind". It omits those that are zero in profile.
+func IssueNamedToken(secrets *config.Secrets, userID string, profile event.Profile, expiresAt time.Time) (string, error) {
 	if err := event.ValidateUserID(userID); err != nil {
 		return "", err
 	}
@@ -29,7 +34,14 @@ func IssueToken(secrets *config.Secrets, userID string, expiresAt time.Time) (st
 	}
 	serverName := event.GetServerName(userID)
 	claims := jwt.Claims{Issuer: serverName, Audience: jwt.Audience{serverName}, Subject: userID, Expiry: jwt.NewNumericDate(expiresAt)}
-	return jwt.Signed(signer).Claims(claims).Serialize()
+	profileClaims := map[string]any{}
+	if profile.Name != "" {
+		profileClaims["name"] = profile.Name
+	}
+	if profile.Kind != 0 {
+		profileClaims["kind"] = event.FormatKind(profile.Kind)
+	}
+	return jwt.Signed(signer).Claims(claims).Claims(profileClaims).Serialize()
 }
 
 func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, error) {
@@ -45,5 +57,5 @@ func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, err
 	if event.ValidateUserID(userID) != nil || event.IsServerUserID(userID) || event.GetServerName(userID) != a.serverName {
 		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", userID, a.serverName)
 	}
-	return claims.newIdentity(userID, key)
+	return claims.newIdentity(userID, "name", "kind", key)
 }

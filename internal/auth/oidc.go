@@ -41,7 +41,7 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if err := cmp.Or(checkTokenType(header, claims), a.provider.waitForOwnerCheck(ctx)); err != nil {
 		return Identity{}, err
 	}
-	return claims.newIdentity(event.MapNamespacedUserID(settings.Namespace, name, a.serverName), lastKey)
+	return claims.newIdentity(event.MapNamespacedUserID(settings.Namespace, name, a.serverName), "name", "", lastKey)
 }
 
 // MonitorProvider fetches the OIDC provider's keys at once and then periodically, until ctx ends.

@@ -14,7 +14,7 @@ import (
 // reportDeparture has userID report, with a valid proof, that subject has left.
 func (s *testServer) reportDeparture(userID string, subject *testDevice) {
 	reporter := &testDevice{server: s, userID: userID, roomID: subject.roomID, publicKey: subject.publicKey}
-	reporter.session = must(s.edge.OpenSession(userID, "phone", reporter))
+	reporter.session = must(s.edge.OpenSession(&pb.SessionOpen{UserId: userID, DeviceId: "phone"}, reporter))
 	resume, prefix := reporter.newJoin(true), event.ComputeMembershipID(subject.roomID, subject.userID, "phone", subject.publicKey).GetPrefix()
 	resume.GetJoin().DepartedPrefixes, resume.GetJoin().DepartureProofs = []uint64{prefix}, []uint64{rooms.CallHost{Table: s.engine.rooms}.ComputeDepartureProof(prefix, pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED)}
 	reporter.send(resume)

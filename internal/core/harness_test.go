@@ -449,7 +449,7 @@ func (d *testDevice) connect(isResume bool) {
 	}
 	f, engine := d.server.federation, d.server.engine
 	// A distinct Connection value for each session, as the gateway has.
-	session := must(d.server.edge.OpenSession(d.userID, cmp.Or(d.deviceID, "phone"), &struct{ *testDevice }{d}))
+	session := must(d.server.edge.OpenSession(&pb.SessionOpen{UserId: d.userID, DeviceId: cmp.Or(d.deviceID, "phone")}, &struct{ *testDevice }{d}))
 	d.session = session
 	d.send(d.newJoin(isResume))
 	ctx, cancel := context.WithCancel(context.Background())

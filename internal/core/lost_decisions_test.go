@@ -77,7 +77,7 @@ func TestDelayedJoinUndoesNoKickThatLostWithItsInvite(t *testing.T) {
 
 				delayed := &testDevice{server: b, userID: "@guest:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
 				delayed.publicKey[0] = 9
-				delayed.session = must(b.edge.OpenSession(delayed.userID, "phone", delayed))
+				delayed.session = must(b.edge.OpenSession(&pb.SessionOpen{UserId: delayed.userID, DeviceId: "phone"}, delayed))
 				message := delayed.newJoin(false)
 				message.GetJoin().AgeMs = 4500
 				delayed.send(message)
@@ -107,7 +107,7 @@ func TestRemovalAfterARevokedOneForbidsARejoin(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		laptop := &testDevice{server: b, userID: "@guest:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
 		laptop.publicKey[0] = 9
-		laptop.session = must(b.edge.OpenSession(laptop.userID, "laptop", laptop))
+		laptop.session = must(b.edge.OpenSession(&pb.SessionOpen{UserId: laptop.userID, DeviceId: "laptop"}, laptop))
 		laptop.send(laptop.newJoin(false))
 		time.Sleep(time.Second)
 		must(a.engine.RemoveFromCall(ctx, roomID, "@owner:a", "@guest:b", ""))

@@ -27,7 +27,7 @@ func TestDeviceWhoseStayWasDeletedDoesNotRejoinAnEndedCall(t *testing.T) {
 			time.Sleep(2 * shortPeriod)
 			f.expectCallEventCounts(roomID, suspended.userID, map[string]int{"a": 0})
 
-			suspended.session = must(a.edge.OpenSession(suspended.userID, "phone", &struct{ *testDevice }{suspended}))
+			suspended.session = must(a.edge.OpenSession(&pb.SessionOpen{UserId: suspended.userID, DeviceId: "phone"}, &struct{ *testDevice }{suspended}))
 			suspended.endReason = pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 			message := suspended.newJoin(isResume)
 			join := message.GetJoin()

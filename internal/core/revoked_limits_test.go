@@ -53,7 +53,7 @@ func TestRemovalAfterManyRevokedOnesForbidsARejoin(t *testing.T) {
 		expired := f.expireAfterRevokedRemovals("@guest:b", 70, 0)
 		laptop := &testDevice{server: expired.server, userID: expired.userID, roomID: expired.roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
 		laptop.publicKey[0] = 9
-		laptop.session = must(laptop.server.edge.OpenSession(laptop.userID, "laptop", laptop))
+		laptop.session = must(laptop.server.edge.OpenSession(&pb.SessionOpen{UserId: laptop.userID, DeviceId: "laptop"}, laptop))
 		laptop.send(laptop.newJoin(false))
 		time.Sleep(time.Second)
 		must(f.servers["a"].engine.RemoveFromCall(context.Background(), expired.roomID, "@owner:a", "@guest:b", ""))

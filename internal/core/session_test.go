@@ -202,7 +202,7 @@ func TestBadDeviceMessagesGetASpecificErrorAndChangeNothing(t *testing.T) {
 			return message
 		}
 		outsider := &testDevice{server: f.servers["a"]}
-		outsider.session = must(f.servers["a"].edge.OpenSession("@outsider:a", "phone", outsider))
+		outsider.session = must(f.servers["a"].edge.OpenSession(&pb.SessionOpen{UserId: "@outsider:a", DeviceId: "phone"}, outsider))
 		for _, test := range []struct {
 			message *pb.ClientMessage
 			code    pb.ErrorCode

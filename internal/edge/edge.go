@@ -119,8 +119,8 @@ func (e *Edge) Run(ctx context.Context) {
 }
 
 // OpenSession implements gateway.Backend.
-func (e *Edge) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
-	opened := &session{edge: e, userID: userID, deviceID: deviceID, connection: connection}
+func (e *Edge) OpenSession(device *pb.SessionOpen, connection gateway.Connection) (gateway.Session, error) {
+	opened := &session{edge: e, device: device, userID: device.UserId, deviceID: device.DeviceId, connection: connection}
 	e.mutex.Lock()
 	e.sessionCount++
 	opened.number, e.sessions[e.sessionCount] = e.sessionCount, opened

@@ -198,7 +198,7 @@ func (d *testDevice) openSession() {
 	d.connectionNumber++
 	d.isBlocked, d.isLosing, d.keyCount = false, false, 0
 	d.mutex.Unlock()
-	opened, _ := d.server.edge.OpenSession(d.entry.UserId, "phone", testConnection{d, d.connectionNumber})
+	opened, _ := d.server.edge.OpenSession(&pb.SessionOpen{UserId: d.entry.UserId, DeviceId: "phone"}, testConnection{d, d.connectionNumber})
 	d.configure(func() { d.session = opened.(*session) })
 }
 

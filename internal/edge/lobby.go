@@ -7,6 +7,7 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/budget"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -109,7 +110,9 @@ func (r *room) describeForLobby(body []byte, roster *pb.LobbyRoster, request *pb
 	known := request.Version.GetCounter()
 	roster.IsComplete = request.Version.GetReplicaId() != r.replicaID || known < r.oldestVersion || known > r.version || request.HasNames != roster.HasNames
 	roster.Version, roster.MemberCount = &pb.RosterVersion{ReplicaId: r.replicaID, Counter: r.version}, uint32(len(r.byHandle))
-	isShown := func(listed *member) bool { return listed != nil && (listed.isSender || !request.OmitsListeners) }
+	isShown := func(listed *member) bool {
+		return listed != nil && (listed.isSender || !request.OmitsListeners || event.IsAutomated(listed.profile.Kind))
+	}
 	if roster.IsComplete {
 		for _, row := range r.byHandle {
 			if isShown(row.member) {
@@ -143,7 +146,11 @@ func appendLobbyMember(body []byte, listed *member, hasNames bool) []byte {
 		return wire.AppendBytes(body, lobbyMembersField, listed.encoded)
 	}
 	fields := wire.AppendBytes(wire.AppendVarint(make([]byte, 0, 48), 1, uint64(listed.handle)), 5, listed.content.PublicKey)
-	return wire.AppendBytes(body, lobbyMembersField, wire.AppendVarint(fields, 6, protowire.EncodeBool(listed.isSender)))
+	fields = wire.AppendVarint(fields, 6, protowire.EncodeBool(listed.isSender))
+	if event.IsAutomated(listed.profile.Kind) {
+		fields = wire.AppendVarint(fields, 15, uint64(listed.profile.Kind))
+	}
+	return wire.AppendBytes(body, lobbyMembersField, fields)
 }
 
 // handleLobbyBundle routes bundle, or keeps it in place of any earlier one if the session's Join is undecided.

@@ -100,6 +100,7 @@ type member struct {
 	listing
 	origin   *origin
 	userID   string
+	profile  event.Profile
 	prefix   uint64
 	hash     uint64
 	isSender bool
@@ -107,7 +108,7 @@ type member struct {
 	isUnconfirmed bool
 	content       *pb.CallEntry
 	addedAt       clock.Time
-	// inSummaryUntil is never for a sender or a moderator, and zero for a member that has been neither.
+	// inSummaryUntil is never for a sender, a moderator or an automated member, and zero for a member that has been none of these.
 	inSummaryUntil clock.Time
 	unmuteState
 	// limiter counts its bundles and requests, and bundleLimiter its bundles at the rate of one pair (pair_rate.go).
@@ -208,7 +209,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		r.lastHandle++
 		changed = &member{
 			listing: listing{handle: r.lastHandle, addedVersion: r.version}, origin: r.ensureOrigin(entry.ServerName), userID: entry.UserId, prefix: id.GetPrefix(),
-			content: entry.Content, isSender: entry.Content.IsSender, addedAt: now,
+			profile: event.ReadProfile(entry.Content), content: entry.Content, isSender: entry.Content.IsSender, addedAt: now,
 		}
 		changed.origin.memberCount++
 		r.byID[id], r.lastAddedVersion = changed, r.version

@@ -38,8 +38,10 @@ var (
 
 // session is one connection of a device. It implements gateway.Session.
 type session struct {
-	edge             *Edge
-	number           uint64
+	edge   *Edge
+	number uint64
+	// device is read-only, and each core gets it.
+	device           *pb.SessionOpen
 	userID, deviceID string
 	connection       gateway.Connection
 
@@ -77,7 +79,7 @@ func (s *session) ensureLink() *Link {
 		return link
 	}
 	s.link = link
-	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: s.userID, DeviceId: s.deviceID}}})
+	link.sendInput(&pb.SessionInput{Session: s.number, Body: &pb.SessionInput_Open{Open: s.device}})
 	s.isReattaching = s.outbox != nil
 	if s.isReattaching {
 		link.sendResume(s.number, s.createResume(), s.joinedAt, s.keepAliveAt)

@@ -17,9 +17,9 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A listener may follow a summary of the roster: the senders, the moderators, itself and a count. The summary has a
-// change log of its own, so another listener's join or leave visits no outbox that follows it, and causes no write. The
-// count and the home server's departures go with the next write, at the latest the answer to a keep-alive.
+// A listener may follow a summary of the roster: the senders, the moderators, recorders and captioners, itself and a count.
+// The summary has a change log of its own, so another listener's join or leave visits no outbox that follows it, and causes
+// no write. The count and the home server's departures go with the next write, at the latest the answer to a keep-alive.
 //
 // A sender needs the whole roster to lock out its leavers (P4). So the write that first shows a device its own entry as
 // a sender is a whole snapshot.
@@ -111,8 +111,9 @@ func (v *summaryView) scheduleExpiry(listed *member) {
 // updateSummary follows a change of a member's entry, with isEntryChanged, or of the moderators.
 func (r *room) updateSummary(changed *member, isEntryChanged bool, now clock.Time, news *changeSummary) {
 	_, isModerator := slices.BinarySearch(r.moderators.GetUserIds(), changed.userID)
-	startsExpiry := !changed.isSender && !isModerator && changed.inSummaryUntil == never
-	if changed.isSender || isModerator {
+	isListed := changed.isSender || isModerator || event.IsAutomated(changed.profile.Kind)
+	startsExpiry := !isListed && changed.inSummaryUntil == never
+	if isListed {
 		changed.inSummaryUntil = never
 	} else if startsExpiry {
 		changed.inSummaryUntil = now.Add(summaryRetention)

@@ -12,8 +12,8 @@ import (
 
 // Backend is what the device WebSocket needs from the server behind it.
 type Backend interface {
-	// OpenSession starts the session of an authenticated device.
-	OpenSession(userID, deviceID string, connection Connection) (Session, error)
+	// OpenSession starts the session of an authenticated device. It takes ownership of device.
+	OpenSession(device *pb.SessionOpen, connection Connection) (Session, error)
 }
 
 // NoWrite is the maxDelay of a message that can wait for any later write.

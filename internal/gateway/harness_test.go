@@ -79,7 +79,8 @@ type fakeSession struct {
 	isClosed      bool
 }
 
-func (b *fakeBackend) OpenSession(_, deviceID string, connection Connection) (Session, error) {
+func (b *fakeBackend) OpenSession(device *pb.SessionOpen, connection Connection) (Session, error) {
+	deviceID := device.DeviceId
 	if deviceID == "revoked" {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "the device is revoked")
 	}

@@ -286,7 +286,8 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	}
 	tcp.ForbidEviction(unwrapSocket(r.socket))
 
-	session, err := options.Backend.OpenSession(identity.UserID, hello.GetDeviceId(), r.connection)
+	device := &pb.SessionOpen{UserId: identity.UserID, DeviceId: hello.GetDeviceId(), Name: identity.Name, Kind: identity.Kind}
+	session, err := options.Backend.OpenSession(device, r.connection)
 	if err != nil {
 		r.beginClose(reasonRefused, err)
 		return err

@@ -18,8 +18,8 @@ type heldJoinBackend struct{ Backend }
 
 type heldJoinSession struct{ Session }
 
-func (b heldJoinBackend) OpenSession(userID, deviceID string, connection Connection) (Session, error) {
-	session, err := b.Backend.OpenSession(userID, deviceID, connection)
+func (b heldJoinBackend) OpenSession(device *pb.SessionOpen, connection Connection) (Session, error) {
+	session, err := b.Backend.OpenSession(device, connection)
 	return heldJoinSession{session}, err
 }
 

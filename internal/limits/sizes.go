@@ -8,6 +8,7 @@ const (
 	MaxRoomNameSize        = 255
 	MaxReasonSize          = 512
 	MaxApplicationDataSize = 256
+	MaxNameSize            = 128
 	// MaxEventSize fits a removal of MaxCallSize memberships.
 	MaxEventSize = 192 << 10
 	// MaxPrecedingDecisionCount bounds the moderators' decisions that the record of a first join lists.

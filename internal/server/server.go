@@ -339,7 +339,7 @@ func (s *server) checkReady() error {
 }
 
 // OpenSession implements gateway.Backend.
-func (s *server) OpenSession(userID, deviceID string, connection gateway.Connection) (gateway.Session, error) {
+func (s *server) OpenSession(device *pb.SessionOpen, connection gateway.Connection) (gateway.Session, error) {
 	_, err := s.getRun()
 	if s.nodes != nil {
 		err = s.nodes.checkAccepting()
@@ -347,7 +347,7 @@ func (s *server) OpenSession(userID, deviceID string, connection gateway.Connect
 	if err != nil {
 		return nil, err
 	}
-	return s.edge.OpenSession(userID, deviceID, connection)
+	return s.edge.OpenSession(device, connection)
 }
 
 // waitForCore returns when the core has handled what preceded the call.

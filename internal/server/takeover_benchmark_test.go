@@ -214,7 +214,7 @@ func (f *takeoverFixture) resumeLostDevices(failedAt time.Time) error {
 func (f *takeoverFixture) connectDevice(d *fakeDevice, isResume bool) (err error) {
 	n, startedAt := d.node, time.Now()
 	d.replies = make(chan *pb.Reply, 1)
-	if d.session, err = n.edge.OpenSession(d.userID, "device", d); err != nil {
+	if d.session, err = n.edge.OpenSession(&pb.SessionOpen{UserId: d.userID, DeviceId: "device"}, d); err != nil {
 		return err
 	}
 	for requestID := uint32(1); time.Since(startedAt) < time.Minute; requestID++ {

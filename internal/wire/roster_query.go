@@ -22,7 +22,8 @@ func ValidateRosterQuery(query *pb.RosterQuery) error {
 	return nil
 }
 
-// MatchesSearch reports whether userID matches RosterQuery.search.
-func MatchesSearch(userID, search string) bool {
-	return strings.Contains(strings.ToLower(userID), strings.ToLower(search))
+// MatchesSearch reports whether a member's userID or name matches RosterQuery.search.
+func MatchesSearch(userID, name, search string) bool {
+	search = strings.ToLower(search)
+	return strings.Contains(strings.ToLower(userID), search) || strings.Contains(strings.ToLower(name), search)
 }

@@ -23,7 +23,7 @@ export {
   type PeerStatus,
 } from "./generated/rollcall/v1/admin_service_pb.js";
 export { type Denial, DenialCause, ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
-export { JoinRule, LeaveReason, RoomMembership } from "./generated/rollcall/v1/event_pb.js";
+export { JoinRule, LeaveReason, MemberKind, RoomMembership } from "./generated/rollcall/v1/event_pb.js";
 export { RoomView } from "./generated/rollcall/v1/room_service_pb.js";
 export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type MembershipId } from "./identity.js";
 export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";

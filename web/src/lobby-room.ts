@@ -8,6 +8,7 @@ import type { FrameDates } from "./dating.js";
 import { convertToError, ServerError } from "./errors.js";
 import { Deferred } from "./events.js";
 import type { LobbyRoster, Member, Reply } from "./generated/rollcall/v1/device_pb.js";
+import { MemberKind } from "./generated/rollcall/v1/event_pb.js";
 import { computeMembershipId, createMembershipKey, type MembershipId, type MembershipKey } from "./identity.js";
 import { startKeyWorkers } from "./key-workers.js";
 import { encryptBundle } from "./keyring/bundle.js";
@@ -31,14 +32,26 @@ export interface Preview {
   /** False while the home server has no roster, because it cannot enter the room without its user. */
   readonly isKnown: boolean;
   readonly memberCount: number;
-  /** Whether the user may read the roster. `members` is empty otherwise, and for a listener has only the senders. */
+  /**
+   * Whether the user may read the roster. `members` is empty otherwise, and for a listener has only the senders,
+   * recorders and captioners.
+   */
   readonly hasNames: boolean;
-  readonly members: readonly Pick<Member, "userId" | "deviceId" | "isSender" | "applicationData">[];
+  readonly members: readonly Pick<Member, "userId" | "deviceId" | "isSender" | "name" | "kind" | "applicationData">[];
+  /** It does not depend on `hasNames`. */
+  readonly hasRecorder: boolean;
   /** The last refusal. The lobby asks again if it is retryable. A join works in either case, and is decided by itself. */
   readonly error: Error | undefined;
 }
 
-export const emptyPreview: Preview = { isKnown: false, memberCount: 0, hasNames: false, members: [], error: undefined };
+export const emptyPreview: Preview = {
+  isKnown: false,
+  memberCount: 0,
+  hasNames: false,
+  members: [],
+  hasRecorder: false,
+  error: undefined,
+};
 
 interface ListedMember {
   readonly member: Member;
@@ -77,15 +90,17 @@ export class LobbyRoom {
 
   getPreview(): Preview {
     const { isKnown, memberCount, hasNames } = this.#roster ?? emptyPreview;
-    const members = (hasNames ? [...this.#membersByHandle.values()] : []).map(
-      ({ member: { userId, deviceId, isSender, applicationData } }) => ({
-        userId,
-        deviceId,
-        isSender,
-        applicationData: applicationData.slice(),
-      }),
-    );
-    return { isKnown, memberCount, hasNames, members, error: this.#error };
+    const listed = Array.from(this.#membersByHandle.values(), ({ member }) => member);
+    const hasRecorder = listed.some(({ kind }) => kind === MemberKind.RECORDER);
+    const members = (hasNames ? listed : []).map(({ userId, deviceId, isSender, name, kind, applicationData }) => ({
+      name,
+      kind,
+      userId,
+      deviceId,
+      isSender,
+      applicationData: applicationData.slice(),
+    }));
+    return { isKnown, memberCount, hasNames, members, hasRecorder, error: this.#error };
   }
 
   /** Starts the requests on a connection that has had its Welcome. */

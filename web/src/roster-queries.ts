@@ -22,7 +22,7 @@ const firstRequestId = 2 ** 31;
 
 /** Selects members of the whole roster, in the order of their user IDs and device IDs. */
 export interface RosterQuery {
-  /** Selects the members whose user IDs contain it, regardless of case. */
+  /** Selects the members whose user IDs or names contain it, regardless of case. */
   readonly search?: string;
   /** The last member of the previous page. */
   readonly after?: Pick<Member, "userId" | "deviceId"> | undefined;
@@ -101,11 +101,7 @@ export class RosterQueries {
       return;
     }
     const identified = await Promise.all(
-      members.map(async (member) => {
-        const { userId, deviceId, isSender, applicationData } = member;
-        const id = await computeMembershipId(this.roomId, member);
-        return createMember({ id, userId, deviceId, isSender, applicationData, isRejected: false });
-      }),
+      members.map(async (member) => createMember(await computeMembershipId(this.roomId, member), member)),
     );
     const roster = this.session.membership?.roster;
     pending.result.resolve({ members: identified.filter(({ id }) => !roster?.hasLeft(id)), hasMore });
@@ -125,7 +121,9 @@ function compareNames(left: NonNullable<RosterQuery["after"]>, right: NonNullabl
 function selectPage(members: Member[], search: string, after: RosterQuery["after"], limit: number): RosterPage {
   const text = search.toLowerCase();
   const selected = members.filter(
-    (member) => member.userId.toLowerCase().includes(text) && (!after || compareNames(member, after) > 0),
+    (member) =>
+      [member.userId, member.name].some((field) => field.toLowerCase().includes(text)) &&
+      (!after || compareNames(member, after) > 0),
   );
   return { members: selected.sort(compareNames).slice(0, limit), hasMore: selected.length > limit };
 }

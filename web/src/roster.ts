@@ -1,7 +1,7 @@
 import { areBytesEqual, type Bytes } from "./bytes.js";
 import { Deferred } from "./events.js";
 import type { Member as MemberMessage, MemberIdentity } from "./generated/rollcall/v1/device_pb.js";
-import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
+import { LeaveReason, type MemberKind } from "./generated/rollcall/v1/event_pb.js";
 import { type MembershipId, verifyMembership } from "./identity.js";
 
 /** A roster entry. A change replaces the object. */
@@ -10,7 +10,11 @@ export interface Member {
   readonly userId: string;
   readonly deviceId: string;
   readonly isSender: boolean;
-  /** Each read returns a new copy. */
+  /** What the home server states, from the member's token. It may be empty. In HTML, put it in a `bdi` element. */
+  readonly name: string;
+  /** UNSPECIFIED if the member's home server or this device's runs release 0.3. */
+  readonly kind: MemberKind;
+  /** The device's own statement. Each read returns a new copy. */
   readonly applicationData: Bytes;
   /** The member contradicts a pinned identity. It gets no key, and its frames are refused. */
   readonly isRejected: boolean;
@@ -128,10 +132,10 @@ export class Roster {
   }
 
   /** Adds or updates a member, and returns whether it is blocked. */
-  setMember(id: MembershipId, { handle, userId, deviceId, isSender, applicationData }: MemberMessage): boolean {
+  setMember(id: MembershipId, listed: MemberMessage): boolean {
+    const { handle, isSender, applicationData } = listed;
     let record = this.#recordsById.get(id);
-    const isRejected = record?.member.isRejected ?? false;
-    const member = createMember({ id, userId, deviceId, isSender, applicationData, isRejected });
+    const member = createMember(id, listed, record?.member.isRejected);
     if (!record) {
       this.#recordsById.set(id, (record = { member, handle }));
       this.#changes.push({ kind: "added", member });
@@ -153,7 +157,7 @@ export class Roster {
     const isBlocked = pin !== undefined && !(identityKey && areBytesEqual(identityKey, pin));
     const isRejected = isBlocked && identityKey !== undefined;
     if (isBlocked && !isRejected) this.#unverifiedRecords.add(record);
-    if (isRejected !== member.isRejected) this.#updateMember(record, createMember({ ...member, isRejected }));
+    if (isRejected !== member.isRejected) this.#updateMember(record, createMember(member.id, member, isRejected));
     return (record.isBlocked = isRejected || (isBlocked && !record.isPinDeferred));
   }
 
@@ -201,13 +205,17 @@ export class Roster {
   }
 }
 
-export function createMember({
-  applicationData,
-  ...fields
-}: Omit<Member, "applicationData"> & Pick<MemberMessage, "applicationData">): Member {
-  const copy = applicationData.slice();
+export function createMember(id: MembershipId, source: MemberMessage | Member, isRejected = false): Member {
+  const { userId, deviceId, isSender, name, kind } = source;
+  const copy = source.applicationData.slice();
   return {
-    ...fields,
+    id,
+    userId,
+    deviceId,
+    isSender,
+    name,
+    kind,
+    isRejected,
     get applicationData() {
       return copy.slice();
     },

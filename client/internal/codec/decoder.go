@@ -125,8 +125,9 @@ func (d *FrameDecoder) decodeMembers(parent *wire.Fields, number protowire.Numbe
 			Handle: uint32(fields.ReadVarint(1)), Origin: uint32(fields.ReadVarint(2)), UserId: string(fields.ReadBytes(3)), DeviceId: string(fields.ReadBytes(4)),
 			PublicKey: fields.ReadBytes(5), IsSender: fields.ReadVarint(6) != 0, ApplicationData: bytes.Clone(fields.ReadBytes(7)),
 			AcceptsBuckets: fields.ReadVarint(8) != 0,
+			Name:           string(fields.ReadBytes(14)), Kind: pb.MemberKind(fields.ReadVarint(15)),
 		}
-		if decoded := d.members[len(d.members)-1]; len(fields) > 0 || !utf8.ValidString(decoded.UserId) || !utf8.ValidString(decoded.DeviceId) {
+		if decoded := d.members[len(d.members)-1]; len(fields) > 0 || !utf8.ValidString(decoded.UserId) || !utf8.ValidString(decoded.DeviceId) || !utf8.ValidString(decoded.Name) {
 			return false
 		}
 	}

@@ -57,6 +57,9 @@ func (j *Join) newEntry() *pb.CallEntry {
 		IsSender:          j.Message.IsSender,
 		ApplicationData:   j.Message.ApplicationData,
 		AcceptsBuckets:    j.Message.AcceptsBuckets,
+		AcceptsMessages:   j.Message.AcceptsMessages,
+		Name:              []byte(j.session.profile.Name),
+		Kind:              j.session.profile.Kind,
 		LeaseDelayMs:      uint32(limits.LeaseDelay.Milliseconds()),
 		TtlMs:             uint32(limits.EntryTTL.Milliseconds()),
 	}

@@ -44,6 +44,7 @@ type session struct {
 	edge             *Edge
 	edgeNumber       uint64
 	userID, deviceID string
+	profile          event.Profile
 	// number orders sessions by age, so that an old connection cannot take a membership back.
 	number uint64
 
@@ -86,6 +87,7 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 	case *pb.SessionInput_Open:
 		m.sessionCount++
 		opened := &session{edge: edge, edgeNumber: input.Session, number: m.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId}
+		opened.profile = event.Profile{Name: body.Open.Name, Kind: body.Open.Kind}
 		edge.sessions[input.Session] = opened
 		m.sessionsOf[opened.userID] = append(m.sessionsOf[opened.userID], opened)
 	case *pb.SessionInput_Request:

@@ -130,10 +130,11 @@ func (s *Service) listEntries(r *Room, isListed func(*roster.Entry) bool) (entri
 				if expiry := o.Entries.GetExpiryTime(entry); expiry != 0 {
 					expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.rooms.Now)).Truncate(time.Millisecond))
 				}
-				content := entry.Content
+				content, profile := entry.Content, event.ReadProfile(entry.Content)
 				entries = append(entries, &pb.RosterEntry{
 					MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: content.DeviceId, PublicKey: content.PublicKey,
 					IdentityKey: content.IdentityKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData, ExpiresAt: expiresAt,
+					Name: profile.Name, Kind: profile.Kind,
 				})
 			}
 		}

@@ -91,6 +91,9 @@ type ClientMessage struct {
 	//	*ClientMessage_LobbyRequest
 	//	*ClientMessage_LobbyBundle
 	//	*ClientMessage_RosterQuery
+	//	*ClientMessage_RecipientQuery
+	//	*ClientMessage_MessageBundle
+	//	*ClientMessage_MessageAcknowledgement
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,6 +251,33 @@ func (x *ClientMessage) GetRosterQuery() *RosterQuery {
 	return nil
 }
 
+func (x *ClientMessage) GetRecipientQuery() *RecipientQuery {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_RecipientQuery); ok {
+			return x.RecipientQuery
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetMessageBundle() *MessageBundle {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_MessageBundle); ok {
+			return x.MessageBundle
+		}
+	}
+	return nil
+}
+
+func (x *ClientMessage) GetMessageAcknowledgement() *MessageAcknowledgement {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_MessageAcknowledgement); ok {
+			return x.MessageAcknowledgement
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -300,6 +330,18 @@ type ClientMessage_RosterQuery struct {
 	RosterQuery *RosterQuery `protobuf:"bytes,30,opt,name=roster_query,json=rosterQuery,proto3,oneof"`
 }
 
+type ClientMessage_RecipientQuery struct {
+	RecipientQuery *RecipientQuery `protobuf:"bytes,60,opt,name=recipient_query,json=recipientQuery,proto3,oneof"`
+}
+
+type ClientMessage_MessageBundle struct {
+	MessageBundle *MessageBundle `protobuf:"bytes,61,opt,name=message_bundle,json=messageBundle,proto3,oneof"`
+}
+
+type ClientMessage_MessageAcknowledgement struct {
+	MessageAcknowledgement *MessageAcknowledgement `protobuf:"bytes,62,opt,name=message_acknowledgement,json=messageAcknowledgement,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Join) isClientMessage_Body() {}
@@ -323,6 +365,12 @@ func (*ClientMessage_LobbyRequest) isClientMessage_Body() {}
 func (*ClientMessage_LobbyBundle) isClientMessage_Body() {}
 
 func (*ClientMessage_RosterQuery) isClientMessage_Body() {}
+
+func (*ClientMessage_RecipientQuery) isClientMessage_Body() {}
+
+func (*ClientMessage_MessageBundle) isClientMessage_Body() {}
+
+func (*ClientMessage_MessageAcknowledgement) isClientMessage_Body() {}
 
 // Hello is the first message. Others may follow in the same frame.
 type Hello struct {
@@ -470,8 +518,10 @@ type Join struct {
 	PrefersSummary bool `protobuf:"varint,30,opt,name=prefers_summary,json=prefersSummary,proto3" json:"prefers_summary,omitempty"`
 	// Asks for RoomState messages. A server of release 0.3 sends none.
 	AcceptsRoomState bool `protobuf:"varint,60,opt,name=accepts_room_state,json=acceptsRoomState,proto3" json:"accepts_room_state,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The device answers a MessageDelivery. It must be the same in every Join of a membership.
+	AcceptsMessages bool `protobuf:"varint,73,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Join) Reset() {
@@ -654,6 +704,13 @@ func (x *Join) GetPrefersSummary() bool {
 func (x *Join) GetAcceptsRoomState() bool {
 	if x != nil {
 		return x.AcceptsRoomState
+	}
+	return false
+}
+
+func (x *Join) GetAcceptsMessages() bool {
+	if x != nil {
+		return x.AcceptsMessages
 	}
 	return false
 }
@@ -1123,7 +1180,7 @@ func (x *IdentityRequest) GetMembers() []uint32 {
 // RosterPage, or a Reply with an error.
 type RosterQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only the members whose user IDs contain this text, regardless of case. At most 255 bytes.
+	// Only the members whose user IDs or names contain this text, regardless of case. At most 255 bytes.
 	Search string `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
 	// Only the members after this device.
 	AfterUserId   string `protobuf:"bytes,2,opt,name=after_user_id,json=afterUserId,proto3" json:"after_user_id,omitempty"`
@@ -1418,6 +1475,8 @@ type ServerMessage struct {
 	//	*ServerMessage_LobbyRoster
 	//	*ServerMessage_RosterPage
 	//	*ServerMessage_RoomState
+	//	*ServerMessage_RecipientList
+	//	*ServerMessage_MessageDelivery
 	Body          isServerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1595,6 +1654,24 @@ func (x *ServerMessage) GetRoomState() *RoomState {
 	return nil
 }
 
+func (x *ServerMessage) GetRecipientList() *RecipientList {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_RecipientList); ok {
+			return x.RecipientList
+		}
+	}
+	return nil
+}
+
+func (x *ServerMessage) GetMessageDelivery() *MessageDelivery {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_MessageDelivery); ok {
+			return x.MessageDelivery
+		}
+	}
+	return nil
+}
+
 type isServerMessage_Body interface {
 	isServerMessage_Body()
 }
@@ -1662,6 +1739,14 @@ type ServerMessage_RoomState struct {
 	RoomState *RoomState `protobuf:"bytes,60,opt,name=room_state,json=roomState,proto3,oneof"`
 }
 
+type ServerMessage_RecipientList struct {
+	RecipientList *RecipientList `protobuf:"bytes,73,opt,name=recipient_list,json=recipientList,proto3,oneof"`
+}
+
+type ServerMessage_MessageDelivery struct {
+	MessageDelivery *MessageDelivery `protobuf:"bytes,74,opt,name=message_delivery,json=messageDelivery,proto3,oneof"`
+}
+
 func (*ServerMessage_Welcome) isServerMessage_Body() {}
 
 func (*ServerMessage_Reply) isServerMessage_Body() {}
@@ -1692,6 +1777,10 @@ func (*ServerMessage_RosterPage) isServerMessage_Body() {}
 
 func (*ServerMessage_RoomState) isServerMessage_Body() {}
 
+func (*ServerMessage_RecipientList) isServerMessage_Body() {}
+
+func (*ServerMessage_MessageDelivery) isServerMessage_Body() {}
+
 // Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
 // already need not wait.
 type Welcome struct {
@@ -1707,7 +1796,9 @@ type Welcome struct {
 	// The server follows `Hello.accepts_fragments`, which it does only in the binary subprotocol.
 	SendsFragments bool `protobuf:"varint,6,opt,name=sends_fragments,json=sendsFragments,proto3" json:"sends_fragments,omitempty"`
 	// The server knows LobbyRequest and LobbyBundle.
-	HasLobbies    bool `protobuf:"varint,15,opt,name=has_lobbies,json=hasLobbies,proto3" json:"has_lobbies,omitempty"`
+	HasLobbies bool `protobuf:"varint,15,opt,name=has_lobbies,json=hasLobbies,proto3" json:"has_lobbies,omitempty"`
+	// The server knows RecipientQuery and MessageBundle.
+	HasMessages   bool `protobuf:"varint,73,opt,name=has_messages,json=hasMessages,proto3" json:"has_messages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1878,13 @@ func (x *Welcome) GetSendsFragments() bool {
 func (x *Welcome) GetHasLobbies() bool {
 	if x != nil {
 		return x.HasLobbies
+	}
+	return false
+}
+
+func (x *Welcome) GetHasMessages() bool {
+	if x != nil {
+		return x.HasMessages
 	}
 	return false
 }
@@ -2093,8 +2191,11 @@ type Member struct {
 	ApplicationData []byte `protobuf:"bytes,7,opt,name=application_data,json=applicationData,proto3" json:"application_data,omitempty"`
 	// Join.accepts_buckets, if the member's home server and this one have passed it on.
 	AcceptsBuckets bool `protobuf:"varint,8,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in CallEntry. Neither changes during a membership, and `name` may be empty.
+	Name          string     `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	Kind          MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
@@ -2181,6 +2282,20 @@ func (x *Member) GetAcceptsBuckets() bool {
 		return x.AcceptsBuckets
 	}
 	return false
+}
+
+func (x *Member) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Member) GetKind() MemberKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MemberKind_MEMBER_KIND_UNSPECIFIED
 }
 
 // Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -2318,8 +2433,8 @@ type RosterSnapshot struct {
 	Version       *RosterVersion         `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	// As in RosterDelta.
 	KeepAliveAtUs int64 `protobuf:"varint,4,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
-	// `members` has only the senders, the moderators, those that were either in the last 20 s, and the device itself, and so
-	// do the deltas that follow. A sender never gets a summary: a whole snapshot tells a listener that it has become one.
+	// `members` has only the senders, the moderators, those that were either in the last 20 s, recorders, captioners and the device
+	// itself, and so do the deltas that follow. A sender never gets a summary: a whole snapshot tells a listener that it has become one.
 	IsSummary bool `protobuf:"varint,7,opt,name=is_summary,json=isSummary,proto3" json:"is_summary,omitempty"`
 	// With `is_summary`: the size of the whole roster.
 	MemberCount   uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
@@ -2907,7 +3022,8 @@ type LobbyRoster struct {
 	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	// It may include handles that the device lacks.
 	RemovedHandles []uint32 `protobuf:"varint,3,rep,packed,name=removed_handles,json=removedHandles,proto3" json:"removed_handles,omitempty"`
-	// New and changed members. Without `has_names` they have only `handle`, `public_key` and `is_sender`.
+	// New and changed members. Without `has_names` they have only `handle`, `public_key`, `is_sender`, and the `kind` of a
+	// recorder or captioner.
 	Members []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	// With `has_names`: those of all origins that have members, and of `own_origin`.
 	Confirmations []*Confirmation `protobuf:"bytes,5,rep,name=confirmations,proto3" json:"confirmations,omitempty"`
@@ -3077,6 +3193,480 @@ func (x *LobbyBundle) GetBundle() *KeyBundle {
 	return nil
 }
 
+// RecipientQuery asks for the members to which a message would go. Its answer is a RecipientList, or a Reply with an error.
+type RecipientQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 128. Empty for the devices of the moderators, other than the asking one.
+	MembershipIds [][]byte `protobuf:"bytes,1,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecipientQuery) Reset() {
+	*x = RecipientQuery{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecipientQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecipientQuery) ProtoMessage() {}
+
+func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
+func (*RecipientQuery) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RecipientQuery) GetMembershipIds() [][]byte {
+	if x != nil {
+		return x.MembershipIds
+	}
+	return nil
+}
+
+// RecipientList omits the members that are not in the roster.
+type RecipientList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint32                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Recipients    []*MessagePeer         `protobuf:"bytes,2,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecipientList) Reset() {
+	*x = RecipientList{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecipientList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecipientList) ProtoMessage() {}
+
+func (x *RecipientList) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecipientList.ProtoReflect.Descriptor instead.
+func (*RecipientList) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RecipientList) GetRequestId() uint32 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *RecipientList) GetRecipients() []*MessagePeer {
+	if x != nil {
+		return x.Recipients
+	}
+	return nil
+}
+
+// MessagePeer is the sender or a recipient of a message. A summary may not list it.
+type MessagePeer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without `handle`, `origin` and `application_data`.
+	Member            *Member `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	IdentityKey       []byte  `protobuf:"bytes,2,opt,name=identity_key,json=identityKey,proto3" json:"identity_key,omitempty"`
+	IdentitySignature []byte  `protobuf:"bytes,3,opt,name=identity_signature,json=identitySignature,proto3" json:"identity_signature,omitempty"`
+	// False if the member's SDK or home server is of release 0.3.
+	AcceptsMessages bool `protobuf:"varint,4,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *MessagePeer) Reset() {
+	*x = MessagePeer{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessagePeer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessagePeer) ProtoMessage() {}
+
+func (x *MessagePeer) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessagePeer.ProtoReflect.Descriptor instead.
+func (*MessagePeer) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *MessagePeer) GetMember() *Member {
+	if x != nil {
+		return x.Member
+	}
+	return nil
+}
+
+func (x *MessagePeer) GetIdentityKey() []byte {
+	if x != nil {
+		return x.IdentityKey
+	}
+	return nil
+}
+
+func (x *MessagePeer) GetIdentitySignature() []byte {
+	if x != nil {
+		return x.IdentitySignature
+	}
+	return nil
+}
+
+func (x *MessagePeer) GetAcceptsMessages() bool {
+	if x != nil {
+		return x.AcceptsMessages
+	}
+	return false
+}
+
+// MessageBundle is one message, sealed for each recipient. No server stores it, and any may drop it, so the sender repeats
+// it for the recipients whose receipts are missing. It has a Reply only if it is refused.
+type MessageBundle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts the messages of the sender's membership from 1.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Only the recipients that are moderators at its delivery get it.
+	IsForModerators bool `protobuf:"varint,2,opt,name=is_for_moderators,json=isForModerators,proto3" json:"is_for_moderators,omitempty"`
+	// The first 8 bytes, big-endian, of each recipient's membership ID. At most 128.
+	RecipientPrefixes []uint64 `protobuf:"fixed64,3,rep,packed,name=recipient_prefixes,json=recipientPrefixes,proto3" json:"recipient_prefixes,omitempty"`
+	// For each recipient, up to 1,024 bytes and a tag of 16. All have one size.
+	Ciphertexts   []byte `protobuf:"bytes,4,opt,name=ciphertexts,proto3" json:"ciphertexts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageBundle) Reset() {
+	*x = MessageBundle{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageBundle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageBundle) ProtoMessage() {}
+
+func (x *MessageBundle) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageBundle.ProtoReflect.Descriptor instead.
+func (*MessageBundle) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *MessageBundle) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *MessageBundle) GetIsForModerators() bool {
+	if x != nil {
+		return x.IsForModerators
+	}
+	return false
+}
+
+func (x *MessageBundle) GetRecipientPrefixes() []uint64 {
+	if x != nil {
+		return x.RecipientPrefixes
+	}
+	return nil
+}
+
+func (x *MessageBundle) GetCiphertexts() []byte {
+	if x != nil {
+		return x.Ciphertexts
+	}
+	return nil
+}
+
+// MessageDelivery needs a MessageAcknowledgement. The server sends no further one on that connection while two lack theirs.
+type MessageDelivery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Messages      []*SealedMessage       `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	Receipts      []*MessageReceipt      `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageDelivery) Reset() {
+	*x = MessageDelivery{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageDelivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageDelivery) ProtoMessage() {}
+
+func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageDelivery.ProtoReflect.Descriptor instead.
+func (*MessageDelivery) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *MessageDelivery) GetMessages() []*SealedMessage {
+	if x != nil {
+		return x.Messages
+	}
+	return nil
+}
+
+func (x *MessageDelivery) GetReceipts() []*MessageReceipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+type SealedMessage struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sender *MessagePeer           `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	// As in MessageBundle.
+	Sequence        uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsForModerators bool   `protobuf:"varint,3,opt,name=is_for_moderators,json=isForModerators,proto3" json:"is_for_moderators,omitempty"`
+	Ciphertext      []byte `protobuf:"bytes,4,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SealedMessage) Reset() {
+	*x = SealedMessage{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SealedMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SealedMessage) ProtoMessage() {}
+
+func (x *SealedMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SealedMessage.ProtoReflect.Descriptor instead.
+func (*SealedMessage) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *SealedMessage) GetSender() *MessagePeer {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *SealedMessage) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *SealedMessage) GetIsForModerators() bool {
+	if x != nil {
+		return x.IsForModerators
+	}
+	return false
+}
+
+func (x *SealedMessage) GetCiphertext() []byte {
+	if x != nil {
+		return x.Ciphertext
+	}
+	return nil
+}
+
+// MessageAcknowledgement answers one MessageDelivery.
+type MessageAcknowledgement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each message that the device has opened, also for a repeated one.
+	Receipts      []*MessageReceipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageAcknowledgement) Reset() {
+	*x = MessageAcknowledgement{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageAcknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageAcknowledgement) ProtoMessage() {}
+
+func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageAcknowledgement.ProtoReflect.Descriptor instead.
+func (*MessageAcknowledgement) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *MessageAcknowledgement) GetReceipts() []*MessageReceipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// MessageReceipt proves to a sender that a recipient has opened its message.
+type MessageReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The other member: the message's sender in an acknowledgement, and its recipient in a delivery.
+	PeerPrefix    uint64 `protobuf:"fixed64,1,opt,name=peer_prefix,json=peerPrefix,proto3" json:"peer_prefix,omitempty"`
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Tag           []byte `protobuf:"bytes,3,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MessageReceipt) Reset() {
+	*x = MessageReceipt{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MessageReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MessageReceipt) ProtoMessage() {}
+
+func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MessageReceipt.ProtoReflect.Descriptor instead.
+func (*MessageReceipt) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *MessageReceipt) GetPeerPrefix() uint64 {
+	if x != nil {
+		return x.PeerPrefix
+	}
+	return 0
+}
+
+func (x *MessageReceipt) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *MessageReceipt) GetTag() []byte {
+	if x != nil {
+		return x.Tag
+	}
+	return nil
+}
+
 var File_rollcall_v1_device_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_device_proto_rawDesc = "" +
@@ -3084,7 +3674,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x18rollcall/v1/device.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"o\n" +
 	"\vClientFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\xf3\x05\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\xe0\a\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12*\n" +
@@ -3103,7 +3693,10 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	" \x01(\v2\x1c.rollcall.v1.IdentityRequestH\x00R\x0fidentityRequest\x12@\n" +
 	"\rlobby_request\x18\v \x01(\v2\x19.rollcall.v1.LobbyRequestH\x00R\flobbyRequest\x12=\n" +
 	"\flobby_bundle\x18\f \x01(\v2\x18.rollcall.v1.LobbyBundleH\x00R\vlobbyBundle\x12=\n" +
-	"\froster_query\x18\x1e \x01(\v2\x18.rollcall.v1.RosterQueryH\x00R\vrosterQueryB\x06\n" +
+	"\froster_query\x18\x1e \x01(\v2\x18.rollcall.v1.RosterQueryH\x00R\vrosterQuery\x12F\n" +
+	"\x0frecipient_query\x18< \x01(\v2\x1b.rollcall.v1.RecipientQueryH\x00R\x0erecipientQuery\x12C\n" +
+	"\x0emessage_bundle\x18= \x01(\v2\x1a.rollcall.v1.MessageBundleH\x00R\rmessageBundle\x12^\n" +
+	"\x17message_acknowledgement\x18> \x01(\v2#.rollcall.v1.MessageAcknowledgementH\x00R\x16messageAcknowledgementB\x06\n" +
 	"\x04body\"\x8c\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
@@ -3111,7 +3704,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
 	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
 	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\x12)\n" +
-	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\"\xe0\x06\n" +
+	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\"\x8b\a\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -3139,7 +3732,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0erejoin_context\x18\x14 \x01(\fR\rrejoinContext\x12'\n" +
 	"\x0faccepts_buckets\x18\x15 \x01(\bR\x0eacceptsBuckets\x12'\n" +
 	"\x0fprefers_summary\x18\x1e \x01(\bR\x0eprefersSummary\x12,\n" +
-	"\x12accepts_room_state\x18< \x01(\bR\x10acceptsRoomState\"?\n" +
+	"\x12accepts_room_state\x18< \x01(\bR\x10acceptsRoomState\x12)\n" +
+	"\x10accepts_messages\x18I \x01(\bR\x0facceptsMessages\"?\n" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
@@ -3198,7 +3792,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
 	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\x12%\n" +
-	"\x0eis_unsolicited\x18\v \x01(\bR\risUnsolicited\"\xe9\x06\n" +
+	"\x0eis_unsolicited\x18\v \x01(\bR\risUnsolicited\"\xf9\a\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -3221,8 +3815,10 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vroster_page\x18\x1e \x01(\v2\x17.rollcall.v1.RosterPageH\x00R\n" +
 	"rosterPage\x127\n" +
 	"\n" +
-	"room_state\x18< \x01(\v2\x16.rollcall.v1.RoomStateH\x00R\troomStateB\x06\n" +
-	"\x04body\"\x8e\x02\n" +
+	"room_state\x18< \x01(\v2\x16.rollcall.v1.RoomStateH\x00R\troomState\x12C\n" +
+	"\x0erecipient_list\x18I \x01(\v2\x1a.rollcall.v1.RecipientListH\x00R\rrecipientList\x12I\n" +
+	"\x10message_delivery\x18J \x01(\v2\x1c.rollcall.v1.MessageDeliveryH\x00R\x0fmessageDeliveryB\x06\n" +
+	"\x04body\"\xb1\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
@@ -3233,7 +3829,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\x12'\n" +
 	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\x12\x1f\n" +
 	"\vhas_lobbies\x18\x0f \x01(\bR\n" +
-	"hasLobbies\"'\n" +
+	"hasLobbies\x12!\n" +
+	"\fhas_messages\x18I \x01(\bR\vhasMessages\"'\n" +
 	"\bNodeList\x12\x1b\n" +
 	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\xc8\x03\n" +
 	"\tRoomState\x12\x12\n" +
@@ -3259,7 +3856,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.rollcall.v1.ReceiptH\x00R\areceipt\x12*\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05errorB\b\n" +
-	"\x06result\"\xfe\x01\n" +
+	"\x06result\"\xbf\x02\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x17\n" +
@@ -3269,7 +3866,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"public_key\x18\x05 \x01(\fR\tpublicKey\x12\x1b\n" +
 	"\tis_sender\x18\x06 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\a \x01(\fR\x0fapplicationData\x12'\n" +
-	"\x0faccepts_buckets\x18\b \x01(\bR\x0eacceptsBuckets\"\x96\x01\n" +
+	"\x0faccepts_buckets\x18\b \x01(\bR\x0eacceptsBuckets\x12\x12\n" +
+	"\x04name\x18\x0e \x01(\tR\x04name\x12+\n" +
+	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\"\x96\x01\n" +
 	"\fConfirmation\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12\x1d\n" +
@@ -3345,7 +3944,42 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vLobbyBundle\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12.\n" +
-	"\x06bundle\x18\x02 \x01(\v2\x16.rollcall.v1.KeyBundleR\x06bundleB\xa6\x01\n" +
+	"\x06bundle\x18\x02 \x01(\v2\x16.rollcall.v1.KeyBundleR\x06bundle\"7\n" +
+	"\x0eRecipientQuery\x12%\n" +
+	"\x0emembership_ids\x18\x01 \x03(\fR\rmembershipIds\"h\n" +
+	"\rRecipientList\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\rR\trequestId\x128\n" +
+	"\n" +
+	"recipients\x18\x02 \x03(\v2\x18.rollcall.v1.MessagePeerR\n" +
+	"recipients\"\xb7\x01\n" +
+	"\vMessagePeer\x12+\n" +
+	"\x06member\x18\x01 \x01(\v2\x13.rollcall.v1.MemberR\x06member\x12!\n" +
+	"\fidentity_key\x18\x02 \x01(\fR\videntityKey\x12-\n" +
+	"\x12identity_signature\x18\x03 \x01(\fR\x11identitySignature\x12)\n" +
+	"\x10accepts_messages\x18\x04 \x01(\bR\x0facceptsMessages\"\xa8\x01\n" +
+	"\rMessageBundle\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12*\n" +
+	"\x11is_for_moderators\x18\x02 \x01(\bR\x0fisForModerators\x12-\n" +
+	"\x12recipient_prefixes\x18\x03 \x03(\x06R\x11recipientPrefixes\x12 \n" +
+	"\vciphertexts\x18\x04 \x01(\fR\vciphertexts\"\x82\x01\n" +
+	"\x0fMessageDelivery\x126\n" +
+	"\bmessages\x18\x01 \x03(\v2\x1a.rollcall.v1.SealedMessageR\bmessages\x127\n" +
+	"\breceipts\x18\x02 \x03(\v2\x1b.rollcall.v1.MessageReceiptR\breceipts\"\xa9\x01\n" +
+	"\rSealedMessage\x120\n" +
+	"\x06sender\x18\x01 \x01(\v2\x18.rollcall.v1.MessagePeerR\x06sender\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12*\n" +
+	"\x11is_for_moderators\x18\x03 \x01(\bR\x0fisForModerators\x12\x1e\n" +
+	"\n" +
+	"ciphertext\x18\x04 \x01(\fR\n" +
+	"ciphertext\"Q\n" +
+	"\x16MessageAcknowledgement\x127\n" +
+	"\breceipts\x18\x01 \x03(\v2\x1b.rollcall.v1.MessageReceiptR\breceipts\"_\n" +
+	"\x0eMessageReceipt\x12\x1f\n" +
+	"\vpeer_prefix\x18\x01 \x01(\x06R\n" +
+	"peerPrefix\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
+	"\x03tag\x18\x03 \x01(\fR\x03tagB\xa6\x01\n" +
 	"\x0fcom.rollcall.v1B\vDeviceProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -3360,53 +3994,62 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_rollcall_v1_device_proto_goTypes = []any{
-	(*ClientFrame)(nil),        // 0: rollcall.v1.ClientFrame
-	(*ClientMessage)(nil),      // 1: rollcall.v1.ClientMessage
-	(*Hello)(nil),              // 2: rollcall.v1.Hello
-	(*Join)(nil),               // 3: rollcall.v1.Join
-	(*WriteEpoch)(nil),         // 4: rollcall.v1.WriteEpoch
-	(*Update)(nil),             // 5: rollcall.v1.Update
-	(*Leave)(nil),              // 6: rollcall.v1.Leave
-	(*KeepAlive)(nil),          // 7: rollcall.v1.KeepAlive
-	(*KeyBundle)(nil),          // 8: rollcall.v1.KeyBundle
-	(*KeyRequest)(nil),         // 9: rollcall.v1.KeyRequest
-	(*KeyAcknowledgement)(nil), // 10: rollcall.v1.KeyAcknowledgement
-	(*IdentityRequest)(nil),    // 11: rollcall.v1.IdentityRequest
-	(*RosterQuery)(nil),        // 12: rollcall.v1.RosterQuery
-	(*RosterPage)(nil),         // 13: rollcall.v1.RosterPage
-	(*ServerFrame)(nil),        // 14: rollcall.v1.ServerFrame
-	(*ServerMessage)(nil),      // 15: rollcall.v1.ServerMessage
-	(*Welcome)(nil),            // 16: rollcall.v1.Welcome
-	(*NodeList)(nil),           // 17: rollcall.v1.NodeList
-	(*RoomState)(nil),          // 18: rollcall.v1.RoomState
-	(*ResumeMark)(nil),         // 19: rollcall.v1.ResumeMark
-	(*Reply)(nil),              // 20: rollcall.v1.Reply
-	(*Member)(nil),             // 21: rollcall.v1.Member
-	(*Confirmation)(nil),       // 22: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),      // 23: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),     // 24: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),        // 25: rollcall.v1.RosterDelta
-	(*Removal)(nil),            // 26: rollcall.v1.Removal
-	(*MembershipEnded)(nil),    // 27: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),     // 28: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),       // 29: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),     // 30: rollcall.v1.MemberIdentity
-	(*LobbyRequest)(nil),       // 31: rollcall.v1.LobbyRequest
-	(*LobbyRoster)(nil),        // 32: rollcall.v1.LobbyRoster
-	(*LobbyBundle)(nil),        // 33: rollcall.v1.LobbyBundle
-	nil,                        // 34: rollcall.v1.RoomState.SettingsEntry
-	nil,                        // 35: rollcall.v1.RoomState.ModeratorLevelsEntry
-	(*Stamp)(nil),              // 36: rollcall.v1.Stamp
-	(*Error)(nil),              // 37: rollcall.v1.Error
-	(JoinRule)(0),              // 38: rollcall.v1.JoinRule
-	(*Receipt)(nil),            // 39: rollcall.v1.Receipt
-	(LeaveReason)(0),           // 40: rollcall.v1.LeaveReason
-	(*Denial)(nil),             // 41: rollcall.v1.Denial
+	(*ClientFrame)(nil),            // 0: rollcall.v1.ClientFrame
+	(*ClientMessage)(nil),          // 1: rollcall.v1.ClientMessage
+	(*Hello)(nil),                  // 2: rollcall.v1.Hello
+	(*Join)(nil),                   // 3: rollcall.v1.Join
+	(*WriteEpoch)(nil),             // 4: rollcall.v1.WriteEpoch
+	(*Update)(nil),                 // 5: rollcall.v1.Update
+	(*Leave)(nil),                  // 6: rollcall.v1.Leave
+	(*KeepAlive)(nil),              // 7: rollcall.v1.KeepAlive
+	(*KeyBundle)(nil),              // 8: rollcall.v1.KeyBundle
+	(*KeyRequest)(nil),             // 9: rollcall.v1.KeyRequest
+	(*KeyAcknowledgement)(nil),     // 10: rollcall.v1.KeyAcknowledgement
+	(*IdentityRequest)(nil),        // 11: rollcall.v1.IdentityRequest
+	(*RosterQuery)(nil),            // 12: rollcall.v1.RosterQuery
+	(*RosterPage)(nil),             // 13: rollcall.v1.RosterPage
+	(*ServerFrame)(nil),            // 14: rollcall.v1.ServerFrame
+	(*ServerMessage)(nil),          // 15: rollcall.v1.ServerMessage
+	(*Welcome)(nil),                // 16: rollcall.v1.Welcome
+	(*NodeList)(nil),               // 17: rollcall.v1.NodeList
+	(*RoomState)(nil),              // 18: rollcall.v1.RoomState
+	(*ResumeMark)(nil),             // 19: rollcall.v1.ResumeMark
+	(*Reply)(nil),                  // 20: rollcall.v1.Reply
+	(*Member)(nil),                 // 21: rollcall.v1.Member
+	(*Confirmation)(nil),           // 22: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),          // 23: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),         // 24: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),            // 25: rollcall.v1.RosterDelta
+	(*Removal)(nil),                // 26: rollcall.v1.Removal
+	(*MembershipEnded)(nil),        // 27: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),         // 28: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),           // 29: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),         // 30: rollcall.v1.MemberIdentity
+	(*LobbyRequest)(nil),           // 31: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),            // 32: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),            // 33: rollcall.v1.LobbyBundle
+	(*RecipientQuery)(nil),         // 34: rollcall.v1.RecipientQuery
+	(*RecipientList)(nil),          // 35: rollcall.v1.RecipientList
+	(*MessagePeer)(nil),            // 36: rollcall.v1.MessagePeer
+	(*MessageBundle)(nil),          // 37: rollcall.v1.MessageBundle
+	(*MessageDelivery)(nil),        // 38: rollcall.v1.MessageDelivery
+	(*SealedMessage)(nil),          // 39: rollcall.v1.SealedMessage
+	(*MessageAcknowledgement)(nil), // 40: rollcall.v1.MessageAcknowledgement
+	(*MessageReceipt)(nil),         // 41: rollcall.v1.MessageReceipt
+	nil,                            // 42: rollcall.v1.RoomState.SettingsEntry
+	nil,                            // 43: rollcall.v1.RoomState.ModeratorLevelsEntry
+	(*Stamp)(nil),                  // 44: rollcall.v1.Stamp
+	(*Error)(nil),                  // 45: rollcall.v1.Error
+	(JoinRule)(0),                  // 46: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 47: rollcall.v1.Receipt
+	(MemberKind)(0),                // 48: rollcall.v1.MemberKind
+	(LeaveReason)(0),               // 49: rollcall.v1.LeaveReason
+	(*Denial)(nil),                 // 50: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	36, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	44, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -3420,50 +4063,62 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	31, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
 	33, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
 	12, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	23, // 14: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
-	4,  // 15: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	21, // 16: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	36, // 17: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
-	15, // 18: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
-	16, // 19: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	20, // 20: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	24, // 21: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	25, // 22: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	27, // 23: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	28, // 24: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
-	9,  // 25: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	29, // 26: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	37, // 27: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	19, // 28: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	17, // 29: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	32, // 30: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
-	13, // 31: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
-	18, // 32: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
-	38, // 33: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
-	34, // 34: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
-	35, // 35: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
-	39, // 36: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	37, // 37: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	21, // 38: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	22, // 39: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	23, // 40: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	26, // 41: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	21, // 42: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	22, // 43: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	40, // 44: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	40, // 45: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	41, // 46: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	30, // 47: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	23, // 48: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
-	21, // 49: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
-	22, // 50: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
-	23, // 51: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
-	8,  // 52: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	34, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
+	37, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
+	40, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
+	23, // 17: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	4,  // 18: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
+	21, // 19: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	44, // 20: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	15, // 21: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
+	16, // 22: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
+	20, // 23: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	24, // 24: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	25, // 25: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	27, // 26: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	28, // 27: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	9,  // 28: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	29, // 29: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	45, // 30: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	19, // 31: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	17, // 32: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
+	32, // 33: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	13, // 34: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
+	18, // 35: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
+	35, // 36: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
+	38, // 37: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
+	46, // 38: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
+	42, // 39: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
+	43, // 40: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
+	47, // 41: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	45, // 42: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	48, // 43: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
+	21, // 44: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	22, // 45: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	23, // 46: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	26, // 47: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	21, // 48: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	22, // 49: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	49, // 50: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	49, // 51: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	50, // 52: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	30, // 53: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	23, // 54: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	21, // 55: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	22, // 56: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	23, // 57: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	8,  // 58: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	36, // 59: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
+	21, // 60: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
+	39, // 61: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
+	41, // 62: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
+	36, // 63: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
+	41, // 64: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -3486,6 +4141,9 @@ func file_rollcall_v1_device_proto_init() {
 		(*ClientMessage_LobbyRequest)(nil),
 		(*ClientMessage_LobbyBundle)(nil),
 		(*ClientMessage_RosterQuery)(nil),
+		(*ClientMessage_RecipientQuery)(nil),
+		(*ClientMessage_MessageBundle)(nil),
+		(*ClientMessage_MessageAcknowledgement)(nil),
 	}
 	file_rollcall_v1_device_proto_msgTypes[15].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
@@ -3503,6 +4161,8 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_LobbyRoster)(nil),
 		(*ServerMessage_RosterPage)(nil),
 		(*ServerMessage_RoomState)(nil),
+		(*ServerMessage_RecipientList)(nil),
+		(*ServerMessage_MessageDelivery)(nil),
 	}
 	file_rollcall_v1_device_proto_msgTypes[20].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
@@ -3514,7 +4174,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -274,9 +274,12 @@ func (*SessionInput_Request) isSessionInput_Body() {}
 func (*SessionInput_Close) isSessionInput_Body() {}
 
 type SessionOpen struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UserId        string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
-	DeviceId      string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UserId   string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	DeviceId string                 `protobuf:"bytes,2,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	// For CallEntry, from the token. An edge of release 0.3 omits both.
+	Name          string     `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Kind          MemberKind `protobuf:"varint,4,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +326,20 @@ func (x *SessionOpen) GetDeviceId() string {
 		return x.DeviceId
 	}
 	return ""
+}
+
+func (x *SessionOpen) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SessionOpen) GetKind() MemberKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MemberKind_MEMBER_KIND_UNSPECIFIED
 }
 
 // SessionClose leaves the lease running.
@@ -1747,10 +1764,12 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUs\x12&\n" +
 	"\x0foriginal_age_ms\x18\x06 \x01(\rR\roriginalAgeMs\x12(\n" +
 	"\x10arrival_delay_us\x18\a \x01(\x03R\x0earrivalDelayUsB\x06\n" +
-	"\x04body\"C\n" +
+	"\x04body\"\x84\x01\n" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
-	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\"\x0e\n" +
+	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12+\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\"\x0e\n" +
 	"\fSessionClose\"\x91\x04\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
@@ -1922,13 +1941,14 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	nil,                     // 22: rollcall.v1.RosterDigests.SumsEntry
 	nil,                     // 23: rollcall.v1.RoomDescription.LocalLevelsEntry
 	(*ClientMessage)(nil),   // 24: rollcall.v1.ClientMessage
-	(*RoomState)(nil),       // 25: rollcall.v1.RoomState
-	(*Removal)(nil),         // 26: rollcall.v1.Removal
-	(*CallEntry)(nil),       // 27: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil),   // 28: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil),   // 29: rollcall.v1.ServerMessage
-	(*Error)(nil),           // 30: rollcall.v1.Error
-	(*LobbyRequest)(nil),    // 31: rollcall.v1.LobbyRequest
+	(MemberKind)(0),         // 25: rollcall.v1.MemberKind
+	(*RoomState)(nil),       // 26: rollcall.v1.RoomState
+	(*Removal)(nil),         // 27: rollcall.v1.Removal
+	(*CallEntry)(nil),       // 28: rollcall.v1.CallEntry
+	(*SignedRenewal)(nil),   // 29: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil),   // 30: rollcall.v1.ServerMessage
+	(*Error)(nil),           // 31: rollcall.v1.Error
+	(*LobbyRequest)(nil),    // 32: rollcall.v1.LobbyRequest
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
@@ -1937,37 +1957,38 @@ var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	2,  // 3: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
 	24, // 4: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 5: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
-	8,  // 6: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
-	17, // 7: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
-	16, // 8: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
-	5,  // 9: rollcall.v1.CoreBatch.position:type_name -> rollcall.v1.BatchPosition
-	6,  // 10: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
-	7,  // 11: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
-	12, // 12: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
-	13, // 13: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
-	14, // 14: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
-	10, // 15: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
-	11, // 16: rollcall.v1.RoomUpdate.description:type_name -> rollcall.v1.RoomDescription
-	22, // 17: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
-	5,  // 18: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
-	25, // 19: rollcall.v1.RoomDescription.state:type_name -> rollcall.v1.RoomState
-	23, // 20: rollcall.v1.RoomDescription.local_levels:type_name -> rollcall.v1.RoomDescription.LocalLevelsEntry
-	26, // 21: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	27, // 22: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	28, // 23: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	15, // 24: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	28, // 25: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	18, // 26: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	19, // 27: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	29, // 28: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	30, // 29: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	20, // 30: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
-	31, // 31: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 6: rollcall.v1.SessionOpen.kind:type_name -> rollcall.v1.MemberKind
+	8,  // 7: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
+	17, // 8: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
+	16, // 9: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
+	5,  // 10: rollcall.v1.CoreBatch.position:type_name -> rollcall.v1.BatchPosition
+	6,  // 11: rollcall.v1.CoreBatch.leases:type_name -> rollcall.v1.LeaseUpdate
+	7,  // 12: rollcall.v1.LeaseUpdate.leases:type_name -> rollcall.v1.Lease
+	12, // 13: rollcall.v1.RoomUpdate.removals:type_name -> rollcall.v1.RoomRemoval
+	13, // 14: rollcall.v1.RoomUpdate.entries:type_name -> rollcall.v1.RoomEntry
+	14, // 15: rollcall.v1.RoomUpdate.origins:type_name -> rollcall.v1.RoomOrigin
+	10, // 16: rollcall.v1.RoomUpdate.moderators:type_name -> rollcall.v1.Moderators
+	11, // 17: rollcall.v1.RoomUpdate.description:type_name -> rollcall.v1.RoomDescription
+	22, // 18: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
+	5,  // 19: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
+	26, // 20: rollcall.v1.RoomDescription.state:type_name -> rollcall.v1.RoomState
+	23, // 21: rollcall.v1.RoomDescription.local_levels:type_name -> rollcall.v1.RoomDescription.LocalLevelsEntry
+	27, // 22: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	28, // 23: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	29, // 24: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 25: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	29, // 26: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	18, // 27: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	19, // 28: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	30, // 29: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	31, // 30: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	20, // 31: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
+	32, // 32: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }

@@ -187,6 +187,65 @@ func (RoomMembership) EnumDescriptor() ([]byte, []int) {
 	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{2}
 }
 
+// MemberKind is what a member's home server states about it, from its token. A device cannot change it.
+type MemberKind int32
+
+const (
+	// The member's home server or the reader's runs release 0.3, so the member has no trusted name either.
+	MemberKind_MEMBER_KIND_UNSPECIFIED MemberKind = 0
+	MemberKind_MEMBER_KIND_PERSON      MemberKind = 1
+	// A guest has chosen its own name.
+	MemberKind_MEMBER_KIND_GUEST MemberKind = 2
+	// Summaries and lobbies list every member of this and the following kinds.
+	MemberKind_MEMBER_KIND_RECORDER  MemberKind = 3
+	MemberKind_MEMBER_KIND_CAPTIONER MemberKind = 4
+)
+
+// Enum value maps for MemberKind.
+var (
+	MemberKind_name = map[int32]string{
+		0: "MEMBER_KIND_UNSPECIFIED",
+		1: "MEMBER_KIND_PERSON",
+		2: "MEMBER_KIND_GUEST",
+		3: "MEMBER_KIND_RECORDER",
+		4: "MEMBER_KIND_CAPTIONER",
+	}
+	MemberKind_value = map[string]int32{
+		"MEMBER_KIND_UNSPECIFIED": 0,
+		"MEMBER_KIND_PERSON":      1,
+		"MEMBER_KIND_GUEST":       2,
+		"MEMBER_KIND_RECORDER":    3,
+		"MEMBER_KIND_CAPTIONER":   4,
+	}
+)
+
+func (x MemberKind) Enum() *MemberKind {
+	p := new(MemberKind)
+	*p = x
+	return p
+}
+
+func (x MemberKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MemberKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_event_proto_enumTypes[3].Descriptor()
+}
+
+func (MemberKind) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_event_proto_enumTypes[3]
+}
+
+func (x MemberKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MemberKind.Descriptor instead.
+func (MemberKind) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{3}
+}
+
 // LeaveReason says why a membership left a roster.
 type LeaveReason int32
 
@@ -249,11 +308,11 @@ func (x LeaveReason) String() string {
 }
 
 func (LeaveReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_rollcall_v1_event_proto_enumTypes[3].Descriptor()
+	return file_rollcall_v1_event_proto_enumTypes[4].Descriptor()
 }
 
 func (LeaveReason) Type() protoreflect.EnumType {
-	return &file_rollcall_v1_event_proto_enumTypes[3]
+	return &file_rollcall_v1_event_proto_enumTypes[4]
 }
 
 func (x LeaveReason) Number() protoreflect.EnumNumber {
@@ -262,7 +321,7 @@ func (x LeaveReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LeaveReason.Descriptor instead.
 func (LeaveReason) EnumDescriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{3}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
 }
 
 // SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -1384,8 +1443,14 @@ type CallEntry struct {
 	TtlMs uint32 `protobuf:"varint,9,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Join.accepts_buckets. A server of release 0.3 ignores it.
 	AcceptsBuckets bool `protobuf:"varint,10,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From the token with which the membership began. Its type is bytes because release 0.3 accepts any. So a reader removes
+	// invalid UTF-8 and invisible characters, and keeps at most 128 bytes. Member and RosterEntry have that result.
+	Name []byte     `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	Kind MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
+	// Join.accepts_messages.
+	AcceptsMessages bool `protobuf:"varint,13,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CallEntry) Reset() {
@@ -1484,6 +1549,27 @@ func (x *CallEntry) GetTtlMs() uint32 {
 func (x *CallEntry) GetAcceptsBuckets() bool {
 	if x != nil {
 		return x.AcceptsBuckets
+	}
+	return false
+}
+
+func (x *CallEntry) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *CallEntry) GetKind() MemberKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MemberKind_MEMBER_KIND_UNSPECIFIED
+}
+
+func (x *CallEntry) GetAcceptsMessages() bool {
+	if x != nil {
+		return x.AcceptsMessages
 	}
 	return false
 }
@@ -1650,7 +1736,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\vCallRemoval\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12/\n" +
-	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xe3\x02\n" +
+	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xcf\x03\n" +
 	"\tCallEntry\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -1663,7 +1749,10 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x0elease_delay_ms\x18\b \x01(\rR\fleaseDelayMs\x12\x15\n" +
 	"\x06ttl_ms\x18\t \x01(\rR\x05ttlMs\x12'\n" +
 	"\x0faccepts_buckets\x18\n" +
-	" \x01(\bR\x0eacceptsBuckets\"y\n" +
+	" \x01(\bR\x0eacceptsBuckets\x12\x12\n" +
+	"\x04name\x18\x0e \x01(\fR\x04name\x12+\n" +
+	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\x12)\n" +
+	"\x10accepts_messages\x18\r \x01(\bR\x0facceptsMessages\"y\n" +
 	"\tCallLeave\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -1684,7 +1773,14 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x16ROOM_MEMBERSHIP_INVITE\x10\x01\x12\x18\n" +
 	"\x14ROOM_MEMBERSHIP_JOIN\x10\x02\x12\x19\n" +
 	"\x15ROOM_MEMBERSHIP_LEAVE\x10\x03\x12\x17\n" +
-	"\x13ROOM_MEMBERSHIP_BAN\x10\x04*\xc4\x02\n" +
+	"\x13ROOM_MEMBERSHIP_BAN\x10\x04*\x8d\x01\n" +
+	"\n" +
+	"MemberKind\x12\x1b\n" +
+	"\x17MEMBER_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12MEMBER_KIND_PERSON\x10\x01\x12\x15\n" +
+	"\x11MEMBER_KIND_GUEST\x10\x02\x12\x18\n" +
+	"\x14MEMBER_KIND_RECORDER\x10\x03\x12\x19\n" +
+	"\x15MEMBER_KIND_CAPTIONER\x10\x04*\xc4\x02\n" +
 	"\vLeaveReason\x12\x1c\n" +
 	"\x18LEAVE_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14LEAVE_REASON_HANG_UP\x10\x01\x12\x1e\n" +
@@ -1711,54 +1807,56 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_event_proto_rawDescData
 }
 
-var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_rollcall_v1_event_proto_goTypes = []any{
 	(Intent)(0),           // 0: rollcall.v1.Intent
 	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
 	(RoomMembership)(0),   // 2: rollcall.v1.RoomMembership
-	(LeaveReason)(0),      // 3: rollcall.v1.LeaveReason
-	(*SignedEvent)(nil),   // 4: rollcall.v1.SignedEvent
-	(*Event)(nil),         // 5: rollcall.v1.Event
-	(*RoomCreate)(nil),    // 6: rollcall.v1.RoomCreate
-	(*RoomUpgrade)(nil),   // 7: rollcall.v1.RoomUpgrade
-	(*RoomSetting)(nil),   // 8: rollcall.v1.RoomSetting
-	(*KeyRetirement)(nil), // 9: rollcall.v1.KeyRetirement
-	(*PowerLevels)(nil),   // 10: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),     // 11: rollcall.v1.JoinRules
-	(*KeptAttendees)(nil), // 12: rollcall.v1.KeptAttendees
-	(*RoomMember)(nil),    // 13: rollcall.v1.RoomMember
-	(*RoomName)(nil),      // 14: rollcall.v1.RoomName
-	(*CallRemoval)(nil),   // 15: rollcall.v1.CallRemoval
-	(*CallEntry)(nil),     // 16: rollcall.v1.CallEntry
-	(*CallLeave)(nil),     // 17: rollcall.v1.CallLeave
-	nil,                   // 18: rollcall.v1.PowerLevels.UsersEntry
-	nil,                   // 19: rollcall.v1.PowerLevels.EventsEntry
+	(MemberKind)(0),       // 3: rollcall.v1.MemberKind
+	(LeaveReason)(0),      // 4: rollcall.v1.LeaveReason
+	(*SignedEvent)(nil),   // 5: rollcall.v1.SignedEvent
+	(*Event)(nil),         // 6: rollcall.v1.Event
+	(*RoomCreate)(nil),    // 7: rollcall.v1.RoomCreate
+	(*RoomUpgrade)(nil),   // 8: rollcall.v1.RoomUpgrade
+	(*RoomSetting)(nil),   // 9: rollcall.v1.RoomSetting
+	(*KeyRetirement)(nil), // 10: rollcall.v1.KeyRetirement
+	(*PowerLevels)(nil),   // 11: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),     // 12: rollcall.v1.JoinRules
+	(*KeptAttendees)(nil), // 13: rollcall.v1.KeptAttendees
+	(*RoomMember)(nil),    // 14: rollcall.v1.RoomMember
+	(*RoomName)(nil),      // 15: rollcall.v1.RoomName
+	(*CallRemoval)(nil),   // 16: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),     // 17: rollcall.v1.CallEntry
+	(*CallLeave)(nil),     // 18: rollcall.v1.CallLeave
+	nil,                   // 19: rollcall.v1.PowerLevels.UsersEntry
+	nil,                   // 20: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
-	6,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
-	10, // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
-	11, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
-	13, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
-	14, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
-	15, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	16, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	17, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
-	7,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
-	8,  // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
-	9,  // 11: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
-	18, // 12: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	19, // 13: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	7,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
+	11, // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
+	12, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
+	14, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
+	15, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
+	16, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
+	17, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	18, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	8,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
+	9,  // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
+	10, // 11: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
+	19, // 12: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	20, // 13: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
 	1,  // 14: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
-	12, // 15: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
+	13, // 15: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
 	2,  // 16: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	3,  // 17: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	3,  // 17: rollcall.v1.CallEntry.kind:type_name -> rollcall.v1.MemberKind
+	4,  // 18: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1790,7 +1888,7 @@ func file_rollcall_v1_event_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

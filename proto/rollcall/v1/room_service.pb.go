@@ -1645,7 +1645,10 @@ type RosterEntry struct {
 	ApplicationData []byte                 `protobuf:"bytes,7,opt,name=application_data,json=applicationData,proto3" json:"application_data,omitempty"`
 	// The origin's last renewal plus the TTL, on the answering server's wall clock. Absent if no
 	// renewal has covered the entry.
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// As in Member.
+	Name          string     `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	Kind          MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1734,6 +1737,20 @@ func (x *RosterEntry) GetExpiresAt() *timestamppb.Timestamp {
 		return x.ExpiresAt
 	}
 	return nil
+}
+
+func (x *RosterEntry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RosterEntry) GetKind() MemberKind {
+	if x != nil {
+		return x.Kind
+	}
+	return MemberKind_MEMBER_KIND_UNSPECIFIED
 }
 
 type GetRosterRequest struct {
@@ -2301,7 +2318,7 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	" \x03(\v2*.rollcall.v1.GetRoomResponse.SettingsEntryR\bsettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x02\n" +
 	"\vRosterEntry\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +
@@ -2312,7 +2329,9 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\tis_sender\x18\x06 \x01(\bR\bisSender\x12)\n" +
 	"\x10application_data\x18\a \x01(\fR\x0fapplicationData\x129\n" +
 	"\n" +
-	"expires_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\"+\n" +
+	"expires_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x12\n" +
+	"\x04name\x18\x0e \x01(\tR\x04name\x12+\n" +
+	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\"+\n" +
 	"\x10GetRosterRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"]\n" +
 	"\x11GetRosterResponse\x122\n" +
@@ -2433,8 +2452,9 @@ var file_rollcall_v1_room_service_proto_goTypes = []any{
 	(*PowerLevels)(nil),            // 43: rollcall.v1.PowerLevels
 	(*RoomMember)(nil),             // 44: rollcall.v1.RoomMember
 	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
-	(*SignedEvent)(nil),            // 46: rollcall.v1.SignedEvent
-	(*Event)(nil),                  // 47: rollcall.v1.Event
+	(MemberKind)(0),                // 46: rollcall.v1.MemberKind
+	(*SignedEvent)(nil),            // 47: rollcall.v1.SignedEvent
+	(*Event)(nil),                  // 48: rollcall.v1.Event
 }
 var file_rollcall_v1_room_service_proto_depIdxs = []int32{
 	41, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
@@ -2460,52 +2480,53 @@ var file_rollcall_v1_room_service_proto_depIdxs = []int32{
 	31, // 20: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
 	40, // 21: rollcall.v1.GetRoomResponse.settings:type_name -> rollcall.v1.GetRoomResponse.SettingsEntry
 	45, // 22: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
-	31, // 23: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
-	36, // 24: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
-	39, // 25: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
-	46, // 26: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
-	47, // 27: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
-	1,  // 28: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
-	3,  // 29: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
-	5,  // 30: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
-	7,  // 31: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
-	9,  // 32: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
-	11, // 33: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
-	13, // 34: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
-	15, // 35: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
-	17, // 36: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
-	19, // 37: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
-	21, // 38: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
-	23, // 39: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
-	25, // 40: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
-	27, // 41: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
-	29, // 42: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
-	32, // 43: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
-	34, // 44: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
-	37, // 45: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
-	2,  // 46: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
-	4,  // 47: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
-	6,  // 48: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
-	8,  // 49: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
-	10, // 50: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
-	12, // 51: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
-	14, // 52: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
-	16, // 53: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
-	18, // 54: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
-	20, // 55: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
-	22, // 56: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
-	24, // 57: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
-	26, // 58: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
-	28, // 59: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
-	30, // 60: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
-	33, // 61: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
-	35, // 62: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
-	38, // 63: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
-	46, // [46:64] is the sub-list for method output_type
-	28, // [28:46] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	46, // 23: rollcall.v1.RosterEntry.kind:type_name -> rollcall.v1.MemberKind
+	31, // 24: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
+	36, // 25: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
+	39, // 26: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
+	47, // 27: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
+	48, // 28: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
+	1,  // 29: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
+	3,  // 30: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
+	5,  // 31: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
+	7,  // 32: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
+	9,  // 33: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
+	11, // 34: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
+	13, // 35: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
+	15, // 36: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
+	17, // 37: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
+	19, // 38: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
+	21, // 39: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
+	23, // 40: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
+	25, // 41: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
+	27, // 42: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
+	29, // 43: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
+	32, // 44: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
+	34, // 45: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
+	37, // 46: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
+	2,  // 47: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
+	4,  // 48: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
+	6,  // 49: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
+	8,  // 50: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
+	10, // 51: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
+	12, // 52: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
+	14, // 53: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
+	16, // 54: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
+	18, // 55: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
+	20, // 56: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
+	22, // 57: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
+	24, // 58: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
+	26, // 59: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
+	28, // 60: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
+	30, // 61: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
+	33, // 62: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
+	35, // 63: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
+	38, // 64: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
+	47, // [47:65] is the sub-list for method output_type
+	29, // [29:47] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_room_service_proto_init() }

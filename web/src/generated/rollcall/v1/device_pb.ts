@@ -6,7 +6,7 @@ import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
 import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Denial, Error, Receipt, Stamp } from "./common_pb.js";
 import { file_rollcall_v1_common } from "./common_pb.js";
-import type { JoinRule, LeaveReason } from "./event_pb.js";
+import type { JoinRule, LeaveReason, MemberKind } from "./event_pb.js";
 import { file_rollcall_v1_event } from "./event_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIt0ECg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAQgYKBGJvZHkipQEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIEhgKEGFjY2VwdHNfcmVkaXJlY3QYFCABKAgiswQKBEpvaW4SDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhQKDGlkZW50aXR5X2tleRgDIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYBCABKAwSEQoJaXNfc2VuZGVyGAUgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYBiABKAwSEQoJaXNfcmVzdW1lGAcgASgIEhEKCWlzX3Jlam9pbhgIIAEoCBIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIWCg51bmNvbmZpcm1lZF9tcxgKIAEoDRIOCgZhZ2VfbXMYCyABKA0SGwoTcHJldmlvdXNfcHVibGljX2tleRgMIAEoDBIVCg1kZWNpZGVkX2F0X3VzGA0gASgDEjIKDnJvc3Rlcl92ZXJzaW9uGA8gASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxsZWFzZV9hZ2VfbXMYECABKA0SEgoKbWluX2FnZV9tcxgRIAEoDRIYChBkZXBhcnR1cmVfcHJvb2ZzGBIgAygGEiwKC3dyaXRlX2Vwb2NoGBMgASgLMhcucm9sbGNhbGwudjEuV3JpdGVFcG9jaBIWCg5yZWpvaW5fY29udGV4dBgUIAEoDBIXCg9hY2NlcHRzX2J1Y2tldHMYFSABKAgSFwoPcHJlZmVyc19zdW1tYXJ5GB4gASgIEhoKEmFjY2VwdHNfcm9vbV9zdGF0ZRg8IAEoCCIuCgpXcml0ZUVwb2NoEhEKCWNsaWVudF9pZBgBIAEoCRINCgVlcG9jaBgCIAEoBCI1CgZVcGRhdGUSEQoJaXNfc2VuZGVyGAEgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYAiABKAwiQAoFTGVhdmUSDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhIKCm1heV9yZWpvaW4YAyABKAgiCwoJS2VlcEFsaXZlIrUBCglLZXlCdW5kbGUSEQoJa2V5X2luZGV4GAEgASgEEhIKCnJlY2lwaWVudHMYAiADKA0SEwoLY2lwaGVydGV4dHMYAyABKAwSEQoJcmVwb3J0X2lkGAQgASgNEhgKEGNhbl9kZWZlcl9yZXBvcnQYBSABKAgSFAoMYnVja2V0X3NpemVzGAYgAygNEhcKD2Vucm9sbWVudF9jb3VudBgHIAEoDRIQCghzbGFja19tcxgIIAEoDSI1CgpLZXlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0SFgoOaXNfY29uZGl0aW9uYWwYAiABKAgiJwoSS2V5QWNrbm93bGVkZ2VtZW50EhEKCWtleV9jb3VudBgBIAEoBCIiCg9JZGVudGl0eVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDSJcCgtSb3N0ZXJRdWVyeRIOCgZzZWFyY2gYASABKAkSFQoNYWZ0ZXJfdXNlcl9pZBgCIAEoCRIXCg9hZnRlcl9kZXZpY2VfaWQYAyABKAkSDQoFbGltaXQYBCABKA0ibgoKUm9zdGVyUGFnZRISCgpyZXF1ZXN0X2lkGAEgASgNEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISEAoIaGFzX21vcmUYAyABKAgSFAoMbGlzdGVkX2F0X3VzGAQgASgDIrECCgtTZXJ2ZXJGcmFtZRIhCgVzdGFtcBgBIAEoCzISLnJvbGxjYWxsLnYxLlN0YW1wEiwKCG1lc3NhZ2VzGAIgAygLMhoucm9sbGNhbGwudjEuU2VydmVyTWVzc2FnZRIMCgRrZXlzGAMgASgMEhgKEGFja25vd2xlZGdlX2tleXMYBCABKAgSDwoHcGFjZV9tcxgFIAEoDRIaChJyZWRpYWxfaW50ZXJ2YWxfbXMYBiABKA0SEAoIZnJhZ21lbnQYByABKAwSGAoQaXNfbGFzdF9mcmFnbWVudBgIIAEoCBIdChVoZWFydGJlYXRfaW50ZXJ2YWxfbXMYCiABKA0SGQoRaGFzX3Nob3J0X3JlY29yZHMYCSABKAgSFgoOaXNfdW5zb2xpY2l0ZWQYCyABKAgivwUKDVNlcnZlck1lc3NhZ2USJwoHd2VsY29tZRgBIAEoCzIULnJvbGxjYWxsLnYxLldlbGNvbWVIABIjCgVyZXBseRgCIAEoCzISLnJvbGxjYWxsLnYxLlJlcGx5SAASLwoIc25hcHNob3QYAyABKAsyGy5yb2xsY2FsbC52MS5Sb3N0ZXJTbmFwc2hvdEgAEikKBWRlbHRhGAQgASgLMhgucm9sbGNhbGwudjEuUm9zdGVyRGVsdGFIABI4ChBtZW1iZXJzaGlwX2VuZGVkGAUgASgLMhwucm9sbGNhbGwudjEuTWVtYmVyc2hpcEVuZGVkSAASNgoPZGVsaXZlcnlfcmVwb3J0GAYgASgLMhsucm9sbGNhbGwudjEuRGVsaXZlcnlSZXBvcnRIABIuCgtrZXlfcmVxdWVzdBgHIAEoCzIXLnJvbGxjYWxsLnYxLktleVJlcXVlc3RIABIvCgppZGVudGl0aWVzGAggASgLMhkucm9sbGNhbGwudjEuSWRlbnRpdHlMaXN0SAASIwoFZXJyb3IYCSABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAEi4KC3Jlc3VtZV9tYXJrGAogASgLMhcucm9sbGNhbGwudjEuUmVzdW1lTWFya0gAEhgKDnJlam9pbl9jb250ZXh0GAsgASgMSAASKgoJbm9kZV9saXN0GAwgASgLMhUucm9sbGNhbGwudjEuTm9kZUxpc3RIABIwCgxsb2JieV9yb3N0ZXIYDSABKAsyGC5yb2xsY2FsbC52MS5Mb2JieVJvc3RlckgAEi4KC3Jvc3Rlcl9wYWdlGB4gASgLMhcucm9sbGNhbGwudjEuUm9zdGVyUGFnZUgAEiwKCnJvb21fc3RhdGUYPCABKAsyFi5yb2xsY2FsbC52MS5Sb29tU3RhdGVIAEIGCgRib2R5Iq0BCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgSEwoLaGFzX2xvYmJpZXMYDyABKAgiHQoITm9kZUxpc3QSEQoJbm9kZV91cmxzGAEgAygJIuUCCglSb29tU3RhdGUSDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEhQKDHJvb21fdmVyc2lvbhgEIAEoDRI2CghzZXR0aW5ncxgFIAMoCzIkLnJvbGxjYWxsLnYxLlJvb21TdGF0ZS5TZXR0aW5nc0VudHJ5EkUKEG1vZGVyYXRvcl9sZXZlbHMYBiADKAsyKy5yb2xsY2FsbC52MS5Sb29tU3RhdGUuTW9kZXJhdG9yTGV2ZWxzRW50cnkSEQoJb3duX2xldmVsGAcgASgDGi8KDVNldHRpbmdzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ARo2ChRNb2RlcmF0b3JMZXZlbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQipgEKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwSFwoPYWNjZXB0c19idWNrZXRzGAggASgIImQKDENvbmZpcm1hdGlvbhIOCgZvcmlnaW4YASABKA0SFwoPY29uZmlybWVkX2F0X3VzGAIgASgDEhIKCmxpbmtfZXBvY2gYAyABKA0SFwoPcmVmdXNlc19idWNrZXRzGAQgASgIIjQKDVJvc3RlclZlcnNpb24SEgoKcmVwbGljYV9pZBgBIAEoBhIPCgdjb3VudGVyGAIgASgEItkBCg5Sb3N0ZXJTbmFwc2hvdBIkCgdtZW1iZXJzGAEgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAiADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SGAoQa2VlcF9hbGl2ZV9hdF91cxgEIAEoAxISCgppc19zdW1tYXJ5GAcgASgIEhQKDG1lbWJlcl9jb3VudBgIIAEoDSKWAgoLUm9zdGVyRGVsdGESJgoIcmVtb3ZhbHMYASADKAsyFC5yb2xsY2FsbC52MS5SZW1vdmFsEiQKB21lbWJlcnMYAiADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgDIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIPCgdjb3VudGVyGAQgASgEEhEKCWlzX3Jlc3VtZRgFIAEoCBIYChBrZWVwX2FsaXZlX2F0X3VzGAYgASgDEhQKDG1lbWJlcl9jb3VudBgIIAEoDRIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIYChBkZXBhcnR1cmVfcHJvb2ZzGAogAygGIowBCgdSZW1vdmFsEg4KBmhhbmRsZRgBIAEoDRIoCgZyZWFzb24YAiABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhIXCg9jb25maXJtZWRfYXRfdXMYAyABKAMSFwoPZGVwYXJ0dXJlX3Byb29mGA4gASgGEhUKDWFycml2ZWRfYXRfdXMYDyABKAMidAoPTWVtYmVyc2hpcEVuZGVkEigKBnJlYXNvbhgBIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhIKCnB1YmxpY19rZXkYAiABKAwSIwoGZGVuaWFsGAMgASgLMhMucm9sbGNhbGwudjEuRGVuaWFsIlEKDkRlbGl2ZXJ5UmVwb3J0EhEKCXJlcG9ydF9pZBgBIAEoDRIPCgdvcmlnaW5zGAIgAygNEhsKE3VuY29uZmlybWVkX21lbWJlcnMYAyADKA0iPwoMSWRlbnRpdHlMaXN0Ei8KCmlkZW50aXRpZXMYASADKAsyGy5yb2xsY2FsbC52MS5NZW1iZXJJZGVudGl0eSJSCg5NZW1iZXJJZGVudGl0eRIOCgZoYW5kbGUYASABKA0SFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDCJ4CgxMb2JieVJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIXCg9vbWl0c19saXN0ZW5lcnMYAiABKAgSKwoHdmVyc2lvbhgDIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SEQoJaGFzX25hbWVzGAQgASgIIqMCCgtMb2JieVJvc3RlchISCgpyZXF1ZXN0X2lkGAEgASgNEhMKC2lzX2NvbXBsZXRlGAIgASgIEhcKD3JlbW92ZWRfaGFuZGxlcxgDIAMoDRIkCgdtZW1iZXJzGAQgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYBSADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SKwoHdmVyc2lvbhgGIAEoCzIaLnJvbGxjYWxsLnYxLlJvc3RlclZlcnNpb24SFAoMbWVtYmVyX2NvdW50GAcgASgNEhEKCWhhc19uYW1lcxgIIAEoCBIQCghpc19rbm93bhgJIAEoCBISCgpvd25fb3JpZ2luGAogASgNIkkKC0xvYmJ5QnVuZGxlEhIKCnJlcGxpY2FfaWQYASABKAYSJgoGYnVuZGxlGAIgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIpMGCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAEjYKD3JlY2lwaWVudF9xdWVyeRg8IAEoCzIbLnJvbGxjYWxsLnYxLlJlY2lwaWVudFF1ZXJ5SAASNAoObWVzc2FnZV9idW5kbGUYPSABKAsyGi5yb2xsY2FsbC52MS5NZXNzYWdlQnVuZGxlSAASRgoXbWVzc2FnZV9hY2tub3dsZWRnZW1lbnQYPiABKAsyIy5yb2xsY2FsbC52MS5NZXNzYWdlQWNrbm93bGVkZ2VtZW50SABCBgoEYm9keSKlAQoFSGVsbG8SDQoFdG9rZW4YASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhkKEWFjY2VwdHNfZnJhZ21lbnRzGAMgASgIEhoKEmFjY2VwdHNfaGVhcnRiZWF0cxgEIAEoCBIpCiFhY2NlcHRzX2ZyYWdtZW50c193aXRoX2hlYXJ0YmVhdHMYBSABKAgSGAoQYWNjZXB0c19yZWRpcmVjdBgUIAEoCCLNBAoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoEhYKDnJlam9pbl9jb250ZXh0GBQgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgVIAEoCBIXCg9wcmVmZXJzX3N1bW1hcnkYHiABKAgSGgoSYWNjZXB0c19yb29tX3N0YXRlGDwgASgIEhgKEGFjY2VwdHNfbWVzc2FnZXMYSSABKAgiLgoKV3JpdGVFcG9jaBIRCgljbGllbnRfaWQYASABKAkSDQoFZXBvY2gYAiABKAQiNQoGVXBkYXRlEhEKCWlzX3NlbmRlchgBIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAIgASgMIkAKBUxlYXZlEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBISCgptYXlfcmVqb2luGAMgASgIIgsKCUtlZXBBbGl2ZSK1AQoJS2V5QnVuZGxlEhEKCWtleV9pbmRleBgBIAEoBBISCgpyZWNpcGllbnRzGAIgAygNEhMKC2NpcGhlcnRleHRzGAMgASgMEhEKCXJlcG9ydF9pZBgEIAEoDRIYChBjYW5fZGVmZXJfcmVwb3J0GAUgASgIEhQKDGJ1Y2tldF9zaXplcxgGIAMoDRIXCg9lbnJvbG1lbnRfY291bnQYByABKA0SEAoIc2xhY2tfbXMYCCABKA0iNQoKS2V5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNEhYKDmlzX2NvbmRpdGlvbmFsGAIgASgIIicKEktleUFja25vd2xlZGdlbWVudBIRCglrZXlfY291bnQYASABKAQiIgoPSWRlbnRpdHlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0iXAoLUm9zdGVyUXVlcnkSDgoGc2VhcmNoGAEgASgJEhUKDWFmdGVyX3VzZXJfaWQYAiABKAkSFwoPYWZ0ZXJfZGV2aWNlX2lkGAMgASgJEg0KBWxpbWl0GAQgASgNIm4KClJvc3RlclBhZ2USEgoKcmVxdWVzdF9pZBgBIAEoDRIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEhAKCGhhc19tb3JlGAMgASgIEhQKDGxpc3RlZF9hdF91cxgEIAEoAyKxAgoLU2VydmVyRnJhbWUSIQoFc3RhbXAYASABKAsyEi5yb2xsY2FsbC52MS5TdGFtcBIsCghtZXNzYWdlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLlNlcnZlck1lc3NhZ2USDAoEa2V5cxgDIAEoDBIYChBhY2tub3dsZWRnZV9rZXlzGAQgASgIEg8KB3BhY2VfbXMYBSABKA0SGgoScmVkaWFsX2ludGVydmFsX21zGAYgASgNEhAKCGZyYWdtZW50GAcgASgMEhgKEGlzX2xhc3RfZnJhZ21lbnQYCCABKAgSHQoVaGVhcnRiZWF0X2ludGVydmFsX21zGAogASgNEhkKEWhhc19zaG9ydF9yZWNvcmRzGAkgASgIEhYKDmlzX3Vuc29saWNpdGVkGAsgASgIIq8GCg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIABIuCgtyZXN1bWVfbWFyaxgKIAEoCzIXLnJvbGxjYWxsLnYxLlJlc3VtZU1hcmtIABIYCg5yZWpvaW5fY29udGV4dBgLIAEoDEgAEioKCW5vZGVfbGlzdBgMIAEoCzIVLnJvbGxjYWxsLnYxLk5vZGVMaXN0SAASMAoMbG9iYnlfcm9zdGVyGA0gASgLMhgucm9sbGNhbGwudjEuTG9iYnlSb3N0ZXJIABIuCgtyb3N0ZXJfcGFnZRgeIAEoCzIXLnJvbGxjYWxsLnYxLlJvc3RlclBhZ2VIABIsCgpyb29tX3N0YXRlGDwgASgLMhYucm9sbGNhbGwudjEuUm9vbVN0YXRlSAASNAoOcmVjaXBpZW50X2xpc3QYSSABKAsyGi5yb2xsY2FsbC52MS5SZWNpcGllbnRMaXN0SAASOAoQbWVzc2FnZV9kZWxpdmVyeRhKIAEoCzIcLnJvbGxjYWxsLnYxLk1lc3NhZ2VEZWxpdmVyeUgAQgYKBGJvZHkiwwEKB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCRIRCglub2RlX3VybHMYAyADKAkSFAoMb3duX25vZGVfdXJsGAQgASgJEiUKHWhhc19jcm9zc19vcmlnaW5faGVhbHRoX2NoZWNrGAUgASgIEhcKD3NlbmRzX2ZyYWdtZW50cxgGIAEoCBITCgtoYXNfbG9iYmllcxgPIAEoCBIUCgxoYXNfbWVzc2FnZXMYSSABKAgiHQoITm9kZUxpc3QSEQoJbm9kZV91cmxzGAEgAygJIuUCCglSb29tU3RhdGUSDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEhQKDHJvb21fdmVyc2lvbhgEIAEoDRI2CghzZXR0aW5ncxgFIAMoCzIkLnJvbGxjYWxsLnYxLlJvb21TdGF0ZS5TZXR0aW5nc0VudHJ5EkUKEG1vZGVyYXRvcl9sZXZlbHMYBiADKAsyKy5yb2xsY2FsbC52MS5Sb29tU3RhdGUuTW9kZXJhdG9yTGV2ZWxzRW50cnkSEQoJb3duX2xldmVsGAcgASgDGi8KDVNldHRpbmdzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ARo2ChRNb2RlcmF0b3JMZXZlbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQi2wEKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwSFwoPYWNjZXB0c19idWNrZXRzGAggASgIEgwKBG5hbWUYDiABKAkSJQoEa2luZBgPIAEoDjIXLnJvbGxjYWxsLnYxLk1lbWJlcktpbmQiZAoMQ29uZmlybWF0aW9uEg4KBm9yaWdpbhgBIAEoDRIXCg9jb25maXJtZWRfYXRfdXMYAiABKAMSEgoKbGlua19lcG9jaBgDIAEoDRIXCg9yZWZ1c2VzX2J1Y2tldHMYBCABKAgiNAoNUm9zdGVyVmVyc2lvbhISCgpyZXBsaWNhX2lkGAEgASgGEg8KB2NvdW50ZXIYAiABKAQi2QEKDlJvc3RlclNuYXBzaG90EiQKB21lbWJlcnMYASADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgCIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIYChBrZWVwX2FsaXZlX2F0X3VzGAQgASgDEhIKCmlzX3N1bW1hcnkYByABKAgSFAoMbWVtYmVyX2NvdW50GAggASgNIpYCCgtSb3N0ZXJEZWx0YRImCghyZW1vdmFscxgBIAMoCzIULnJvbGxjYWxsLnYxLlJlbW92YWwSJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAMgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEg8KB2NvdW50ZXIYBCABKAQSEQoJaXNfcmVzdW1lGAUgASgIEhgKEGtlZXBfYWxpdmVfYXRfdXMYBiABKAMSFAoMbWVtYmVyX2NvdW50GAggASgNEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhgKEGRlcGFydHVyZV9wcm9vZnMYCiADKAYijAEKB1JlbW92YWwSDgoGaGFuZGxlGAEgASgNEigKBnJlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhcKD2NvbmZpcm1lZF9hdF91cxgDIAEoAxIXCg9kZXBhcnR1cmVfcHJvb2YYDiABKAYSFQoNYXJyaXZlZF9hdF91cxgPIAEoAyJ0Cg9NZW1iZXJzaGlwRW5kZWQSKAoGcmVhc29uGAEgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SEgoKcHVibGljX2tleRgCIAEoDBIjCgZkZW5pYWwYAyABKAsyEy5yb2xsY2FsbC52MS5EZW5pYWwiUQoORGVsaXZlcnlSZXBvcnQSEQoJcmVwb3J0X2lkGAEgASgNEg8KB29yaWdpbnMYAiADKA0SGwoTdW5jb25maXJtZWRfbWVtYmVycxgDIAMoDSI/CgxJZGVudGl0eUxpc3QSLwoKaWRlbnRpdGllcxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lbWJlcklkZW50aXR5IlIKDk1lbWJlcklkZW50aXR5Eg4KBmhhbmRsZRgBIAEoDRIUCgxpZGVudGl0eV9rZXkYAiABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAMgASgMIngKDExvYmJ5UmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhcKD29taXRzX2xpc3RlbmVycxgCIAEoCBIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIRCgloYXNfbmFtZXMYBCABKAgiowIKC0xvYmJ5Um9zdGVyEhIKCnJlcXVlc3RfaWQYASABKA0SEwoLaXNfY29tcGxldGUYAiABKAgSFwoPcmVtb3ZlZF9oYW5kbGVzGAMgAygNEiQKB21lbWJlcnMYBCADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgFIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAYgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxtZW1iZXJfY291bnQYByABKA0SEQoJaGFzX25hbWVzGAggASgIEhAKCGlzX2tub3duGAkgASgIEhIKCm93bl9vcmlnaW4YCiABKA0iSQoLTG9iYnlCdW5kbGUSEgoKcmVwbGljYV9pZBgBIAEoBhImCgZidW5kbGUYAiABKAsyFi5yb2xsY2FsbC52MS5LZXlCdW5kbGUiKAoOUmVjaXBpZW50UXVlcnkSFgoObWVtYmVyc2hpcF9pZHMYASADKAwiUQoNUmVjaXBpZW50TGlzdBISCgpyZXF1ZXN0X2lkGAEgASgNEiwKCnJlY2lwaWVudHMYAiADKAsyGC5yb2xsY2FsbC52MS5NZXNzYWdlUGVlciJ+CgtNZXNzYWdlUGVlchIjCgZtZW1iZXIYASABKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDBIYChBhY2NlcHRzX21lc3NhZ2VzGAQgASgIIm0KDU1lc3NhZ2VCdW5kbGUSEAoIc2VxdWVuY2UYASABKAQSGQoRaXNfZm9yX21vZGVyYXRvcnMYAiABKAgSGgoScmVjaXBpZW50X3ByZWZpeGVzGAMgAygGEhMKC2NpcGhlcnRleHRzGAQgASgMIm4KD01lc3NhZ2VEZWxpdmVyeRIsCghtZXNzYWdlcxgBIAMoCzIaLnJvbGxjYWxsLnYxLlNlYWxlZE1lc3NhZ2USLQoIcmVjZWlwdHMYAiADKAsyGy5yb2xsY2FsbC52MS5NZXNzYWdlUmVjZWlwdCJ6Cg1TZWFsZWRNZXNzYWdlEigKBnNlbmRlchgBIAEoCzIYLnJvbGxjYWxsLnYxLk1lc3NhZ2VQZWVyEhAKCHNlcXVlbmNlGAIgASgEEhkKEWlzX2Zvcl9tb2RlcmF0b3JzGAMgASgIEhIKCmNpcGhlcnRleHQYBCABKAwiRwoWTWVzc2FnZUFja25vd2xlZGdlbWVudBItCghyZWNlaXB0cxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lc3NhZ2VSZWNlaXB0IkQKDk1lc3NhZ2VSZWNlaXB0EhMKC3BlZXJfcHJlZml4GAEgASgGEhAKCHNlcXVlbmNlGAIgASgEEgsKA3RhZxgDIAEoDGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -124,6 +124,24 @@ export type ClientMessage = Message<"rollcall.v1.ClientMessage"> & {
      */
     value: RosterQuery;
     case: "rosterQuery";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.RecipientQuery recipient_query = 60;
+     */
+    value: RecipientQuery;
+    case: "recipientQuery";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.MessageBundle message_bundle = 61;
+     */
+    value: MessageBundle;
+    case: "messageBundle";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.MessageAcknowledgement message_acknowledgement = 62;
+     */
+    value: MessageAcknowledgement;
+    case: "messageAcknowledgement";
   } | { case: undefined; value?: undefined };
 };
 
@@ -349,6 +367,13 @@ export type Join = Message<"rollcall.v1.Join"> & {
    * @generated from field: bool accepts_room_state = 60;
    */
   acceptsRoomState: boolean;
+
+  /**
+   * The device answers a MessageDelivery. It must be the same in every Join of a membership.
+   *
+   * @generated from field: bool accepts_messages = 73;
+   */
+  acceptsMessages: boolean;
 };
 
 /**
@@ -596,7 +621,7 @@ export const IdentityRequestSchema: GenMessage<IdentityRequest> = /*@__PURE__*/
  */
 export type RosterQuery = Message<"rollcall.v1.RosterQuery"> & {
   /**
-   * Only the members whose user IDs contain this text, regardless of case. At most 255 bytes.
+   * Only the members whose user IDs or names contain this text, regardless of case. At most 255 bytes.
    *
    * @generated from field: string search = 1;
    */
@@ -855,6 +880,18 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
      */
     value: RoomState;
     case: "roomState";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.RecipientList recipient_list = 73;
+     */
+    value: RecipientList;
+    case: "recipientList";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.MessageDelivery message_delivery = 74;
+     */
+    value: MessageDelivery;
+    case: "messageDelivery";
   } | { case: undefined; value?: undefined };
 };
 
@@ -916,6 +953,13 @@ export type Welcome = Message<"rollcall.v1.Welcome"> & {
    * @generated from field: bool has_lobbies = 15;
    */
   hasLobbies: boolean;
+
+  /**
+   * The server knows RecipientQuery and MessageBundle.
+   *
+   * @generated from field: bool has_messages = 73;
+   */
+  hasMessages: boolean;
 };
 
 /**
@@ -1114,6 +1158,18 @@ export type Member = Message<"rollcall.v1.Member"> & {
    * @generated from field: bool accepts_buckets = 8;
    */
   acceptsBuckets: boolean;
+
+  /**
+   * As in CallEntry. Neither changes during a membership, and `name` may be empty.
+   *
+   * @generated from field: string name = 14;
+   */
+  name: string;
+
+  /**
+   * @generated from field: rollcall.v1.MemberKind kind = 15;
+   */
+  kind: MemberKind;
 };
 
 /**
@@ -1219,8 +1275,8 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
   keepAliveAtUs: bigint;
 
   /**
-   * `members` has only the senders, the moderators, those that were either in the last 20 s, and the device itself, and so
-   * do the deltas that follow. A sender never gets a summary: a whole snapshot tells a listener that it has become one.
+   * `members` has only the senders, the moderators, those that were either in the last 20 s, recorders, captioners and the device
+   * itself, and so do the deltas that follow. A sender never gets a summary: a whole snapshot tells a listener that it has become one.
    *
    * @generated from field: bool is_summary = 7;
    */
@@ -1533,7 +1589,8 @@ export type LobbyRoster = Message<"rollcall.v1.LobbyRoster"> & {
   removedHandles: number[];
 
   /**
-   * New and changed members. Without `has_names` they have only `handle`, `public_key` and `is_sender`.
+   * New and changed members. Without `has_names` they have only `handle`, `public_key`, `is_sender`, and the `kind` of a
+   * recorder or captioner.
    *
    * @generated from field: repeated rollcall.v1.Member members = 4;
    */
@@ -1609,4 +1666,240 @@ export type LobbyBundle = Message<"rollcall.v1.LobbyBundle"> & {
  */
 export const LobbyBundleSchema: GenMessage<LobbyBundle> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 33);
+
+/**
+ * RecipientQuery asks for the members to which a message would go. Its answer is a RecipientList, or a Reply with an error.
+ *
+ * @generated from message rollcall.v1.RecipientQuery
+ */
+export type RecipientQuery = Message<"rollcall.v1.RecipientQuery"> & {
+  /**
+   * At most 128. Empty for the devices of the moderators, other than the asking one.
+   *
+   * @generated from field: repeated bytes membership_ids = 1;
+   */
+  membershipIds: Uint8Array[];
+};
+
+/**
+ * Describes the message rollcall.v1.RecipientQuery.
+ * Use `create(RecipientQuerySchema)` to create a new message.
+ */
+export const RecipientQuerySchema: GenMessage<RecipientQuery> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 34);
+
+/**
+ * RecipientList omits the members that are not in the roster.
+ *
+ * @generated from message rollcall.v1.RecipientList
+ */
+export type RecipientList = Message<"rollcall.v1.RecipientList"> & {
+  /**
+   * @generated from field: uint32 request_id = 1;
+   */
+  requestId: number;
+
+  /**
+   * @generated from field: repeated rollcall.v1.MessagePeer recipients = 2;
+   */
+  recipients: MessagePeer[];
+};
+
+/**
+ * Describes the message rollcall.v1.RecipientList.
+ * Use `create(RecipientListSchema)` to create a new message.
+ */
+export const RecipientListSchema: GenMessage<RecipientList> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 35);
+
+/**
+ * MessagePeer is the sender or a recipient of a message. A summary may not list it.
+ *
+ * @generated from message rollcall.v1.MessagePeer
+ */
+export type MessagePeer = Message<"rollcall.v1.MessagePeer"> & {
+  /**
+   * Without `handle`, `origin` and `application_data`.
+   *
+   * @generated from field: rollcall.v1.Member member = 1;
+   */
+  member?: Member | undefined;
+
+  /**
+   * @generated from field: bytes identity_key = 2;
+   */
+  identityKey: Uint8Array;
+
+  /**
+   * @generated from field: bytes identity_signature = 3;
+   */
+  identitySignature: Uint8Array;
+
+  /**
+   * False if the member's SDK or home server is of release 0.3.
+   *
+   * @generated from field: bool accepts_messages = 4;
+   */
+  acceptsMessages: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.MessagePeer.
+ * Use `create(MessagePeerSchema)` to create a new message.
+ */
+export const MessagePeerSchema: GenMessage<MessagePeer> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 36);
+
+/**
+ * MessageBundle is one message, sealed for each recipient. No server stores it, and any may drop it, so the sender repeats
+ * it for the recipients whose receipts are missing. It has a Reply only if it is refused.
+ *
+ * @generated from message rollcall.v1.MessageBundle
+ */
+export type MessageBundle = Message<"rollcall.v1.MessageBundle"> & {
+  /**
+   * Counts the messages of the sender's membership from 1.
+   *
+   * @generated from field: uint64 sequence = 1;
+   */
+  sequence: bigint;
+
+  /**
+   * Only the recipients that are moderators at its delivery get it.
+   *
+   * @generated from field: bool is_for_moderators = 2;
+   */
+  isForModerators: boolean;
+
+  /**
+   * The first 8 bytes, big-endian, of each recipient's membership ID. At most 128.
+   *
+   * @generated from field: repeated fixed64 recipient_prefixes = 3;
+   */
+  recipientPrefixes: bigint[];
+
+  /**
+   * For each recipient, up to 1,024 bytes and a tag of 16. All have one size.
+   *
+   * @generated from field: bytes ciphertexts = 4;
+   */
+  ciphertexts: Uint8Array;
+};
+
+/**
+ * Describes the message rollcall.v1.MessageBundle.
+ * Use `create(MessageBundleSchema)` to create a new message.
+ */
+export const MessageBundleSchema: GenMessage<MessageBundle> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 37);
+
+/**
+ * MessageDelivery needs a MessageAcknowledgement. The server sends no further one on that connection while two lack theirs.
+ *
+ * @generated from message rollcall.v1.MessageDelivery
+ */
+export type MessageDelivery = Message<"rollcall.v1.MessageDelivery"> & {
+  /**
+   * @generated from field: repeated rollcall.v1.SealedMessage messages = 1;
+   */
+  messages: SealedMessage[];
+
+  /**
+   * @generated from field: repeated rollcall.v1.MessageReceipt receipts = 2;
+   */
+  receipts: MessageReceipt[];
+};
+
+/**
+ * Describes the message rollcall.v1.MessageDelivery.
+ * Use `create(MessageDeliverySchema)` to create a new message.
+ */
+export const MessageDeliverySchema: GenMessage<MessageDelivery> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 38);
+
+/**
+ * @generated from message rollcall.v1.SealedMessage
+ */
+export type SealedMessage = Message<"rollcall.v1.SealedMessage"> & {
+  /**
+   * @generated from field: rollcall.v1.MessagePeer sender = 1;
+   */
+  sender?: MessagePeer | undefined;
+
+  /**
+   * As in MessageBundle.
+   *
+   * @generated from field: uint64 sequence = 2;
+   */
+  sequence: bigint;
+
+  /**
+   * @generated from field: bool is_for_moderators = 3;
+   */
+  isForModerators: boolean;
+
+  /**
+   * @generated from field: bytes ciphertext = 4;
+   */
+  ciphertext: Uint8Array;
+};
+
+/**
+ * Describes the message rollcall.v1.SealedMessage.
+ * Use `create(SealedMessageSchema)` to create a new message.
+ */
+export const SealedMessageSchema: GenMessage<SealedMessage> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 39);
+
+/**
+ * MessageAcknowledgement answers one MessageDelivery.
+ *
+ * @generated from message rollcall.v1.MessageAcknowledgement
+ */
+export type MessageAcknowledgement = Message<"rollcall.v1.MessageAcknowledgement"> & {
+  /**
+   * One for each message that the device has opened, also for a repeated one.
+   *
+   * @generated from field: repeated rollcall.v1.MessageReceipt receipts = 1;
+   */
+  receipts: MessageReceipt[];
+};
+
+/**
+ * Describes the message rollcall.v1.MessageAcknowledgement.
+ * Use `create(MessageAcknowledgementSchema)` to create a new message.
+ */
+export const MessageAcknowledgementSchema: GenMessage<MessageAcknowledgement> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 40);
+
+/**
+ * MessageReceipt proves to a sender that a recipient has opened its message.
+ *
+ * @generated from message rollcall.v1.MessageReceipt
+ */
+export type MessageReceipt = Message<"rollcall.v1.MessageReceipt"> & {
+  /**
+   * The other member: the message's sender in an acknowledgement, and its recipient in a delivery.
+   *
+   * @generated from field: fixed64 peer_prefix = 1;
+   */
+  peerPrefix: bigint;
+
+  /**
+   * @generated from field: uint64 sequence = 2;
+   */
+  sequence: bigint;
+
+  /**
+   * @generated from field: bytes tag = 3;
+   */
+  tag: Uint8Array;
+};
+
+/**
+ * Describes the message rollcall.v1.MessageReceipt.
+ * Use `create(MessageReceiptSchema)` to create a new message.
+ */
+export const MessageReceiptSchema: GenMessage<MessageReceipt> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 41);
 
