@@ -117,18 +117,21 @@ const (
 	// The operator suspended the user.
 	DenialCause_DENIAL_CAUSE_SUSPENDED      DenialCause = 5
 	DenialCause_DENIAL_CAUSE_DEVICE_REVOKED DenialCause = 6
+	// The user's level is below join_call_level.
+	DenialCause_DENIAL_CAUSE_CALL_CLOSED DenialCause = 45
 )
 
 // Enum value maps for DenialCause.
 var (
 	DenialCause_name = map[int32]string{
-		0: "DENIAL_CAUSE_UNSPECIFIED",
-		1: "DENIAL_CAUSE_BANNED",
-		2: "DENIAL_CAUSE_KICKED",
-		3: "DENIAL_CAUSE_LEFT_ROOM",
-		4: "DENIAL_CAUSE_NOT_INVITED",
-		5: "DENIAL_CAUSE_SUSPENDED",
-		6: "DENIAL_CAUSE_DEVICE_REVOKED",
+		0:  "DENIAL_CAUSE_UNSPECIFIED",
+		1:  "DENIAL_CAUSE_BANNED",
+		2:  "DENIAL_CAUSE_KICKED",
+		3:  "DENIAL_CAUSE_LEFT_ROOM",
+		4:  "DENIAL_CAUSE_NOT_INVITED",
+		5:  "DENIAL_CAUSE_SUSPENDED",
+		6:  "DENIAL_CAUSE_DEVICE_REVOKED",
+		45: "DENIAL_CAUSE_CALL_CLOSED",
 	}
 	DenialCause_value = map[string]int32{
 		"DENIAL_CAUSE_UNSPECIFIED":    0,
@@ -138,6 +141,7 @@ var (
 		"DENIAL_CAUSE_NOT_INVITED":    4,
 		"DENIAL_CAUSE_SUSPENDED":      5,
 		"DENIAL_CAUSE_DEVICE_REVOKED": 6,
+		"DENIAL_CAUSE_CALL_CLOSED":    45,
 	}
 )
 
@@ -595,7 +599,7 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\n" +
 	"\x12\x1d\n" +
 	"\x19ERROR_CODE_STORAGE_FAILED\x10\v\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\f*\xd4\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\f*\xf2\x01\n" +
 	"\vDenialCause\x12\x1c\n" +
 	"\x18DENIAL_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DENIAL_CAUSE_BANNED\x10\x01\x12\x17\n" +
@@ -603,7 +607,8 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x16DENIAL_CAUSE_LEFT_ROOM\x10\x03\x12\x1c\n" +
 	"\x18DENIAL_CAUSE_NOT_INVITED\x10\x04\x12\x1a\n" +
 	"\x16DENIAL_CAUSE_SUSPENDED\x10\x05\x12\x1f\n" +
-	"\x1bDENIAL_CAUSE_DEVICE_REVOKED\x10\x06B\xa6\x01\n" +
+	"\x1bDENIAL_CAUSE_DEVICE_REVOKED\x10\x06\x12\x1c\n" +
+	"\x18DENIAL_CAUSE_CALL_CLOSED\x10-B\xa6\x01\n" +
 	"\x0fcom.rollcall.v1B\vCommonProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (

@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HandChange int32
+
+const (
+	HandChange_HAND_CHANGE_UNSPECIFIED HandChange = 0
+	// A hand that is raised already keeps its position.
+	HandChange_HAND_CHANGE_RAISE HandChange = 1
+	HandChange_HAND_CHANGE_LOWER HandChange = 2
+)
+
+// Enum value maps for HandChange.
+var (
+	HandChange_name = map[int32]string{
+		0: "HAND_CHANGE_UNSPECIFIED",
+		1: "HAND_CHANGE_RAISE",
+		2: "HAND_CHANGE_LOWER",
+	}
+	HandChange_value = map[string]int32{
+		"HAND_CHANGE_UNSPECIFIED": 0,
+		"HAND_CHANGE_RAISE":       1,
+		"HAND_CHANGE_LOWER":       2,
+	}
+)
+
+func (x HandChange) Enum() *HandChange {
+	p := new(HandChange)
+	*p = x
+	return p
+}
+
+func (x HandChange) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HandChange) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_device_proto_enumTypes[0].Descriptor()
+}
+
+func (HandChange) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_device_proto_enumTypes[0]
+}
+
+func (x HandChange) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HandChange.Descriptor instead.
+func (HandChange) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{0}
+}
+
 type ClientFrame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -385,8 +435,10 @@ type Hello struct {
 	AcceptsFragmentsWithHeartbeats bool `protobuf:"varint,5,opt,name=accepts_fragments_with_heartbeats,json=acceptsFragmentsWithHeartbeats,proto3" json:"accepts_fragments_with_heartbeats,omitempty"`
 	// Lets a busy leader answer with `Error.redirect`. Set it only on the first connection of a call.
 	AcceptsRedirect bool `protobuf:"varint,20,opt,name=accepts_redirect,json=acceptsRedirect,proto3" json:"accepts_redirect,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The device decrypts no member whose `stage_role` forbids it, and reads StageState. A room with a stage refuses other devices.
+	EnforcesStage bool `protobuf:"varint,45,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -457,6 +509,13 @@ func (x *Hello) GetAcceptsFragmentsWithHeartbeats() bool {
 func (x *Hello) GetAcceptsRedirect() bool {
 	if x != nil {
 		return x.AcceptsRedirect
+	}
+	return false
+}
+
+func (x *Hello) GetEnforcesStage() bool {
+	if x != nil {
+		return x.EnforcesStage
 	}
 	return false
 }
@@ -774,6 +833,7 @@ type Update struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	IsSender        bool                   `protobuf:"varint,1,opt,name=is_sender,json=isSender,proto3" json:"is_sender,omitempty"`
 	ApplicationData []byte                 `protobuf:"bytes,2,opt,name=application_data,json=applicationData,proto3" json:"application_data,omitempty"`
+	Hand            HandChange             `protobuf:"varint,45,opt,name=hand,proto3,enum=rollcall.v1.HandChange" json:"hand,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -820,6 +880,13 @@ func (x *Update) GetApplicationData() []byte {
 		return x.ApplicationData
 	}
 	return nil
+}
+
+func (x *Update) GetHand() HandChange {
+	if x != nil {
+		return x.Hand
+	}
+	return HandChange_HAND_CHANGE_UNSPECIFIED
 }
 
 // Leave hangs up. It is idempotent, and works on a connection that has not resumed.
@@ -1474,6 +1541,7 @@ type ServerMessage struct {
 	//	*ServerMessage_NodeList
 	//	*ServerMessage_LobbyRoster
 	//	*ServerMessage_RosterPage
+	//	*ServerMessage_StageState
 	//	*ServerMessage_RoomState
 	//	*ServerMessage_RecipientList
 	//	*ServerMessage_MessageDelivery
@@ -1645,6 +1713,15 @@ func (x *ServerMessage) GetRosterPage() *RosterPage {
 	return nil
 }
 
+func (x *ServerMessage) GetStageState() *StageState {
+	if x != nil {
+		if x, ok := x.Body.(*ServerMessage_StageState); ok {
+			return x.StageState
+		}
+	}
+	return nil
+}
+
 func (x *ServerMessage) GetRoomState() *RoomState {
 	if x != nil {
 		if x, ok := x.Body.(*ServerMessage_RoomState); ok {
@@ -1735,6 +1812,10 @@ type ServerMessage_RosterPage struct {
 	RosterPage *RosterPage `protobuf:"bytes,30,opt,name=roster_page,json=rosterPage,proto3,oneof"`
 }
 
+type ServerMessage_StageState struct {
+	StageState *StageState `protobuf:"bytes,45,opt,name=stage_state,json=stageState,proto3,oneof"`
+}
+
 type ServerMessage_RoomState struct {
 	RoomState *RoomState `protobuf:"bytes,60,opt,name=room_state,json=roomState,proto3,oneof"`
 }
@@ -1775,6 +1856,8 @@ func (*ServerMessage_LobbyRoster) isServerMessage_Body() {}
 
 func (*ServerMessage_RosterPage) isServerMessage_Body() {}
 
+func (*ServerMessage_StageState) isServerMessage_Body() {}
+
 func (*ServerMessage_RoomState) isServerMessage_Body() {}
 
 func (*ServerMessage_RecipientList) isServerMessage_Body() {}
@@ -1798,7 +1881,9 @@ type Welcome struct {
 	// The server knows LobbyRequest and LobbyBundle.
 	HasLobbies bool `protobuf:"varint,15,opt,name=has_lobbies,json=hasLobbies,proto3" json:"has_lobbies,omitempty"`
 	// The server knows RecipientQuery and MessageBundle.
-	HasMessages   bool `protobuf:"varint,73,opt,name=has_messages,json=hasMessages,proto3" json:"has_messages,omitempty"`
+	HasMessages bool `protobuf:"varint,73,opt,name=has_messages,json=hasMessages,proto3" json:"has_messages,omitempty"`
+	// The server knows `Update.hand`.
+	HasStage      bool `protobuf:"varint,45,opt,name=has_stage,json=hasStage,proto3" json:"has_stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1885,6 +1970,13 @@ func (x *Welcome) GetHasLobbies() bool {
 func (x *Welcome) GetHasMessages() bool {
 	if x != nil {
 		return x.HasMessages
+	}
+	return false
+}
+
+func (x *Welcome) GetHasStage() bool {
+	if x != nil {
+		return x.HasStage
 	}
 	return false
 }
@@ -2192,8 +2284,10 @@ type Member struct {
 	// Join.accepts_buckets, if the member's home server and this one have passed it on.
 	AcceptsBuckets bool `protobuf:"varint,8,opt,name=accepts_buckets,json=acceptsBuckets,proto3" json:"accepts_buckets,omitempty"`
 	// As in CallEntry. Neither changes during a membership, and `name` may be empty.
-	Name          string     `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
-	Kind          MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
+	Name string     `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	Kind MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
+	// With AUDIENCE or SILENCED, `is_sender` is false whatever the device has asked for.
+	StageRole     StageRole `protobuf:"varint,45,opt,name=stage_role,json=stageRole,proto3,enum=rollcall.v1.StageRole" json:"stage_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2298,6 +2392,77 @@ func (x *Member) GetKind() MemberKind {
 	return MemberKind_MEMBER_KIND_UNSPECIFIED
 }
 
+func (x *Member) GetStageRole() StageRole {
+	if x != nil {
+		return x.StageRole
+	}
+	return StageRole_STAGE_ROLE_UNSPECIFIED
+}
+
+// StageState describes the queue of hands, which rosters omit. It is sent on each connection unless it is all zeros, and after
+// each change: at once for the device's own hand, to moderators and in small calls, and otherwise with the next write.
+type StageState struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	HandCount uint32                 `protobuf:"varint,1,opt,name=hand_count,json=handCount,proto3" json:"hand_count,omitempty"`
+	// From 1, or zero if the device's hand is not raised.
+	HandPosition uint32 `protobuf:"varint,2,opt,name=hand_position,json=handPosition,proto3" json:"hand_position,omitempty"`
+	// A digest of the queue, which is the same on all servers. Call ListHands when it changes.
+	QueueVersion  uint32 `protobuf:"fixed32,3,opt,name=queue_version,json=queueVersion,proto3" json:"queue_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageState) Reset() {
+	*x = StageState{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageState) ProtoMessage() {}
+
+func (x *StageState) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageState.ProtoReflect.Descriptor instead.
+func (*StageState) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StageState) GetHandCount() uint32 {
+	if x != nil {
+		return x.HandCount
+	}
+	return 0
+}
+
+func (x *StageState) GetHandPosition() uint32 {
+	if x != nil {
+		return x.HandPosition
+	}
+	return 0
+}
+
+func (x *StageState) GetQueueVersion() uint32 {
+	if x != nil {
+		return x.QueueVersion
+	}
+	return 0
+}
+
 // Confirmation says that the device has been sent every leave that `origin` recorded before
 // `confirmed_at_us`. It applies to the origin's members that are in the roster.
 type Confirmation struct {
@@ -2315,7 +2480,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2492,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2505,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -2383,7 +2548,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2560,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2573,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -2444,7 +2609,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2621,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2634,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -2540,7 +2705,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2717,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2730,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -2647,7 +2812,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2659,7 +2824,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2672,7 +2837,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -2725,7 +2890,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2902,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2915,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -2789,7 +2954,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2801,7 +2966,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2814,7 +2979,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -2847,7 +3012,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3024,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3037,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -2893,7 +3058,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2905,7 +3070,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2918,7 +3083,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -2958,7 +3123,7 @@ type LobbyRequest struct {
 
 func (x *LobbyRequest) Reset() {
 	*x = LobbyRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3135,7 @@ func (x *LobbyRequest) String() string {
 func (*LobbyRequest) ProtoMessage() {}
 
 func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3148,7 @@ func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRequest.ProtoReflect.Descriptor instead.
 func (*LobbyRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LobbyRequest) GetRoomId() string {
@@ -3040,7 +3205,7 @@ type LobbyRoster struct {
 
 func (x *LobbyRoster) Reset() {
 	*x = LobbyRoster{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3217,7 @@ func (x *LobbyRoster) String() string {
 func (*LobbyRoster) ProtoMessage() {}
 
 func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3230,7 @@ func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRoster.ProtoReflect.Descriptor instead.
 func (*LobbyRoster) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LobbyRoster) GetRequestId() uint32 {
@@ -3151,7 +3316,7 @@ type LobbyBundle struct {
 
 func (x *LobbyBundle) Reset() {
 	*x = LobbyBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3328,7 @@ func (x *LobbyBundle) String() string {
 func (*LobbyBundle) ProtoMessage() {}
 
 func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3341,7 @@ func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyBundle.ProtoReflect.Descriptor instead.
 func (*LobbyBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LobbyBundle) GetReplicaId() uint64 {
@@ -3204,7 +3369,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3381,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3394,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecipientQuery) GetMembershipIds() [][]byte {
@@ -3250,7 +3415,7 @@ type RecipientList struct {
 
 func (x *RecipientList) Reset() {
 	*x = RecipientList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3427,7 @@ func (x *RecipientList) String() string {
 func (*RecipientList) ProtoMessage() {}
 
 func (x *RecipientList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3440,7 @@ func (x *RecipientList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientList.ProtoReflect.Descriptor instead.
 func (*RecipientList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecipientList) GetRequestId() uint32 {
@@ -3307,7 +3472,7 @@ type MessagePeer struct {
 
 func (x *MessagePeer) Reset() {
 	*x = MessagePeer{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3484,7 @@ func (x *MessagePeer) String() string {
 func (*MessagePeer) ProtoMessage() {}
 
 func (x *MessagePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3497,7 @@ func (x *MessagePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagePeer.ProtoReflect.Descriptor instead.
 func (*MessagePeer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MessagePeer) GetMember() *Member {
@@ -3381,7 +3546,7 @@ type MessageBundle struct {
 
 func (x *MessageBundle) Reset() {
 	*x = MessageBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3558,7 @@ func (x *MessageBundle) String() string {
 func (*MessageBundle) ProtoMessage() {}
 
 func (x *MessageBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3571,7 @@ func (x *MessageBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageBundle.ProtoReflect.Descriptor instead.
 func (*MessageBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MessageBundle) GetSequence() uint64 {
@@ -3448,7 +3613,7 @@ type MessageDelivery struct {
 
 func (x *MessageDelivery) Reset() {
 	*x = MessageDelivery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3625,7 @@ func (x *MessageDelivery) String() string {
 func (*MessageDelivery) ProtoMessage() {}
 
 func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3638,7 @@ func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageDelivery.ProtoReflect.Descriptor instead.
 func (*MessageDelivery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MessageDelivery) GetMessages() []*SealedMessage {
@@ -3503,7 +3668,7 @@ type SealedMessage struct {
 
 func (x *SealedMessage) Reset() {
 	*x = SealedMessage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3680,7 @@ func (x *SealedMessage) String() string {
 func (*SealedMessage) ProtoMessage() {}
 
 func (x *SealedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3693,7 @@ func (x *SealedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedMessage.ProtoReflect.Descriptor instead.
 func (*SealedMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SealedMessage) GetSender() *MessagePeer {
@@ -3570,7 +3735,7 @@ type MessageAcknowledgement struct {
 
 func (x *MessageAcknowledgement) Reset() {
 	*x = MessageAcknowledgement{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3747,7 @@ func (x *MessageAcknowledgement) String() string {
 func (*MessageAcknowledgement) ProtoMessage() {}
 
 func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3760,7 @@ func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageAcknowledgement.ProtoReflect.Descriptor instead.
 func (*MessageAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MessageAcknowledgement) GetReceipts() []*MessageReceipt {
@@ -3618,7 +3783,7 @@ type MessageReceipt struct {
 
 func (x *MessageReceipt) Reset() {
 	*x = MessageReceipt{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3795,7 @@ func (x *MessageReceipt) String() string {
 func (*MessageReceipt) ProtoMessage() {}
 
 func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3808,7 @@ func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageReceipt.ProtoReflect.Descriptor instead.
 func (*MessageReceipt) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MessageReceipt) GetPeerPrefix() uint64 {
@@ -3697,14 +3862,15 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0frecipient_query\x18< \x01(\v2\x1b.rollcall.v1.RecipientQueryH\x00R\x0erecipientQuery\x12C\n" +
 	"\x0emessage_bundle\x18= \x01(\v2\x1a.rollcall.v1.MessageBundleH\x00R\rmessageBundle\x12^\n" +
 	"\x17message_acknowledgement\x18> \x01(\v2#.rollcall.v1.MessageAcknowledgementH\x00R\x16messageAcknowledgementB\x06\n" +
-	"\x04body\"\x8c\x02\n" +
+	"\x04body\"\xb3\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12+\n" +
 	"\x11accepts_fragments\x18\x03 \x01(\bR\x10acceptsFragments\x12-\n" +
 	"\x12accepts_heartbeats\x18\x04 \x01(\bR\x11acceptsHeartbeats\x12I\n" +
 	"!accepts_fragments_with_heartbeats\x18\x05 \x01(\bR\x1eacceptsFragmentsWithHeartbeats\x12)\n" +
-	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\"\x8b\a\n" +
+	"\x10accepts_redirect\x18\x14 \x01(\bR\x0facceptsRedirect\x12%\n" +
+	"\x0eenforces_stage\x18- \x01(\bR\renforcesStage\"\x8b\a\n" +
 	"\x04Join\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -3737,10 +3903,11 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\n" +
 	"WriteEpoch\x12\x1b\n" +
 	"\tclient_id\x18\x01 \x01(\tR\bclientId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"P\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"}\n" +
 	"\x06Update\x12\x1b\n" +
 	"\tis_sender\x18\x01 \x01(\bR\bisSender\x12)\n" +
-	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\"^\n" +
+	"\x10application_data\x18\x02 \x01(\fR\x0fapplicationData\x12+\n" +
+	"\x04hand\x18- \x01(\x0e2\x17.rollcall.v1.HandChangeR\x04hand\"^\n" +
 	"\x05Leave\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1d\n" +
 	"\n" +
@@ -3792,7 +3959,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x15heartbeat_interval_ms\x18\n" +
 	" \x01(\rR\x13heartbeatIntervalMs\x12*\n" +
 	"\x11has_short_records\x18\t \x01(\bR\x0fhasShortRecords\x12%\n" +
-	"\x0eis_unsolicited\x18\v \x01(\bR\risUnsolicited\"\xf9\a\n" +
+	"\x0eis_unsolicited\x18\v \x01(\bR\risUnsolicited\"\xb5\b\n" +
 	"\rServerMessage\x120\n" +
 	"\awelcome\x18\x01 \x01(\v2\x14.rollcall.v1.WelcomeH\x00R\awelcome\x12*\n" +
 	"\x05reply\x18\x02 \x01(\v2\x12.rollcall.v1.ReplyH\x00R\x05reply\x129\n" +
@@ -3813,12 +3980,14 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\tnode_list\x18\f \x01(\v2\x15.rollcall.v1.NodeListH\x00R\bnodeList\x12=\n" +
 	"\flobby_roster\x18\r \x01(\v2\x18.rollcall.v1.LobbyRosterH\x00R\vlobbyRoster\x12:\n" +
 	"\vroster_page\x18\x1e \x01(\v2\x17.rollcall.v1.RosterPageH\x00R\n" +
-	"rosterPage\x127\n" +
+	"rosterPage\x12:\n" +
+	"\vstage_state\x18- \x01(\v2\x17.rollcall.v1.StageStateH\x00R\n" +
+	"stageState\x127\n" +
 	"\n" +
 	"room_state\x18< \x01(\v2\x16.rollcall.v1.RoomStateH\x00R\troomState\x12C\n" +
 	"\x0erecipient_list\x18I \x01(\v2\x1a.rollcall.v1.RecipientListH\x00R\rrecipientList\x12I\n" +
 	"\x10message_delivery\x18J \x01(\v2\x1c.rollcall.v1.MessageDeliveryH\x00R\x0fmessageDeliveryB\x06\n" +
-	"\x04body\"\xb1\x02\n" +
+	"\x04body\"\xce\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
@@ -3830,7 +3999,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\x12\x1f\n" +
 	"\vhas_lobbies\x18\x0f \x01(\bR\n" +
 	"hasLobbies\x12!\n" +
-	"\fhas_messages\x18I \x01(\bR\vhasMessages\"'\n" +
+	"\fhas_messages\x18I \x01(\bR\vhasMessages\x12\x1b\n" +
+	"\thas_stage\x18- \x01(\bR\bhasStage\"'\n" +
 	"\bNodeList\x12\x1b\n" +
 	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\xc8\x03\n" +
 	"\tRoomState\x12\x12\n" +
@@ -3856,7 +4026,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x14.rollcall.v1.ReceiptH\x00R\areceipt\x12*\n" +
 	"\x05error\x18\x03 \x01(\v2\x12.rollcall.v1.ErrorH\x00R\x05errorB\b\n" +
-	"\x06result\"\xbf\x02\n" +
+	"\x06result\"\xf6\x02\n" +
 	"\x06Member\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\rR\x06handle\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x17\n" +
@@ -3868,7 +4038,15 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x10application_data\x18\a \x01(\fR\x0fapplicationData\x12'\n" +
 	"\x0faccepts_buckets\x18\b \x01(\bR\x0eacceptsBuckets\x12\x12\n" +
 	"\x04name\x18\x0e \x01(\tR\x04name\x12+\n" +
-	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\"\x96\x01\n" +
+	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\x125\n" +
+	"\n" +
+	"stage_role\x18- \x01(\x0e2\x16.rollcall.v1.StageRoleR\tstageRole\"u\n" +
+	"\n" +
+	"StageState\x12\x1d\n" +
+	"\n" +
+	"hand_count\x18\x01 \x01(\rR\thandCount\x12#\n" +
+	"\rhand_position\x18\x02 \x01(\rR\fhandPosition\x12#\n" +
+	"\rqueue_version\x18\x03 \x01(\aR\fqueueVersion\"\x96\x01\n" +
 	"\fConfirmation\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\rR\x06origin\x12&\n" +
 	"\x0fconfirmed_at_us\x18\x02 \x01(\x03R\rconfirmedAtUs\x12\x1d\n" +
@@ -3979,7 +4157,12 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\vpeer_prefix\x18\x01 \x01(\x06R\n" +
 	"peerPrefix\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\fR\x03tagB\xa6\x01\n" +
+	"\x03tag\x18\x03 \x01(\fR\x03tag*W\n" +
+	"\n" +
+	"HandChange\x12\x1b\n" +
+	"\x17HAND_CHANGE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11HAND_CHANGE_RAISE\x10\x01\x12\x15\n" +
+	"\x11HAND_CHANGE_LOWER\x10\x02B\xa6\x01\n" +
 	"\x0fcom.rollcall.v1B\vDeviceProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (
@@ -3994,131 +4177,138 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_device_proto_rawDescData
 }
 
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_rollcall_v1_device_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_rollcall_v1_device_proto_goTypes = []any{
-	(*ClientFrame)(nil),            // 0: rollcall.v1.ClientFrame
-	(*ClientMessage)(nil),          // 1: rollcall.v1.ClientMessage
-	(*Hello)(nil),                  // 2: rollcall.v1.Hello
-	(*Join)(nil),                   // 3: rollcall.v1.Join
-	(*WriteEpoch)(nil),             // 4: rollcall.v1.WriteEpoch
-	(*Update)(nil),                 // 5: rollcall.v1.Update
-	(*Leave)(nil),                  // 6: rollcall.v1.Leave
-	(*KeepAlive)(nil),              // 7: rollcall.v1.KeepAlive
-	(*KeyBundle)(nil),              // 8: rollcall.v1.KeyBundle
-	(*KeyRequest)(nil),             // 9: rollcall.v1.KeyRequest
-	(*KeyAcknowledgement)(nil),     // 10: rollcall.v1.KeyAcknowledgement
-	(*IdentityRequest)(nil),        // 11: rollcall.v1.IdentityRequest
-	(*RosterQuery)(nil),            // 12: rollcall.v1.RosterQuery
-	(*RosterPage)(nil),             // 13: rollcall.v1.RosterPage
-	(*ServerFrame)(nil),            // 14: rollcall.v1.ServerFrame
-	(*ServerMessage)(nil),          // 15: rollcall.v1.ServerMessage
-	(*Welcome)(nil),                // 16: rollcall.v1.Welcome
-	(*NodeList)(nil),               // 17: rollcall.v1.NodeList
-	(*RoomState)(nil),              // 18: rollcall.v1.RoomState
-	(*ResumeMark)(nil),             // 19: rollcall.v1.ResumeMark
-	(*Reply)(nil),                  // 20: rollcall.v1.Reply
-	(*Member)(nil),                 // 21: rollcall.v1.Member
-	(*Confirmation)(nil),           // 22: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),          // 23: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),         // 24: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),            // 25: rollcall.v1.RosterDelta
-	(*Removal)(nil),                // 26: rollcall.v1.Removal
-	(*MembershipEnded)(nil),        // 27: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),         // 28: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),           // 29: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),         // 30: rollcall.v1.MemberIdentity
-	(*LobbyRequest)(nil),           // 31: rollcall.v1.LobbyRequest
-	(*LobbyRoster)(nil),            // 32: rollcall.v1.LobbyRoster
-	(*LobbyBundle)(nil),            // 33: rollcall.v1.LobbyBundle
-	(*RecipientQuery)(nil),         // 34: rollcall.v1.RecipientQuery
-	(*RecipientList)(nil),          // 35: rollcall.v1.RecipientList
-	(*MessagePeer)(nil),            // 36: rollcall.v1.MessagePeer
-	(*MessageBundle)(nil),          // 37: rollcall.v1.MessageBundle
-	(*MessageDelivery)(nil),        // 38: rollcall.v1.MessageDelivery
-	(*SealedMessage)(nil),          // 39: rollcall.v1.SealedMessage
-	(*MessageAcknowledgement)(nil), // 40: rollcall.v1.MessageAcknowledgement
-	(*MessageReceipt)(nil),         // 41: rollcall.v1.MessageReceipt
-	nil,                            // 42: rollcall.v1.RoomState.SettingsEntry
-	nil,                            // 43: rollcall.v1.RoomState.ModeratorLevelsEntry
-	(*Stamp)(nil),                  // 44: rollcall.v1.Stamp
-	(*Error)(nil),                  // 45: rollcall.v1.Error
-	(JoinRule)(0),                  // 46: rollcall.v1.JoinRule
-	(*Receipt)(nil),                // 47: rollcall.v1.Receipt
-	(MemberKind)(0),                // 48: rollcall.v1.MemberKind
-	(LeaveReason)(0),               // 49: rollcall.v1.LeaveReason
-	(*Denial)(nil),                 // 50: rollcall.v1.Denial
+	(HandChange)(0),                // 0: rollcall.v1.HandChange
+	(*ClientFrame)(nil),            // 1: rollcall.v1.ClientFrame
+	(*ClientMessage)(nil),          // 2: rollcall.v1.ClientMessage
+	(*Hello)(nil),                  // 3: rollcall.v1.Hello
+	(*Join)(nil),                   // 4: rollcall.v1.Join
+	(*WriteEpoch)(nil),             // 5: rollcall.v1.WriteEpoch
+	(*Update)(nil),                 // 6: rollcall.v1.Update
+	(*Leave)(nil),                  // 7: rollcall.v1.Leave
+	(*KeepAlive)(nil),              // 8: rollcall.v1.KeepAlive
+	(*KeyBundle)(nil),              // 9: rollcall.v1.KeyBundle
+	(*KeyRequest)(nil),             // 10: rollcall.v1.KeyRequest
+	(*KeyAcknowledgement)(nil),     // 11: rollcall.v1.KeyAcknowledgement
+	(*IdentityRequest)(nil),        // 12: rollcall.v1.IdentityRequest
+	(*RosterQuery)(nil),            // 13: rollcall.v1.RosterQuery
+	(*RosterPage)(nil),             // 14: rollcall.v1.RosterPage
+	(*ServerFrame)(nil),            // 15: rollcall.v1.ServerFrame
+	(*ServerMessage)(nil),          // 16: rollcall.v1.ServerMessage
+	(*Welcome)(nil),                // 17: rollcall.v1.Welcome
+	(*NodeList)(nil),               // 18: rollcall.v1.NodeList
+	(*RoomState)(nil),              // 19: rollcall.v1.RoomState
+	(*ResumeMark)(nil),             // 20: rollcall.v1.ResumeMark
+	(*Reply)(nil),                  // 21: rollcall.v1.Reply
+	(*Member)(nil),                 // 22: rollcall.v1.Member
+	(*StageState)(nil),             // 23: rollcall.v1.StageState
+	(*Confirmation)(nil),           // 24: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),          // 25: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),         // 26: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),            // 27: rollcall.v1.RosterDelta
+	(*Removal)(nil),                // 28: rollcall.v1.Removal
+	(*MembershipEnded)(nil),        // 29: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),         // 30: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),           // 31: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),         // 32: rollcall.v1.MemberIdentity
+	(*LobbyRequest)(nil),           // 33: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),            // 34: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),            // 35: rollcall.v1.LobbyBundle
+	(*RecipientQuery)(nil),         // 36: rollcall.v1.RecipientQuery
+	(*RecipientList)(nil),          // 37: rollcall.v1.RecipientList
+	(*MessagePeer)(nil),            // 38: rollcall.v1.MessagePeer
+	(*MessageBundle)(nil),          // 39: rollcall.v1.MessageBundle
+	(*MessageDelivery)(nil),        // 40: rollcall.v1.MessageDelivery
+	(*SealedMessage)(nil),          // 41: rollcall.v1.SealedMessage
+	(*MessageAcknowledgement)(nil), // 42: rollcall.v1.MessageAcknowledgement
+	(*MessageReceipt)(nil),         // 43: rollcall.v1.MessageReceipt
+	nil,                            // 44: rollcall.v1.RoomState.SettingsEntry
+	nil,                            // 45: rollcall.v1.RoomState.ModeratorLevelsEntry
+	(*Stamp)(nil),                  // 46: rollcall.v1.Stamp
+	(*Error)(nil),                  // 47: rollcall.v1.Error
+	(JoinRule)(0),                  // 48: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 49: rollcall.v1.Receipt
+	(MemberKind)(0),                // 50: rollcall.v1.MemberKind
+	(StageRole)(0),                 // 51: rollcall.v1.StageRole
+	(LeaveReason)(0),               // 52: rollcall.v1.LeaveReason
+	(*Denial)(nil),                 // 53: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	44, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
-	1,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
-	2,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
-	3,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
-	5,  // 4: rollcall.v1.ClientMessage.update:type_name -> rollcall.v1.Update
-	6,  // 5: rollcall.v1.ClientMessage.leave:type_name -> rollcall.v1.Leave
-	7,  // 6: rollcall.v1.ClientMessage.keep_alive:type_name -> rollcall.v1.KeepAlive
-	8,  // 7: rollcall.v1.ClientMessage.key_bundle:type_name -> rollcall.v1.KeyBundle
-	9,  // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	10, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
-	11, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	31, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
-	33, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
-	12, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	34, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
-	37, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
-	40, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
-	23, // 17: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
-	4,  // 18: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	21, // 19: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	44, // 20: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
-	15, // 21: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
-	16, // 22: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	20, // 23: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	24, // 24: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	25, // 25: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	27, // 26: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	28, // 27: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
-	9,  // 28: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	29, // 29: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	45, // 30: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	19, // 31: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	17, // 32: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	32, // 33: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
-	13, // 34: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
-	18, // 35: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
-	35, // 36: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
-	38, // 37: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
-	46, // 38: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
-	42, // 39: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
-	43, // 40: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
-	47, // 41: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	45, // 42: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	48, // 43: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
-	21, // 44: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	22, // 45: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	23, // 46: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	26, // 47: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	21, // 48: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	22, // 49: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	49, // 50: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	49, // 51: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	50, // 52: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	30, // 53: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	23, // 54: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
-	21, // 55: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
-	22, // 56: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
-	23, // 57: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
-	8,  // 58: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
-	36, // 59: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
-	21, // 60: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
-	39, // 61: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
-	41, // 62: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
-	36, // 63: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
-	41, // 64: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	46, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	2,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
+	3,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
+	4,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
+	6,  // 4: rollcall.v1.ClientMessage.update:type_name -> rollcall.v1.Update
+	7,  // 5: rollcall.v1.ClientMessage.leave:type_name -> rollcall.v1.Leave
+	8,  // 6: rollcall.v1.ClientMessage.keep_alive:type_name -> rollcall.v1.KeepAlive
+	9,  // 7: rollcall.v1.ClientMessage.key_bundle:type_name -> rollcall.v1.KeyBundle
+	10, // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	11, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
+	12, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
+	33, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
+	35, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
+	13, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
+	36, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
+	39, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
+	42, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
+	25, // 17: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	5,  // 18: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
+	0,  // 19: rollcall.v1.Update.hand:type_name -> rollcall.v1.HandChange
+	22, // 20: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	46, // 21: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	16, // 22: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
+	17, // 23: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
+	21, // 24: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	26, // 25: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	27, // 26: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	29, // 27: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	30, // 28: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	10, // 29: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	31, // 30: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	47, // 31: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	20, // 32: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	18, // 33: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
+	34, // 34: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	14, // 35: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
+	23, // 36: rollcall.v1.ServerMessage.stage_state:type_name -> rollcall.v1.StageState
+	19, // 37: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
+	37, // 38: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
+	40, // 39: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
+	48, // 40: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
+	44, // 41: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
+	45, // 42: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
+	49, // 43: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	47, // 44: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	50, // 45: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
+	51, // 46: rollcall.v1.Member.stage_role:type_name -> rollcall.v1.StageRole
+	22, // 47: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	24, // 48: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	25, // 49: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	28, // 50: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	22, // 51: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	24, // 52: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	52, // 53: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	52, // 54: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	53, // 55: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	32, // 56: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	25, // 57: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	22, // 58: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	24, // 59: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	25, // 60: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	9,  // 61: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	38, // 62: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
+	22, // 63: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
+	41, // 64: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
+	43, // 65: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
+	38, // 66: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
+	43, // 67: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -4160,6 +4350,7 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_NodeList)(nil),
 		(*ServerMessage_LobbyRoster)(nil),
 		(*ServerMessage_RosterPage)(nil),
+		(*ServerMessage_StageState)(nil),
 		(*ServerMessage_RoomState)(nil),
 		(*ServerMessage_RecipientList)(nil),
 		(*ServerMessage_MessageDelivery)(nil),
@@ -4173,13 +4364,14 @@ func file_rollcall_v1_device_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   44,
+			NumEnums:      1,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_rollcall_v1_device_proto_goTypes,
 		DependencyIndexes: file_rollcall_v1_device_proto_depIdxs,
+		EnumInfos:         file_rollcall_v1_device_proto_enumTypes,
 		MessageInfos:      file_rollcall_v1_device_proto_msgTypes,
 	}.Build()
 	File_rollcall_v1_device_proto = out.File

@@ -280,6 +280,7 @@ type SessionOpen struct {
 	// For CallEntry, from the token. An edge of release 0.3 omits both.
 	Name          string     `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Kind          MemberKind `protobuf:"varint,4,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
+	EnforcesStage bool       `protobuf:"varint,45,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +341,13 @@ func (x *SessionOpen) GetKind() MemberKind {
 		return x.Kind
 	}
 	return MemberKind_MEMBER_KIND_UNSPECIFIED
+}
+
+func (x *SessionOpen) GetEnforcesStage() bool {
+	if x != nil {
+		return x.EnforcesStage
+	}
+	return false
 }
 
 // SessionClose leaves the lease running.
@@ -1067,6 +1075,8 @@ type RoomEntry struct {
 	ServerName   string                 `protobuf:"bytes,4,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
 	// The confirmations of its server leave it out.
 	IsUnconfirmed bool `protobuf:"varint,5,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// `content` has the `is_sender` and the `hand_raised_at_us` that the stage leaves in effect.
+	StageRole     StageRole `protobuf:"varint,45,opt,name=stage_role,json=stageRole,proto3,enum=rollcall.v1.StageRole" json:"stage_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1144,13 @@ func (x *RoomEntry) GetIsUnconfirmed() bool {
 		return x.IsUnconfirmed
 	}
 	return false
+}
+
+func (x *RoomEntry) GetStageRole() StageRole {
+	if x != nil {
+		return x.StageRole
+	}
+	return StageRole_STAGE_ROLE_UNSPECIFIED
 }
 
 // RoomOrigin is the confirmation of one server's members in one room.
@@ -1764,12 +1781,13 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUs\x12&\n" +
 	"\x0foriginal_age_ms\x18\x06 \x01(\rR\roriginalAgeMs\x12(\n" +
 	"\x10arrival_delay_us\x18\a \x01(\x03R\x0earrivalDelayUsB\x06\n" +
-	"\x04body\"\x84\x01\n" +
+	"\x04body\"\xab\x01\n" +
 	"\vSessionOpen\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12+\n" +
-	"\x04kind\x18\x04 \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\"\x0e\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\x12%\n" +
+	"\x0eenforces_stage\x18- \x01(\bR\renforcesStage\"\x0e\n" +
 	"\fSessionClose\"\x91\x04\n" +
 	"\tCoreBatch\x12-\n" +
 	"\x05rooms\x18\x01 \x03(\v2\x17.rollcall.v1.RoomUpdateR\x05rooms\x124\n" +
@@ -1831,14 +1849,16 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"b\n" +
 	"\vRoomRemoval\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12.\n" +
-	"\aremoval\x18\x02 \x01(\v2\x14.rollcall.v1.RemovalR\aremoval\"\xc3\x01\n" +
+	"\aremoval\x18\x02 \x01(\v2\x14.rollcall.v1.RemovalR\aremoval\"\xfa\x01\n" +
 	"\tRoomEntry\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x120\n" +
 	"\acontent\x18\x03 \x01(\v2\x16.rollcall.v1.CallEntryR\acontent\x12\x1f\n" +
 	"\vserver_name\x18\x04 \x01(\tR\n" +
 	"serverName\x12%\n" +
-	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\"\x9b\x03\n" +
+	"\x0eis_unconfirmed\x18\x05 \x01(\bR\risUnconfirmed\x125\n" +
+	"\n" +
+	"stage_role\x18- \x01(\x0e2\x16.rollcall.v1.StageRoleR\tstageRole\"\x9b\x03\n" +
 	"\n" +
 	"RoomOrigin\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -1945,10 +1965,11 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*RoomState)(nil),       // 26: rollcall.v1.RoomState
 	(*Removal)(nil),         // 27: rollcall.v1.Removal
 	(*CallEntry)(nil),       // 28: rollcall.v1.CallEntry
-	(*SignedRenewal)(nil),   // 29: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil),   // 30: rollcall.v1.ServerMessage
-	(*Error)(nil),           // 31: rollcall.v1.Error
-	(*LobbyRequest)(nil),    // 32: rollcall.v1.LobbyRequest
+	(StageRole)(0),          // 29: rollcall.v1.StageRole
+	(*SignedRenewal)(nil),   // 30: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil),   // 31: rollcall.v1.ServerMessage
+	(*Error)(nil),           // 32: rollcall.v1.Error
+	(*LobbyRequest)(nil),    // 33: rollcall.v1.LobbyRequest
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
@@ -1975,20 +1996,21 @@ var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	23, // 21: rollcall.v1.RoomDescription.local_levels:type_name -> rollcall.v1.RoomDescription.LocalLevelsEntry
 	27, // 22: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
 	28, // 23: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	29, // 24: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	15, // 25: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	29, // 26: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	18, // 27: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	19, // 28: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	30, // 29: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	31, // 30: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	20, // 31: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
-	32, // 32: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	29, // 24: rollcall.v1.RoomEntry.stage_role:type_name -> rollcall.v1.StageRole
+	30, // 25: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 26: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	30, // 27: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	18, // 28: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	19, // 29: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	31, // 30: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	32, // 31: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	20, // 32: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
+	33, // 33: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }

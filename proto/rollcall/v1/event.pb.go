@@ -246,6 +246,125 @@ func (MemberKind) EnumDescriptor() ([]byte, []int) {
 	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{3}
 }
 
+type GrantKind int32
+
+const (
+	GrantKind_GRANT_KIND_UNSPECIFIED GrantKind = 0
+	GrantKind_GRANT_KIND_FLOOR       GrantKind = 1
+	// It applies to the memberships whose hands were raised before it, while they stay raised.
+	GrantKind_GRANT_KIND_NEXT    GrantKind = 2
+	GrantKind_GRANT_KIND_SILENCE GrantKind = 3
+	// Only revoked: that lowers the hands that were raised before.
+	GrantKind_GRANT_KIND_HAND      GrantKind = 4
+	GrantKind_GRANT_KIND_ADMISSION GrantKind = 5
+)
+
+// Enum value maps for GrantKind.
+var (
+	GrantKind_name = map[int32]string{
+		0: "GRANT_KIND_UNSPECIFIED",
+		1: "GRANT_KIND_FLOOR",
+		2: "GRANT_KIND_NEXT",
+		3: "GRANT_KIND_SILENCE",
+		4: "GRANT_KIND_HAND",
+		5: "GRANT_KIND_ADMISSION",
+	}
+	GrantKind_value = map[string]int32{
+		"GRANT_KIND_UNSPECIFIED": 0,
+		"GRANT_KIND_FLOOR":       1,
+		"GRANT_KIND_NEXT":        2,
+		"GRANT_KIND_SILENCE":     3,
+		"GRANT_KIND_HAND":        4,
+		"GRANT_KIND_ADMISSION":   5,
+	}
+)
+
+func (x GrantKind) Enum() *GrantKind {
+	p := new(GrantKind)
+	*p = x
+	return p
+}
+
+func (x GrantKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (GrantKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_event_proto_enumTypes[4].Descriptor()
+}
+
+func (GrantKind) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_event_proto_enumTypes[4]
+}
+
+func (x GrantKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use GrantKind.Descriptor instead.
+func (GrantKind) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
+}
+
+// StageRole says whether a member may send. Receivers decrypt only members with one of the first two values.
+type StageRole int32
+
+const (
+	// The member's level permits it, or the room has no stage.
+	StageRole_STAGE_ROLE_UNSPECIFIED StageRole = 0
+	StageRole_STAGE_ROLE_FLOOR       StageRole = 1
+	// The member is next in the queue, and may distribute its key.
+	StageRole_STAGE_ROLE_NEXT StageRole = 2
+	// The member's level is below send_level.
+	StageRole_STAGE_ROLE_AUDIENCE StageRole = 3
+	StageRole_STAGE_ROLE_SILENCED StageRole = 4
+)
+
+// Enum value maps for StageRole.
+var (
+	StageRole_name = map[int32]string{
+		0: "STAGE_ROLE_UNSPECIFIED",
+		1: "STAGE_ROLE_FLOOR",
+		2: "STAGE_ROLE_NEXT",
+		3: "STAGE_ROLE_AUDIENCE",
+		4: "STAGE_ROLE_SILENCED",
+	}
+	StageRole_value = map[string]int32{
+		"STAGE_ROLE_UNSPECIFIED": 0,
+		"STAGE_ROLE_FLOOR":       1,
+		"STAGE_ROLE_NEXT":        2,
+		"STAGE_ROLE_AUDIENCE":    3,
+		"STAGE_ROLE_SILENCED":    4,
+	}
+)
+
+func (x StageRole) Enum() *StageRole {
+	p := new(StageRole)
+	*p = x
+	return p
+}
+
+func (x StageRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StageRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_event_proto_enumTypes[5].Descriptor()
+}
+
+func (StageRole) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_event_proto_enumTypes[5]
+}
+
+func (x StageRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StageRole.Descriptor instead.
+func (StageRole) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{5}
+}
+
 // LeaveReason says why a membership left a roster.
 type LeaveReason int32
 
@@ -308,11 +427,11 @@ func (x LeaveReason) String() string {
 }
 
 func (LeaveReason) Descriptor() protoreflect.EnumDescriptor {
-	return file_rollcall_v1_event_proto_enumTypes[4].Descriptor()
+	return file_rollcall_v1_event_proto_enumTypes[6].Descriptor()
 }
 
 func (LeaveReason) Type() protoreflect.EnumType {
-	return &file_rollcall_v1_event_proto_enumTypes[4]
+	return &file_rollcall_v1_event_proto_enumTypes[6]
 }
 
 func (x LeaveReason) Number() protoreflect.EnumNumber {
@@ -321,7 +440,7 @@ func (x LeaveReason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use LeaveReason.Descriptor instead.
 func (LeaveReason) EnumDescriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{4}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{6}
 }
 
 // SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -331,7 +450,7 @@ type SignedEvent struct {
 	Body []byte `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
 	// Ed25519 by the origin over "rollcall.v1 event" followed by the event ID.
 	Signature []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
-	// For a removal from the call or the room: an upper bound of its time, on the elapsed clock of the server that stores or
+	// For a grant, or a removal from the call or the room: an upper bound of its time, on the elapsed clock of the server that stores or
 	// sends this message. It is not signed, and the API omits it.
 	RemovalElapsedUs int64 `protobuf:"varint,3,opt,name=removal_elapsed_us,json=removalElapsedUs,proto3" json:"removal_elapsed_us,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -447,6 +566,7 @@ type Event struct {
 	//	*Event_RoomUpgrade
 	//	*Event_RoomSetting
 	//	*Event_KeyRetirement
+	//	*Event_CallGrant
 	Content       isEvent_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -707,6 +827,15 @@ func (x *Event) GetKeyRetirement() *KeyRetirement {
 	return nil
 }
 
+func (x *Event) GetCallGrant() *CallGrant {
+	if x != nil {
+		if x, ok := x.Content.(*Event_CallGrant); ok {
+			return x.CallGrant
+		}
+	}
+	return nil
+}
+
 type isEvent_Content interface {
 	isEvent_Content()
 }
@@ -755,6 +884,10 @@ type Event_KeyRetirement struct {
 	KeyRetirement *KeyRetirement `protobuf:"bytes,40,opt,name=key_retirement,json=keyRetirement,proto3,oneof"`
 }
 
+type Event_CallGrant struct {
+	CallGrant *CallGrant `protobuf:"bytes,45,opt,name=call_grant,json=callGrant,proto3,oneof"`
+}
+
 func (*Event_Create) isEvent_Content() {}
 
 func (*Event_PowerLevels) isEvent_Content() {}
@@ -776,6 +909,8 @@ func (*Event_RoomUpgrade) isEvent_Content() {}
 func (*Event_RoomSetting) isEvent_Content() {}
 
 func (*Event_KeyRetirement) isEvent_Content() {}
+
+func (*Event_CallGrant) isEvent_Content() {}
 
 // RoomCreate is m.room.create. Its sender outranks every power level.
 type RoomCreate struct {
@@ -1449,8 +1584,12 @@ type CallEntry struct {
 	Kind MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
 	// Join.accepts_messages.
 	AcceptsMessages bool `protobuf:"varint,13,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Zero unless the device has raised its hand: a stamp of its home server, as in CallGrant. A grant can lower the hand.
+	HandRaisedAtUs int64 `protobuf:"varint,45,opt,name=hand_raised_at_us,json=handRaisedAtUs,proto3" json:"hand_raised_at_us,omitempty"`
+	// Hello.enforces_stage, from room version 4 on.
+	EnforcesStage bool `protobuf:"varint,46,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallEntry) Reset() {
@@ -1574,6 +1713,156 @@ func (x *CallEntry) GetAcceptsMessages() bool {
 	return false
 }
 
+func (x *CallEntry) GetHandRaisedAtUs() int64 {
+	if x != nil {
+		return x.HandRaisedAtUs
+	}
+	return 0
+}
+
+func (x *CallEntry) GetEnforcesStage() bool {
+	if x != nil {
+		return x.EnforcesStage
+	}
+	return false
+}
+
+// CallGrant is a call event by which a moderator gives or revokes expiring rights, from room version 4 on. For each kind and
+// user, the grant with the greatest stamp wins, and then the one with the greatest event ID.
+type CallGrant struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The origin's wall clock in Unix time, raised above every stamp that it has seen in the room. It decides no expiry.
+	StampUs int64 `protobuf:"varint,1,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
+	// From 1 to 12 hours' worth. Each server counts it from `SignedEvent.removal_elapsed_us`.
+	DurationMs uint32 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	// At most one for each kind.
+	Changes       []*GrantChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallGrant) Reset() {
+	*x = CallGrant{}
+	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallGrant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallGrant) ProtoMessage() {}
+
+func (x *CallGrant) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallGrant.ProtoReflect.Descriptor instead.
+func (*CallGrant) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CallGrant) GetStampUs() int64 {
+	if x != nil {
+		return x.StampUs
+	}
+	return 0
+}
+
+func (x *CallGrant) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+func (x *CallGrant) GetChanges() []*GrantChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type GrantChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  GrantKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=rollcall.v1.GrantKind" json:"kind,omitempty"`
+	// The first 8 bytes, big-endian, of the SHA-256 of "rollcall.v1 grant", the room ID, a zero byte and the user ID.
+	UserHashes []uint64 `protobuf:"fixed64,2,rep,packed,name=user_hashes,json=userHashes,proto3" json:"user_hashes,omitempty"`
+	// The listed users lose the grant. Otherwise they get it.
+	IsRevocation bool `protobuf:"varint,3,opt,name=is_revocation,json=isRevocation,proto3" json:"is_revocation,omitempty"`
+	// Every user who is not listed loses it.
+	RevokesOthers bool `protobuf:"varint,4,opt,name=revokes_others,json=revokesOthers,proto3" json:"revokes_others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GrantChange) Reset() {
+	*x = GrantChange{}
+	mi := &file_rollcall_v1_event_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GrantChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GrantChange) ProtoMessage() {}
+
+func (x *GrantChange) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_event_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GrantChange.ProtoReflect.Descriptor instead.
+func (*GrantChange) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GrantChange) GetKind() GrantKind {
+	if x != nil {
+		return x.Kind
+	}
+	return GrantKind_GRANT_KIND_UNSPECIFIED
+}
+
+func (x *GrantChange) GetUserHashes() []uint64 {
+	if x != nil {
+		return x.UserHashes
+	}
+	return nil
+}
+
+func (x *GrantChange) GetIsRevocation() bool {
+	if x != nil {
+		return x.IsRevocation
+	}
+	return false
+}
+
+func (x *GrantChange) GetRevokesOthers() bool {
+	if x != nil {
+		return x.RevokesOthers
+	}
+	return false
+}
+
 // CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
 // membership ID, so an origin can end only its own users' memberships.
 type CallLeave struct {
@@ -1587,7 +1876,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	mi := &file_rollcall_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1888,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	mi := &file_rollcall_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1901,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -1644,7 +1933,8 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\vSignedEvent\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\x12,\n" +
-	"\x12removal_elapsed_us\x18\x03 \x01(\x03R\x10removalElapsedUs\"\xec\t\n" +
+	"\x12removal_elapsed_us\x18\x03 \x01(\x03R\x10removalElapsedUs\"\xa5\n" +
+	"\n" +
 	"\x05Event\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\tR\x06origin\x12\x15\n" +
@@ -1678,7 +1968,9 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"call_leave\x18\x17 \x01(\v2\x16.rollcall.v1.CallLeaveH\x00R\tcallLeave\x12=\n" +
 	"\froom_upgrade\x18\x18 \x01(\v2\x18.rollcall.v1.RoomUpgradeH\x00R\vroomUpgrade\x12=\n" +
 	"\froom_setting\x18\x1a \x01(\v2\x18.rollcall.v1.RoomSettingH\x00R\vroomSetting\x12C\n" +
-	"\x0ekey_retirement\x18( \x01(\v2\x1a.rollcall.v1.KeyRetirementH\x00R\rkeyRetirementB\t\n" +
+	"\x0ekey_retirement\x18( \x01(\v2\x1a.rollcall.v1.KeyRetirementH\x00R\rkeyRetirement\x127\n" +
+	"\n" +
+	"call_grant\x18- \x01(\v2\x16.rollcall.v1.CallGrantH\x00R\tcallGrantB\t\n" +
 	"\acontent\"E\n" +
 	"\n" +
 	"RoomCreate\x12!\n" +
@@ -1736,7 +2028,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\vCallRemoval\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12/\n" +
-	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xcf\x03\n" +
+	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xa1\x04\n" +
 	"\tCallEntry\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -1752,7 +2044,20 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	" \x01(\bR\x0eacceptsBuckets\x12\x12\n" +
 	"\x04name\x18\x0e \x01(\fR\x04name\x12+\n" +
 	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\x12)\n" +
-	"\x10accepts_messages\x18\r \x01(\bR\x0facceptsMessages\"y\n" +
+	"\x10accepts_messages\x18\r \x01(\bR\x0facceptsMessages\x12)\n" +
+	"\x11hand_raised_at_us\x18- \x01(\x03R\x0ehandRaisedAtUs\x12%\n" +
+	"\x0eenforces_stage\x18. \x01(\bR\renforcesStage\"{\n" +
+	"\tCallGrant\x12\x19\n" +
+	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x1f\n" +
+	"\vduration_ms\x18\x02 \x01(\rR\n" +
+	"durationMs\x122\n" +
+	"\achanges\x18\x03 \x03(\v2\x18.rollcall.v1.GrantChangeR\achanges\"\xa6\x01\n" +
+	"\vGrantChange\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.rollcall.v1.GrantKindR\x04kind\x12\x1f\n" +
+	"\vuser_hashes\x18\x02 \x03(\x06R\n" +
+	"userHashes\x12#\n" +
+	"\ris_revocation\x18\x03 \x01(\bR\fisRevocation\x12%\n" +
+	"\x0erevokes_others\x18\x04 \x01(\bR\rrevokesOthers\"y\n" +
 	"\tCallLeave\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -1780,7 +2085,20 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x12MEMBER_KIND_PERSON\x10\x01\x12\x15\n" +
 	"\x11MEMBER_KIND_GUEST\x10\x02\x12\x18\n" +
 	"\x14MEMBER_KIND_RECORDER\x10\x03\x12\x19\n" +
-	"\x15MEMBER_KIND_CAPTIONER\x10\x04*\xc4\x02\n" +
+	"\x15MEMBER_KIND_CAPTIONER\x10\x04*\x99\x01\n" +
+	"\tGrantKind\x12\x1a\n" +
+	"\x16GRANT_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10GRANT_KIND_FLOOR\x10\x01\x12\x13\n" +
+	"\x0fGRANT_KIND_NEXT\x10\x02\x12\x16\n" +
+	"\x12GRANT_KIND_SILENCE\x10\x03\x12\x13\n" +
+	"\x0fGRANT_KIND_HAND\x10\x04\x12\x18\n" +
+	"\x14GRANT_KIND_ADMISSION\x10\x05*\x84\x01\n" +
+	"\tStageRole\x12\x1a\n" +
+	"\x16STAGE_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10STAGE_ROLE_FLOOR\x10\x01\x12\x13\n" +
+	"\x0fSTAGE_ROLE_NEXT\x10\x02\x12\x17\n" +
+	"\x13STAGE_ROLE_AUDIENCE\x10\x03\x12\x17\n" +
+	"\x13STAGE_ROLE_SILENCED\x10\x04*\xc4\x02\n" +
 	"\vLeaveReason\x12\x1c\n" +
 	"\x18LEAVE_REASON_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14LEAVE_REASON_HANG_UP\x10\x01\x12\x1e\n" +
@@ -1807,56 +2125,63 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_event_proto_rawDescData
 }
 
-var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_rollcall_v1_event_proto_goTypes = []any{
 	(Intent)(0),           // 0: rollcall.v1.Intent
 	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
 	(RoomMembership)(0),   // 2: rollcall.v1.RoomMembership
 	(MemberKind)(0),       // 3: rollcall.v1.MemberKind
-	(LeaveReason)(0),      // 4: rollcall.v1.LeaveReason
-	(*SignedEvent)(nil),   // 5: rollcall.v1.SignedEvent
-	(*Event)(nil),         // 6: rollcall.v1.Event
-	(*RoomCreate)(nil),    // 7: rollcall.v1.RoomCreate
-	(*RoomUpgrade)(nil),   // 8: rollcall.v1.RoomUpgrade
-	(*RoomSetting)(nil),   // 9: rollcall.v1.RoomSetting
-	(*KeyRetirement)(nil), // 10: rollcall.v1.KeyRetirement
-	(*PowerLevels)(nil),   // 11: rollcall.v1.PowerLevels
-	(*JoinRules)(nil),     // 12: rollcall.v1.JoinRules
-	(*KeptAttendees)(nil), // 13: rollcall.v1.KeptAttendees
-	(*RoomMember)(nil),    // 14: rollcall.v1.RoomMember
-	(*RoomName)(nil),      // 15: rollcall.v1.RoomName
-	(*CallRemoval)(nil),   // 16: rollcall.v1.CallRemoval
-	(*CallEntry)(nil),     // 17: rollcall.v1.CallEntry
-	(*CallLeave)(nil),     // 18: rollcall.v1.CallLeave
-	nil,                   // 19: rollcall.v1.PowerLevels.UsersEntry
-	nil,                   // 20: rollcall.v1.PowerLevels.EventsEntry
+	(GrantKind)(0),        // 4: rollcall.v1.GrantKind
+	(StageRole)(0),        // 5: rollcall.v1.StageRole
+	(LeaveReason)(0),      // 6: rollcall.v1.LeaveReason
+	(*SignedEvent)(nil),   // 7: rollcall.v1.SignedEvent
+	(*Event)(nil),         // 8: rollcall.v1.Event
+	(*RoomCreate)(nil),    // 9: rollcall.v1.RoomCreate
+	(*RoomUpgrade)(nil),   // 10: rollcall.v1.RoomUpgrade
+	(*RoomSetting)(nil),   // 11: rollcall.v1.RoomSetting
+	(*KeyRetirement)(nil), // 12: rollcall.v1.KeyRetirement
+	(*PowerLevels)(nil),   // 13: rollcall.v1.PowerLevels
+	(*JoinRules)(nil),     // 14: rollcall.v1.JoinRules
+	(*KeptAttendees)(nil), // 15: rollcall.v1.KeptAttendees
+	(*RoomMember)(nil),    // 16: rollcall.v1.RoomMember
+	(*RoomName)(nil),      // 17: rollcall.v1.RoomName
+	(*CallRemoval)(nil),   // 18: rollcall.v1.CallRemoval
+	(*CallEntry)(nil),     // 19: rollcall.v1.CallEntry
+	(*CallGrant)(nil),     // 20: rollcall.v1.CallGrant
+	(*GrantChange)(nil),   // 21: rollcall.v1.GrantChange
+	(*CallLeave)(nil),     // 22: rollcall.v1.CallLeave
+	nil,                   // 23: rollcall.v1.PowerLevels.UsersEntry
+	nil,                   // 24: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
-	7,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
-	11, // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
-	12, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
-	14, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
-	15, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
-	16, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
-	17, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	18, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
-	8,  // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
-	9,  // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
-	10, // 11: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
-	19, // 12: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	20, // 13: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
-	1,  // 14: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
-	13, // 15: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
-	2,  // 16: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
-	3,  // 17: rollcall.v1.CallEntry.kind:type_name -> rollcall.v1.MemberKind
-	4,  // 18: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 1: rollcall.v1.Event.create:type_name -> rollcall.v1.RoomCreate
+	13, // 2: rollcall.v1.Event.power_levels:type_name -> rollcall.v1.PowerLevels
+	14, // 3: rollcall.v1.Event.join_rules:type_name -> rollcall.v1.JoinRules
+	16, // 4: rollcall.v1.Event.member:type_name -> rollcall.v1.RoomMember
+	17, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
+	18, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
+	19, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
+	22, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	10, // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
+	11, // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
+	12, // 11: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
+	20, // 12: rollcall.v1.Event.call_grant:type_name -> rollcall.v1.CallGrant
+	23, // 13: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	24, // 14: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	1,  // 15: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
+	15, // 16: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
+	2,  // 17: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
+	3,  // 18: rollcall.v1.CallEntry.kind:type_name -> rollcall.v1.MemberKind
+	21, // 19: rollcall.v1.CallGrant.changes:type_name -> rollcall.v1.GrantChange
+	4,  // 20: rollcall.v1.GrantChange.kind:type_name -> rollcall.v1.GrantKind
+	6,  // 21: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -1876,6 +2201,7 @@ func file_rollcall_v1_event_proto_init() {
 		(*Event_RoomUpgrade)(nil),
 		(*Event_RoomSetting)(nil),
 		(*Event_KeyRetirement)(nil),
+		(*Event_CallGrant)(nil),
 	}
 	file_rollcall_v1_event_proto_msgTypes[4].OneofWrappers = []any{
 		(*RoomSetting_Level)(nil),
@@ -1888,8 +2214,8 @@ func file_rollcall_v1_event_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   16,
+			NumEnums:      7,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

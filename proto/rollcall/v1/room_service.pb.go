@@ -1371,8 +1371,10 @@ func (x *RemoveFromCallResponse) GetReceipt() *Receipt {
 }
 
 type EndCallRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	// Also raises join_call_level to 50, unless it is higher. It needs room version 4.
+	ClosesCall    bool `protobuf:"varint,2,opt,name=closes_call,json=closesCall,proto3" json:"closes_call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1414,13 @@ func (x *EndCallRequest) GetRoomId() string {
 		return x.RoomId
 	}
 	return ""
+}
+
+func (x *EndCallRequest) GetClosesCall() bool {
+	if x != nil {
+		return x.ClosesCall
+	}
+	return false
 }
 
 type EndCallResponse struct {
@@ -1647,10 +1656,14 @@ type RosterEntry struct {
 	// renewal has covered the entry.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// As in Member.
-	Name          string     `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
-	Kind          MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string     `protobuf:"bytes,14,opt,name=name,proto3" json:"name,omitempty"`
+	Kind MemberKind `protobuf:"varint,15,opt,name=kind,proto3,enum=rollcall.v1.MemberKind" json:"kind,omitempty"`
+	// As in Member.
+	StageRole StageRole `protobuf:"varint,45,opt,name=stage_role,json=stageRole,proto3,enum=rollcall.v1.StageRole" json:"stage_role,omitempty"`
+	// Zero unless the hand is raised. It orders the queue, and is in Unix time unless a server's clock is wrong.
+	HandRaisedAtUs int64 `protobuf:"varint,46,opt,name=hand_raised_at_us,json=handRaisedAtUs,proto3" json:"hand_raised_at_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RosterEntry) Reset() {
@@ -1751,6 +1764,20 @@ func (x *RosterEntry) GetKind() MemberKind {
 		return x.Kind
 	}
 	return MemberKind_MEMBER_KIND_UNSPECIFIED
+}
+
+func (x *RosterEntry) GetStageRole() StageRole {
+	if x != nil {
+		return x.StageRole
+	}
+	return StageRole_STAGE_ROLE_UNSPECIFIED
+}
+
+func (x *RosterEntry) GetHandRaisedAtUs() int64 {
+	if x != nil {
+		return x.HandRaisedAtUs
+	}
+	return 0
 }
 
 type GetRosterRequest struct {
@@ -2296,9 +2323,11 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x03 \x01(\tR\bdeviceId\"H\n" +
 	"\x16RemoveFromCallResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\")\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"J\n" +
 	"\x0eEndCallRequest\x12\x17\n" +
-	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"A\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x1f\n" +
+	"\vcloses_call\x18\x02 \x01(\bR\n" +
+	"closesCall\"A\n" +
 	"\x0fEndCallResponse\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"T\n" +
 	"\x0eGetRoomRequest\x12\x17\n" +
@@ -2318,7 +2347,7 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	" \x03(\v2*.rollcall.v1.GetRoomResponse.SettingsEntryR\bsettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x03\n" +
 	"\vRosterEntry\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +
@@ -2331,7 +2360,10 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x12\n" +
 	"\x04name\x18\x0e \x01(\tR\x04name\x12+\n" +
-	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\"+\n" +
+	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\x125\n" +
+	"\n" +
+	"stage_role\x18- \x01(\x0e2\x16.rollcall.v1.StageRoleR\tstageRole\x12)\n" +
+	"\x11hand_raised_at_us\x18. \x01(\x03R\x0ehandRaisedAtUs\"+\n" +
 	"\x10GetRosterRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"]\n" +
 	"\x11GetRosterResponse\x122\n" +
@@ -2453,8 +2485,9 @@ var file_rollcall_v1_room_service_proto_goTypes = []any{
 	(*RoomMember)(nil),             // 44: rollcall.v1.RoomMember
 	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
 	(MemberKind)(0),                // 46: rollcall.v1.MemberKind
-	(*SignedEvent)(nil),            // 47: rollcall.v1.SignedEvent
-	(*Event)(nil),                  // 48: rollcall.v1.Event
+	(StageRole)(0),                 // 47: rollcall.v1.StageRole
+	(*SignedEvent)(nil),            // 48: rollcall.v1.SignedEvent
+	(*Event)(nil),                  // 49: rollcall.v1.Event
 }
 var file_rollcall_v1_room_service_proto_depIdxs = []int32{
 	41, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
@@ -2481,52 +2514,53 @@ var file_rollcall_v1_room_service_proto_depIdxs = []int32{
 	40, // 21: rollcall.v1.GetRoomResponse.settings:type_name -> rollcall.v1.GetRoomResponse.SettingsEntry
 	45, // 22: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
 	46, // 23: rollcall.v1.RosterEntry.kind:type_name -> rollcall.v1.MemberKind
-	31, // 24: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
-	36, // 25: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
-	39, // 26: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
-	47, // 27: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
-	48, // 28: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
-	1,  // 29: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
-	3,  // 30: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
-	5,  // 31: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
-	7,  // 32: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
-	9,  // 33: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
-	11, // 34: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
-	13, // 35: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
-	15, // 36: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
-	17, // 37: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
-	19, // 38: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
-	21, // 39: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
-	23, // 40: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
-	25, // 41: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
-	27, // 42: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
-	29, // 43: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
-	32, // 44: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
-	34, // 45: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
-	37, // 46: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
-	2,  // 47: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
-	4,  // 48: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
-	6,  // 49: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
-	8,  // 50: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
-	10, // 51: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
-	12, // 52: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
-	14, // 53: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
-	16, // 54: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
-	18, // 55: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
-	20, // 56: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
-	22, // 57: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
-	24, // 58: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
-	26, // 59: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
-	28, // 60: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
-	30, // 61: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
-	33, // 62: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
-	35, // 63: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
-	38, // 64: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
-	47, // [47:65] is the sub-list for method output_type
-	29, // [29:47] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	47, // 24: rollcall.v1.RosterEntry.stage_role:type_name -> rollcall.v1.StageRole
+	31, // 25: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
+	36, // 26: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
+	39, // 27: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
+	48, // 28: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
+	49, // 29: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
+	1,  // 30: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
+	3,  // 31: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
+	5,  // 32: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
+	7,  // 33: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
+	9,  // 34: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
+	11, // 35: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
+	13, // 36: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
+	15, // 37: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
+	17, // 38: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
+	19, // 39: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
+	21, // 40: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
+	23, // 41: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
+	25, // 42: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
+	27, // 43: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
+	29, // 44: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
+	32, // 45: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
+	34, // 46: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
+	37, // 47: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
+	2,  // 48: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
+	4,  // 49: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
+	6,  // 50: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
+	8,  // 51: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
+	10, // 52: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
+	12, // 53: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
+	14, // 54: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
+	16, // 55: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
+	18, // 56: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
+	20, // 57: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
+	22, // 58: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
+	24, // 59: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
+	26, // 60: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
+	28, // 61: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
+	30, // 62: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
+	33, // 63: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
+	35, // 64: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
+	38, // 65: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
+	48, // [48:66] is the sub-list for method output_type
+	30, // [30:48] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_room_service_proto_init() }

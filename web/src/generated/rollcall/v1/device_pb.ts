@@ -2,11 +2,11 @@
 // @generated from file rollcall/v1/device.proto (package rollcall.v1, syntax proto3)
 /* eslint-disable */
 
-import type { GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
-import { fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
+import type { GenEnum, GenFile, GenMessage } from "@bufbuild/protobuf/codegenv2";
+import { enumDesc, fileDesc, messageDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Denial, Error, Receipt, Stamp } from "./common_pb.js";
 import { file_rollcall_v1_common } from "./common_pb.js";
-import type { JoinRule, LeaveReason, MemberKind } from "./event_pb.js";
+import type { JoinRule, LeaveReason, MemberKind, StageRole } from "./event_pb.js";
 import { file_rollcall_v1_event } from "./event_pb.js";
 import type { Message } from "@bufbuild/protobuf";
 
@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIpMGCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAEjYKD3JlY2lwaWVudF9xdWVyeRg8IAEoCzIbLnJvbGxjYWxsLnYxLlJlY2lwaWVudFF1ZXJ5SAASNAoObWVzc2FnZV9idW5kbGUYPSABKAsyGi5yb2xsY2FsbC52MS5NZXNzYWdlQnVuZGxlSAASRgoXbWVzc2FnZV9hY2tub3dsZWRnZW1lbnQYPiABKAsyIy5yb2xsY2FsbC52MS5NZXNzYWdlQWNrbm93bGVkZ2VtZW50SABCBgoEYm9keSKlAQoFSGVsbG8SDQoFdG9rZW4YASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhkKEWFjY2VwdHNfZnJhZ21lbnRzGAMgASgIEhoKEmFjY2VwdHNfaGVhcnRiZWF0cxgEIAEoCBIpCiFhY2NlcHRzX2ZyYWdtZW50c193aXRoX2hlYXJ0YmVhdHMYBSABKAgSGAoQYWNjZXB0c19yZWRpcmVjdBgUIAEoCCLNBAoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoEhYKDnJlam9pbl9jb250ZXh0GBQgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgVIAEoCBIXCg9wcmVmZXJzX3N1bW1hcnkYHiABKAgSGgoSYWNjZXB0c19yb29tX3N0YXRlGDwgASgIEhgKEGFjY2VwdHNfbWVzc2FnZXMYSSABKAgiLgoKV3JpdGVFcG9jaBIRCgljbGllbnRfaWQYASABKAkSDQoFZXBvY2gYAiABKAQiNQoGVXBkYXRlEhEKCWlzX3NlbmRlchgBIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAIgASgMIkAKBUxlYXZlEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBISCgptYXlfcmVqb2luGAMgASgIIgsKCUtlZXBBbGl2ZSK1AQoJS2V5QnVuZGxlEhEKCWtleV9pbmRleBgBIAEoBBISCgpyZWNpcGllbnRzGAIgAygNEhMKC2NpcGhlcnRleHRzGAMgASgMEhEKCXJlcG9ydF9pZBgEIAEoDRIYChBjYW5fZGVmZXJfcmVwb3J0GAUgASgIEhQKDGJ1Y2tldF9zaXplcxgGIAMoDRIXCg9lbnJvbG1lbnRfY291bnQYByABKA0SEAoIc2xhY2tfbXMYCCABKA0iNQoKS2V5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNEhYKDmlzX2NvbmRpdGlvbmFsGAIgASgIIicKEktleUFja25vd2xlZGdlbWVudBIRCglrZXlfY291bnQYASABKAQiIgoPSWRlbnRpdHlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0iXAoLUm9zdGVyUXVlcnkSDgoGc2VhcmNoGAEgASgJEhUKDWFmdGVyX3VzZXJfaWQYAiABKAkSFwoPYWZ0ZXJfZGV2aWNlX2lkGAMgASgJEg0KBWxpbWl0GAQgASgNIm4KClJvc3RlclBhZ2USEgoKcmVxdWVzdF9pZBgBIAEoDRIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEhAKCGhhc19tb3JlGAMgASgIEhQKDGxpc3RlZF9hdF91cxgEIAEoAyKxAgoLU2VydmVyRnJhbWUSIQoFc3RhbXAYASABKAsyEi5yb2xsY2FsbC52MS5TdGFtcBIsCghtZXNzYWdlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLlNlcnZlck1lc3NhZ2USDAoEa2V5cxgDIAEoDBIYChBhY2tub3dsZWRnZV9rZXlzGAQgASgIEg8KB3BhY2VfbXMYBSABKA0SGgoScmVkaWFsX2ludGVydmFsX21zGAYgASgNEhAKCGZyYWdtZW50GAcgASgMEhgKEGlzX2xhc3RfZnJhZ21lbnQYCCABKAgSHQoVaGVhcnRiZWF0X2ludGVydmFsX21zGAogASgNEhkKEWhhc19zaG9ydF9yZWNvcmRzGAkgASgIEhYKDmlzX3Vuc29saWNpdGVkGAsgASgIIq8GCg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIABIuCgtyZXN1bWVfbWFyaxgKIAEoCzIXLnJvbGxjYWxsLnYxLlJlc3VtZU1hcmtIABIYCg5yZWpvaW5fY29udGV4dBgLIAEoDEgAEioKCW5vZGVfbGlzdBgMIAEoCzIVLnJvbGxjYWxsLnYxLk5vZGVMaXN0SAASMAoMbG9iYnlfcm9zdGVyGA0gASgLMhgucm9sbGNhbGwudjEuTG9iYnlSb3N0ZXJIABIuCgtyb3N0ZXJfcGFnZRgeIAEoCzIXLnJvbGxjYWxsLnYxLlJvc3RlclBhZ2VIABIsCgpyb29tX3N0YXRlGDwgASgLMhYucm9sbGNhbGwudjEuUm9vbVN0YXRlSAASNAoOcmVjaXBpZW50X2xpc3QYSSABKAsyGi5yb2xsY2FsbC52MS5SZWNpcGllbnRMaXN0SAASOAoQbWVzc2FnZV9kZWxpdmVyeRhKIAEoCzIcLnJvbGxjYWxsLnYxLk1lc3NhZ2VEZWxpdmVyeUgAQgYKBGJvZHkiwwEKB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCRIRCglub2RlX3VybHMYAyADKAkSFAoMb3duX25vZGVfdXJsGAQgASgJEiUKHWhhc19jcm9zc19vcmlnaW5faGVhbHRoX2NoZWNrGAUgASgIEhcKD3NlbmRzX2ZyYWdtZW50cxgGIAEoCBITCgtoYXNfbG9iYmllcxgPIAEoCBIUCgxoYXNfbWVzc2FnZXMYSSABKAgiHQoITm9kZUxpc3QSEQoJbm9kZV91cmxzGAEgAygJIuUCCglSb29tU3RhdGUSDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEhQKDHJvb21fdmVyc2lvbhgEIAEoDRI2CghzZXR0aW5ncxgFIAMoCzIkLnJvbGxjYWxsLnYxLlJvb21TdGF0ZS5TZXR0aW5nc0VudHJ5EkUKEG1vZGVyYXRvcl9sZXZlbHMYBiADKAsyKy5yb2xsY2FsbC52MS5Sb29tU3RhdGUuTW9kZXJhdG9yTGV2ZWxzRW50cnkSEQoJb3duX2xldmVsGAcgASgDGi8KDVNldHRpbmdzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgJOgI4ARo2ChRNb2RlcmF0b3JMZXZlbHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBIjAKClJlc3VtZU1hcmsSDAoEdGV4dBgBIAEoCRIUCgxpc19zdWJkb21haW4YAiABKAgicwoFUmVwbHkSEgoKcmVxdWVzdF9pZBgBIAEoDRInCgdyZWNlaXB0GAIgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdEgAEiMKBWVycm9yGAMgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIAEIICgZyZXN1bHQi2wEKBk1lbWJlchIOCgZoYW5kbGUYASABKA0SDgoGb3JpZ2luGAIgASgNEg8KB3VzZXJfaWQYAyABKAkSEQoJZGV2aWNlX2lkGAQgASgJEhIKCnB1YmxpY19rZXkYBSABKAwSEQoJaXNfc2VuZGVyGAYgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYByABKAwSFwoPYWNjZXB0c19idWNrZXRzGAggASgIEgwKBG5hbWUYDiABKAkSJQoEa2luZBgPIAEoDjIXLnJvbGxjYWxsLnYxLk1lbWJlcktpbmQiZAoMQ29uZmlybWF0aW9uEg4KBm9yaWdpbhgBIAEoDRIXCg9jb25maXJtZWRfYXRfdXMYAiABKAMSEgoKbGlua19lcG9jaBgDIAEoDRIXCg9yZWZ1c2VzX2J1Y2tldHMYBCABKAgiNAoNUm9zdGVyVmVyc2lvbhISCgpyZXBsaWNhX2lkGAEgASgGEg8KB2NvdW50ZXIYAiABKAQi2QEKDlJvc3RlclNuYXBzaG90EiQKB21lbWJlcnMYASADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgCIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIYChBrZWVwX2FsaXZlX2F0X3VzGAQgASgDEhIKCmlzX3N1bW1hcnkYByABKAgSFAoMbWVtYmVyX2NvdW50GAggASgNIpYCCgtSb3N0ZXJEZWx0YRImCghyZW1vdmFscxgBIAMoCzIULnJvbGxjYWxsLnYxLlJlbW92YWwSJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAMgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEg8KB2NvdW50ZXIYBCABKAQSEQoJaXNfcmVzdW1lGAUgASgIEhgKEGtlZXBfYWxpdmVfYXRfdXMYBiABKAMSFAoMbWVtYmVyX2NvdW50GAggASgNEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhgKEGRlcGFydHVyZV9wcm9vZnMYCiADKAYijAEKB1JlbW92YWwSDgoGaGFuZGxlGAEgASgNEigKBnJlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhcKD2NvbmZpcm1lZF9hdF91cxgDIAEoAxIXCg9kZXBhcnR1cmVfcHJvb2YYDiABKAYSFQoNYXJyaXZlZF9hdF91cxgPIAEoAyJ0Cg9NZW1iZXJzaGlwRW5kZWQSKAoGcmVhc29uGAEgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SEgoKcHVibGljX2tleRgCIAEoDBIjCgZkZW5pYWwYAyABKAsyEy5yb2xsY2FsbC52MS5EZW5pYWwiUQoORGVsaXZlcnlSZXBvcnQSEQoJcmVwb3J0X2lkGAEgASgNEg8KB29yaWdpbnMYAiADKA0SGwoTdW5jb25maXJtZWRfbWVtYmVycxgDIAMoDSI/CgxJZGVudGl0eUxpc3QSLwoKaWRlbnRpdGllcxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lbWJlcklkZW50aXR5IlIKDk1lbWJlcklkZW50aXR5Eg4KBmhhbmRsZRgBIAEoDRIUCgxpZGVudGl0eV9rZXkYAiABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAMgASgMIngKDExvYmJ5UmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhcKD29taXRzX2xpc3RlbmVycxgCIAEoCBIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIRCgloYXNfbmFtZXMYBCABKAgiowIKC0xvYmJ5Um9zdGVyEhIKCnJlcXVlc3RfaWQYASABKA0SEwoLaXNfY29tcGxldGUYAiABKAgSFwoPcmVtb3ZlZF9oYW5kbGVzGAMgAygNEiQKB21lbWJlcnMYBCADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgFIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAYgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxtZW1iZXJfY291bnQYByABKA0SEQoJaGFzX25hbWVzGAggASgIEhAKCGlzX2tub3duGAkgASgIEhIKCm93bl9vcmlnaW4YCiABKA0iSQoLTG9iYnlCdW5kbGUSEgoKcmVwbGljYV9pZBgBIAEoBhImCgZidW5kbGUYAiABKAsyFi5yb2xsY2FsbC52MS5LZXlCdW5kbGUiKAoOUmVjaXBpZW50UXVlcnkSFgoObWVtYmVyc2hpcF9pZHMYASADKAwiUQoNUmVjaXBpZW50TGlzdBISCgpyZXF1ZXN0X2lkGAEgASgNEiwKCnJlY2lwaWVudHMYAiADKAsyGC5yb2xsY2FsbC52MS5NZXNzYWdlUGVlciJ+CgtNZXNzYWdlUGVlchIjCgZtZW1iZXIYASABKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISFAoMaWRlbnRpdHlfa2V5GAIgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDBIYChBhY2NlcHRzX21lc3NhZ2VzGAQgASgIIm0KDU1lc3NhZ2VCdW5kbGUSEAoIc2VxdWVuY2UYASABKAQSGQoRaXNfZm9yX21vZGVyYXRvcnMYAiABKAgSGgoScmVjaXBpZW50X3ByZWZpeGVzGAMgAygGEhMKC2NpcGhlcnRleHRzGAQgASgMIm4KD01lc3NhZ2VEZWxpdmVyeRIsCghtZXNzYWdlcxgBIAMoCzIaLnJvbGxjYWxsLnYxLlNlYWxlZE1lc3NhZ2USLQoIcmVjZWlwdHMYAiADKAsyGy5yb2xsY2FsbC52MS5NZXNzYWdlUmVjZWlwdCJ6Cg1TZWFsZWRNZXNzYWdlEigKBnNlbmRlchgBIAEoCzIYLnJvbGxjYWxsLnYxLk1lc3NhZ2VQZWVyEhAKCHNlcXVlbmNlGAIgASgEEhkKEWlzX2Zvcl9tb2RlcmF0b3JzGAMgASgIEhIKCmNpcGhlcnRleHQYBCABKAwiRwoWTWVzc2FnZUFja25vd2xlZGdlbWVudBItCghyZWNlaXB0cxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lc3NhZ2VSZWNlaXB0IkQKDk1lc3NhZ2VSZWNlaXB0EhMKC3BlZXJfcHJlZml4GAEgASgGEhAKCHNlcXVlbmNlGAIgASgEEgsKA3RhZxgDIAEoDGIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIpMGCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAEjYKD3JlY2lwaWVudF9xdWVyeRg8IAEoCzIbLnJvbGxjYWxsLnYxLlJlY2lwaWVudFF1ZXJ5SAASNAoObWVzc2FnZV9idW5kbGUYPSABKAsyGi5yb2xsY2FsbC52MS5NZXNzYWdlQnVuZGxlSAASRgoXbWVzc2FnZV9hY2tub3dsZWRnZW1lbnQYPiABKAsyIy5yb2xsY2FsbC52MS5NZXNzYWdlQWNrbm93bGVkZ2VtZW50SABCBgoEYm9keSK9AQoFSGVsbG8SDQoFdG9rZW4YASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhkKEWFjY2VwdHNfZnJhZ21lbnRzGAMgASgIEhoKEmFjY2VwdHNfaGVhcnRiZWF0cxgEIAEoCBIpCiFhY2NlcHRzX2ZyYWdtZW50c193aXRoX2hlYXJ0YmVhdHMYBSABKAgSGAoQYWNjZXB0c19yZWRpcmVjdBgUIAEoCBIWCg5lbmZvcmNlc19zdGFnZRgtIAEoCCLNBAoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoEhYKDnJlam9pbl9jb250ZXh0GBQgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgVIAEoCBIXCg9wcmVmZXJzX3N1bW1hcnkYHiABKAgSGgoSYWNjZXB0c19yb29tX3N0YXRlGDwgASgIEhgKEGFjY2VwdHNfbWVzc2FnZXMYSSABKAgiLgoKV3JpdGVFcG9jaBIRCgljbGllbnRfaWQYASABKAkSDQoFZXBvY2gYAiABKAQiXAoGVXBkYXRlEhEKCWlzX3NlbmRlchgBIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAIgASgMEiUKBGhhbmQYLSABKA4yFy5yb2xsY2FsbC52MS5IYW5kQ2hhbmdlIkAKBUxlYXZlEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBISCgptYXlfcmVqb2luGAMgASgIIgsKCUtlZXBBbGl2ZSK1AQoJS2V5QnVuZGxlEhEKCWtleV9pbmRleBgBIAEoBBISCgpyZWNpcGllbnRzGAIgAygNEhMKC2NpcGhlcnRleHRzGAMgASgMEhEKCXJlcG9ydF9pZBgEIAEoDRIYChBjYW5fZGVmZXJfcmVwb3J0GAUgASgIEhQKDGJ1Y2tldF9zaXplcxgGIAMoDRIXCg9lbnJvbG1lbnRfY291bnQYByABKA0SEAoIc2xhY2tfbXMYCCABKA0iNQoKS2V5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNEhYKDmlzX2NvbmRpdGlvbmFsGAIgASgIIicKEktleUFja25vd2xlZGdlbWVudBIRCglrZXlfY291bnQYASABKAQiIgoPSWRlbnRpdHlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0iXAoLUm9zdGVyUXVlcnkSDgoGc2VhcmNoGAEgASgJEhUKDWFmdGVyX3VzZXJfaWQYAiABKAkSFwoPYWZ0ZXJfZGV2aWNlX2lkGAMgASgJEg0KBWxpbWl0GAQgASgNIm4KClJvc3RlclBhZ2USEgoKcmVxdWVzdF9pZBgBIAEoDRIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEhAKCGhhc19tb3JlGAMgASgIEhQKDGxpc3RlZF9hdF91cxgEIAEoAyKxAgoLU2VydmVyRnJhbWUSIQoFc3RhbXAYASABKAsyEi5yb2xsY2FsbC52MS5TdGFtcBIsCghtZXNzYWdlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLlNlcnZlck1lc3NhZ2USDAoEa2V5cxgDIAEoDBIYChBhY2tub3dsZWRnZV9rZXlzGAQgASgIEg8KB3BhY2VfbXMYBSABKA0SGgoScmVkaWFsX2ludGVydmFsX21zGAYgASgNEhAKCGZyYWdtZW50GAcgASgMEhgKEGlzX2xhc3RfZnJhZ21lbnQYCCABKAgSHQoVaGVhcnRiZWF0X2ludGVydmFsX21zGAogASgNEhkKEWhhc19zaG9ydF9yZWNvcmRzGAkgASgIEhYKDmlzX3Vuc29saWNpdGVkGAsgASgIIt8GCg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIABIuCgtyZXN1bWVfbWFyaxgKIAEoCzIXLnJvbGxjYWxsLnYxLlJlc3VtZU1hcmtIABIYCg5yZWpvaW5fY29udGV4dBgLIAEoDEgAEioKCW5vZGVfbGlzdBgMIAEoCzIVLnJvbGxjYWxsLnYxLk5vZGVMaXN0SAASMAoMbG9iYnlfcm9zdGVyGA0gASgLMhgucm9sbGNhbGwudjEuTG9iYnlSb3N0ZXJIABIuCgtyb3N0ZXJfcGFnZRgeIAEoCzIXLnJvbGxjYWxsLnYxLlJvc3RlclBhZ2VIABIuCgtzdGFnZV9zdGF0ZRgtIAEoCzIXLnJvbGxjYWxsLnYxLlN0YWdlU3RhdGVIABIsCgpyb29tX3N0YXRlGDwgASgLMhYucm9sbGNhbGwudjEuUm9vbVN0YXRlSAASNAoOcmVjaXBpZW50X2xpc3QYSSABKAsyGi5yb2xsY2FsbC52MS5SZWNpcGllbnRMaXN0SAASOAoQbWVzc2FnZV9kZWxpdmVyeRhKIAEoCzIcLnJvbGxjYWxsLnYxLk1lc3NhZ2VEZWxpdmVyeUgAQgYKBGJvZHki1gEKB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCRIRCglub2RlX3VybHMYAyADKAkSFAoMb3duX25vZGVfdXJsGAQgASgJEiUKHWhhc19jcm9zc19vcmlnaW5faGVhbHRoX2NoZWNrGAUgASgIEhcKD3NlbmRzX2ZyYWdtZW50cxgGIAEoCBITCgtoYXNfbG9iYmllcxgPIAEoCBIUCgxoYXNfbWVzc2FnZXMYSSABKAgSEQoJaGFzX3N0YWdlGC0gASgIIh0KCE5vZGVMaXN0EhEKCW5vZGVfdXJscxgBIAMoCSLlAgoJUm9vbVN0YXRlEgwKBG5hbWUYASABKAkSDwoHY3JlYXRvchgCIAEoCRIoCglqb2luX3J1bGUYAyABKA4yFS5yb2xsY2FsbC52MS5Kb2luUnVsZRIUCgxyb29tX3ZlcnNpb24YBCABKA0SNgoIc2V0dGluZ3MYBSADKAsyJC5yb2xsY2FsbC52MS5Sb29tU3RhdGUuU2V0dGluZ3NFbnRyeRJFChBtb2RlcmF0b3JfbGV2ZWxzGAYgAygLMisucm9sbGNhbGwudjEuUm9vbVN0YXRlLk1vZGVyYXRvckxldmVsc0VudHJ5EhEKCW93bl9sZXZlbBgHIAEoAxovCg1TZXR0aW5nc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEaNgoUTW9kZXJhdG9yTGV2ZWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASIwCgpSZXN1bWVNYXJrEgwKBHRleHQYASABKAkSFAoMaXNfc3ViZG9tYWluGAIgASgIInMKBVJlcGx5EhIKCnJlcXVlc3RfaWQYASABKA0SJwoHcmVjZWlwdBgCIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHRIABIjCgVlcnJvchgDIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySABCCAoGcmVzdWx0IocCCgZNZW1iZXISDgoGaGFuZGxlGAEgASgNEg4KBm9yaWdpbhgCIAEoDRIPCgd1c2VyX2lkGAMgASgJEhEKCWRldmljZV9pZBgEIAEoCRISCgpwdWJsaWNfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgIIAEoCBIMCgRuYW1lGA4gASgJEiUKBGtpbmQYDyABKA4yFy5yb2xsY2FsbC52MS5NZW1iZXJLaW5kEioKCnN0YWdlX3JvbGUYLSABKA4yFi5yb2xsY2FsbC52MS5TdGFnZVJvbGUiTgoKU3RhZ2VTdGF0ZRISCgpoYW5kX2NvdW50GAEgASgNEhUKDWhhbmRfcG9zaXRpb24YAiABKA0SFQoNcXVldWVfdmVyc2lvbhgDIAEoByJkCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNEhcKD3JlZnVzZXNfYnVja2V0cxgEIAEoCCI0Cg1Sb3N0ZXJWZXJzaW9uEhIKCnJlcGxpY2FfaWQYASABKAYSDwoHY291bnRlchgCIAEoBCLZAQoOUm9zdGVyU25hcHNob3QSJAoHbWVtYmVycxgBIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAIgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhgKEGtlZXBfYWxpdmVfYXRfdXMYBCABKAMSEgoKaXNfc3VtbWFyeRgHIAEoCBIUCgxtZW1iZXJfY291bnQYCCABKA0ilgIKC1Jvc3RlckRlbHRhEiYKCHJlbW92YWxzGAEgAygLMhQucm9sbGNhbGwudjEuUmVtb3ZhbBIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAyADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SDwoHY291bnRlchgEIAEoBBIRCglpc19yZXN1bWUYBSABKAgSGAoQa2VlcF9hbGl2ZV9hdF91cxgGIAEoAxIUCgxtZW1iZXJfY291bnQYCCABKA0SGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSGAoQZGVwYXJ0dXJlX3Byb29mcxgKIAMoBiKMAQoHUmVtb3ZhbBIOCgZoYW5kbGUYASABKA0SKAoGcmVhc29uGAIgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFwoPY29uZmlybWVkX2F0X3VzGAMgASgDEhcKD2RlcGFydHVyZV9wcm9vZhgOIAEoBhIVCg1hcnJpdmVkX2F0X3VzGA8gASgDInQKD01lbWJlcnNoaXBFbmRlZBIoCgZyZWFzb24YASABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhISCgpwdWJsaWNfa2V5GAIgASgMEiMKBmRlbmlhbBgDIAEoCzITLnJvbGxjYWxsLnYxLkRlbmlhbCJRCg5EZWxpdmVyeVJlcG9ydBIRCglyZXBvcnRfaWQYASABKA0SDwoHb3JpZ2lucxgCIAMoDRIbChN1bmNvbmZpcm1lZF9tZW1iZXJzGAMgAygNIj8KDElkZW50aXR5TGlzdBIvCgppZGVudGl0aWVzGAEgAygLMhsucm9sbGNhbGwudjEuTWVtYmVySWRlbnRpdHkiUgoOTWVtYmVySWRlbnRpdHkSDgoGaGFuZGxlGAEgASgNEhQKDGlkZW50aXR5X2tleRgCIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAwieAoMTG9iYnlSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSFwoPb21pdHNfbGlzdGVuZXJzGAIgASgIEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhEKCWhhc19uYW1lcxgEIAEoCCKjAgoLTG9iYnlSb3N0ZXISEgoKcmVxdWVzdF9pZBgBIAEoDRITCgtpc19jb21wbGV0ZRgCIAEoCBIXCg9yZW1vdmVkX2hhbmRsZXMYAyADKA0SJAoHbWVtYmVycxgEIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAUgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YBiABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDG1lbWJlcl9jb3VudBgHIAEoDRIRCgloYXNfbmFtZXMYCCABKAgSEAoIaXNfa25vd24YCSABKAgSEgoKb3duX29yaWdpbhgKIAEoDSJJCgtMb2JieUJ1bmRsZRISCgpyZXBsaWNhX2lkGAEgASgGEiYKBmJ1bmRsZRgCIAEoCzIWLnJvbGxjYWxsLnYxLktleUJ1bmRsZSIoCg5SZWNpcGllbnRRdWVyeRIWCg5tZW1iZXJzaGlwX2lkcxgBIAMoDCJRCg1SZWNpcGllbnRMaXN0EhIKCnJlcXVlc3RfaWQYASABKA0SLAoKcmVjaXBpZW50cxgCIAMoCzIYLnJvbGxjYWxsLnYxLk1lc3NhZ2VQZWVyIn4KC01lc3NhZ2VQZWVyEiMKBm1lbWJlchgBIAEoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIUCgxpZGVudGl0eV9rZXkYAiABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAMgASgMEhgKEGFjY2VwdHNfbWVzc2FnZXMYBCABKAgibQoNTWVzc2FnZUJ1bmRsZRIQCghzZXF1ZW5jZRgBIAEoBBIZChFpc19mb3JfbW9kZXJhdG9ycxgCIAEoCBIaChJyZWNpcGllbnRfcHJlZml4ZXMYAyADKAYSEwoLY2lwaGVydGV4dHMYBCABKAwibgoPTWVzc2FnZURlbGl2ZXJ5EiwKCG1lc3NhZ2VzGAEgAygLMhoucm9sbGNhbGwudjEuU2VhbGVkTWVzc2FnZRItCghyZWNlaXB0cxgCIAMoCzIbLnJvbGxjYWxsLnYxLk1lc3NhZ2VSZWNlaXB0InoKDVNlYWxlZE1lc3NhZ2USKAoGc2VuZGVyGAEgASgLMhgucm9sbGNhbGwudjEuTWVzc2FnZVBlZXISEAoIc2VxdWVuY2UYAiABKAQSGQoRaXNfZm9yX21vZGVyYXRvcnMYAyABKAgSEgoKY2lwaGVydGV4dBgEIAEoDCJHChZNZXNzYWdlQWNrbm93bGVkZ2VtZW50Ei0KCHJlY2VpcHRzGAEgAygLMhsucm9sbGNhbGwudjEuTWVzc2FnZVJlY2VpcHQiRAoOTWVzc2FnZVJlY2VpcHQSEwoLcGVlcl9wcmVmaXgYASABKAYSEAoIc2VxdWVuY2UYAiABKAQSCwoDdGFnGAMgASgMKlcKCkhhbmRDaGFuZ2USGwoXSEFORF9DSEFOR0VfVU5TUEVDSUZJRUQQABIVChFIQU5EX0NIQU5HRV9SQUlTRRABEhUKEUhBTkRfQ0hBTkdFX0xPV0VSEAJiBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -195,6 +195,13 @@ export type Hello = Message<"rollcall.v1.Hello"> & {
    * @generated from field: bool accepts_redirect = 20;
    */
   acceptsRedirect: boolean;
+
+  /**
+   * The device decrypts no member whose `stage_role` forbids it, and reads StageState. A room with a stage refuses other devices.
+   *
+   * @generated from field: bool enforces_stage = 45;
+   */
+  enforcesStage: boolean;
 };
 
 /**
@@ -424,6 +431,11 @@ export type Update = Message<"rollcall.v1.Update"> & {
    * @generated from field: bytes application_data = 2;
    */
   applicationData: Uint8Array;
+
+  /**
+   * @generated from field: rollcall.v1.HandChange hand = 45;
+   */
+  hand: HandChange;
 };
 
 /**
@@ -876,6 +888,12 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
     case: "rosterPage";
   } | {
     /**
+     * @generated from field: rollcall.v1.StageState stage_state = 45;
+     */
+    value: StageState;
+    case: "stageState";
+  } | {
+    /**
      * @generated from field: rollcall.v1.RoomState room_state = 60;
      */
     value: RoomState;
@@ -960,6 +978,13 @@ export type Welcome = Message<"rollcall.v1.Welcome"> & {
    * @generated from field: bool has_messages = 73;
    */
   hasMessages: boolean;
+
+  /**
+   * The server knows `Update.hand`.
+   *
+   * @generated from field: bool has_stage = 45;
+   */
+  hasStage: boolean;
 };
 
 /**
@@ -1170,6 +1195,13 @@ export type Member = Message<"rollcall.v1.Member"> & {
    * @generated from field: rollcall.v1.MemberKind kind = 15;
    */
   kind: MemberKind;
+
+  /**
+   * With AUDIENCE or SILENCED, `is_sender` is false whatever the device has asked for.
+   *
+   * @generated from field: rollcall.v1.StageRole stage_role = 45;
+   */
+  stageRole: StageRole;
 };
 
 /**
@@ -1178,6 +1210,40 @@ export type Member = Message<"rollcall.v1.Member"> & {
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 21);
+
+/**
+ * StageState describes the queue of hands, which rosters omit. It is sent on each connection unless it is all zeros, and after
+ * each change: at once for the device's own hand, to moderators and in small calls, and otherwise with the next write.
+ *
+ * @generated from message rollcall.v1.StageState
+ */
+export type StageState = Message<"rollcall.v1.StageState"> & {
+  /**
+   * @generated from field: uint32 hand_count = 1;
+   */
+  handCount: number;
+
+  /**
+   * From 1, or zero if the device's hand is not raised.
+   *
+   * @generated from field: uint32 hand_position = 2;
+   */
+  handPosition: number;
+
+  /**
+   * A digest of the queue, which is the same on all servers. Call ListHands when it changes.
+   *
+   * @generated from field: fixed32 queue_version = 3;
+   */
+  queueVersion: number;
+};
+
+/**
+ * Describes the message rollcall.v1.StageState.
+ * Use `create(StageStateSchema)` to create a new message.
+ */
+export const StageStateSchema: GenMessage<StageState> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -1218,7 +1284,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * RosterVersion names one state of a roster on one node of a server.
@@ -1244,7 +1310,7 @@ export type RosterVersion = Message<"rollcall.v1.RosterVersion"> & {
  * Use `create(RosterVersionSchema)` to create a new message.
  */
 export const RosterVersionSchema: GenMessage<RosterVersion> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 24);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -1295,7 +1361,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 24);
+  messageDesc(file_rollcall_v1_device, 25);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -1368,7 +1434,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 25);
+  messageDesc(file_rollcall_v1_device, 26);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -1411,7 +1477,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 26);
+  messageDesc(file_rollcall_v1_device, 27);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -1445,7 +1511,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 27);
+  messageDesc(file_rollcall_v1_device, 28);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -1478,7 +1544,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 28);
+  messageDesc(file_rollcall_v1_device, 29);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -1495,7 +1561,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 29);
+  messageDesc(file_rollcall_v1_device, 30);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -1522,7 +1588,7 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 30);
+  messageDesc(file_rollcall_v1_device, 31);
 
 /**
  * LobbyRequest makes the server ready for a Join to a room, and asks for the part of its roster that the user may see. It is
@@ -1561,7 +1627,7 @@ export type LobbyRequest = Message<"rollcall.v1.LobbyRequest"> & {
  * Use `create(LobbyRequestSchema)` to create a new message.
  */
 export const LobbyRequestSchema: GenMessage<LobbyRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 31);
+  messageDesc(file_rollcall_v1_device, 32);
 
 /**
  * LobbyRoster is applied in field order.
@@ -1638,7 +1704,7 @@ export type LobbyRoster = Message<"rollcall.v1.LobbyRoster"> & {
  * Use `create(LobbyRosterSchema)` to create a new message.
  */
 export const LobbyRosterSchema: GenMessage<LobbyRoster> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 32);
+  messageDesc(file_rollcall_v1_device, 33);
 
 /**
  * LobbyBundle may follow a membership's first Join before its snapshot. The server routes it once that Join is on its disk,
@@ -1665,7 +1731,7 @@ export type LobbyBundle = Message<"rollcall.v1.LobbyBundle"> & {
  * Use `create(LobbyBundleSchema)` to create a new message.
  */
 export const LobbyBundleSchema: GenMessage<LobbyBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 33);
+  messageDesc(file_rollcall_v1_device, 34);
 
 /**
  * RecipientQuery asks for the members to which a message would go. Its answer is a RecipientList, or a Reply with an error.
@@ -1686,7 +1752,7 @@ export type RecipientQuery = Message<"rollcall.v1.RecipientQuery"> & {
  * Use `create(RecipientQuerySchema)` to create a new message.
  */
 export const RecipientQuerySchema: GenMessage<RecipientQuery> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 34);
+  messageDesc(file_rollcall_v1_device, 35);
 
 /**
  * RecipientList omits the members that are not in the roster.
@@ -1710,7 +1776,7 @@ export type RecipientList = Message<"rollcall.v1.RecipientList"> & {
  * Use `create(RecipientListSchema)` to create a new message.
  */
 export const RecipientListSchema: GenMessage<RecipientList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 35);
+  messageDesc(file_rollcall_v1_device, 36);
 
 /**
  * MessagePeer is the sender or a recipient of a message. A summary may not list it.
@@ -1748,7 +1814,7 @@ export type MessagePeer = Message<"rollcall.v1.MessagePeer"> & {
  * Use `create(MessagePeerSchema)` to create a new message.
  */
 export const MessagePeerSchema: GenMessage<MessagePeer> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 36);
+  messageDesc(file_rollcall_v1_device, 37);
 
 /**
  * MessageBundle is one message, sealed for each recipient. No server stores it, and any may drop it, so the sender repeats
@@ -1791,7 +1857,7 @@ export type MessageBundle = Message<"rollcall.v1.MessageBundle"> & {
  * Use `create(MessageBundleSchema)` to create a new message.
  */
 export const MessageBundleSchema: GenMessage<MessageBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 37);
+  messageDesc(file_rollcall_v1_device, 38);
 
 /**
  * MessageDelivery needs a MessageAcknowledgement. The server sends no further one on that connection while two lack theirs.
@@ -1815,7 +1881,7 @@ export type MessageDelivery = Message<"rollcall.v1.MessageDelivery"> & {
  * Use `create(MessageDeliverySchema)` to create a new message.
  */
 export const MessageDeliverySchema: GenMessage<MessageDelivery> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 38);
+  messageDesc(file_rollcall_v1_device, 39);
 
 /**
  * @generated from message rollcall.v1.SealedMessage
@@ -1849,7 +1915,7 @@ export type SealedMessage = Message<"rollcall.v1.SealedMessage"> & {
  * Use `create(SealedMessageSchema)` to create a new message.
  */
 export const SealedMessageSchema: GenMessage<SealedMessage> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 39);
+  messageDesc(file_rollcall_v1_device, 40);
 
 /**
  * MessageAcknowledgement answers one MessageDelivery.
@@ -1870,7 +1936,7 @@ export type MessageAcknowledgement = Message<"rollcall.v1.MessageAcknowledgement
  * Use `create(MessageAcknowledgementSchema)` to create a new message.
  */
 export const MessageAcknowledgementSchema: GenMessage<MessageAcknowledgement> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 40);
+  messageDesc(file_rollcall_v1_device, 41);
 
 /**
  * MessageReceipt proves to a sender that a recipient has opened its message.
@@ -1901,5 +1967,33 @@ export type MessageReceipt = Message<"rollcall.v1.MessageReceipt"> & {
  * Use `create(MessageReceiptSchema)` to create a new message.
  */
 export const MessageReceiptSchema: GenMessage<MessageReceipt> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 41);
+  messageDesc(file_rollcall_v1_device, 42);
+
+/**
+ * @generated from enum rollcall.v1.HandChange
+ */
+export enum HandChange {
+  /**
+   * @generated from enum value: HAND_CHANGE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * A hand that is raised already keeps its position.
+   *
+   * @generated from enum value: HAND_CHANGE_RAISE = 1;
+   */
+  RAISE = 1,
+
+  /**
+   * @generated from enum value: HAND_CHANGE_LOWER = 2;
+   */
+  LOWER = 2,
+}
+
+/**
+ * Describes the enum rollcall.v1.HandChange.
+ */
+export const HandChangeSchema: GenEnum<HandChange> = /*@__PURE__*/
+  enumDesc(file_rollcall_v1_device, 0);
 

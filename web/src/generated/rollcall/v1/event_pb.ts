@@ -10,7 +10,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/event.proto.
  */
 export const file_rollcall_v1_event: GenFile = /*@__PURE__*/
-  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiSgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSGgoScmVtb3ZhbF9lbGFwc2VkX3VzGAMgASgDIpwHCgVFdmVudBIPCgdyb29tX2lkGAEgASgJEg4KBm9yaWdpbhgCIAEoCRIOCgZrZXlfaWQYAyABKAcSEwoLaW5jYXJuYXRpb24YBCABKAwSEAoIc2VxdWVuY2UYBSABKAQSFgoOcHJldmlvdXNfZXZlbnQYBiABKAwSFwoPY29udHJvbF9wYXJlbnRzGAcgAygMEg4KBnNlbmRlchgIIAEoCRIVCg1jcmVhdGVkX2F0X21zGAkgASgDEiMKBmludGVudBgKIAEoDjITLnJvbGxjYWxsLnYxLkludGVudBIWCg5pbnRlbnRfdXNlcl9pZBgLIAEoDBIYChBlcmFzZWRfYmVmb3JlX21zGA8gASgDEhcKD2NvbmZpcm1lZF9hdF9tcxgOIAEoAxIbChNpc19kYXRlX3VuY29uZmlybWVkGB4gASgIEhkKEWlzX2RhdGVfY29uZmlybWVkGB8gASgIEhMKC2lzX2Jhc2VsaW5lGA0gASgIEhYKDnJlcGVhdGVkX2V2ZW50GBkgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSAASMAoMcm9vbV9zZXR0aW5nGBogASgLMhgucm9sbGNhbGwudjEuUm9vbVNldHRpbmdIABI0Cg5rZXlfcmV0aXJlbWVudBgoIAEoCzIaLnJvbGxjYWxsLnYxLktleVJldGlyZW1lbnRIAEIJCgdjb250ZW50IjEKClJvb21DcmVhdGUSFAoMcm9vbV92ZXJzaW9uGAEgASgNEg0KBW5vbmNlGAIgASgMIiMKC1Jvb21VcGdyYWRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDSJsCgtSb29tU2V0dGluZxIMCgRuYW1lGAEgASgJEg8KBWxldmVsGAIgASgSSAASEAoGbnVtYmVyGAMgASgSSAASDgoEdGV4dBgEIAEoCUgAEhMKC2lzX2NyaXRpY2FsGAUgASgIQgcKBXZhbHVlIiYKDUtleVJldGlyZW1lbnQSFQoNc3RvbGVuX2tleV9pZBgBIAEoByKGAwoLUG93ZXJMZXZlbHMSMgoFdXNlcnMYASADKAsyIy5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5Vc2Vyc0VudHJ5EhoKDXVzZXJzX2RlZmF1bHQYAiABKANIAIgBARI0CgZldmVudHMYAyADKAsyJC5yb2xsY2FsbC52MS5Qb3dlckxldmVscy5FdmVudHNFbnRyeRIaCg1zdGF0ZV9kZWZhdWx0GAQgASgDSAGIAQESEwoGaW52aXRlGAUgASgDSAKIAQESEQoEa2ljaxgGIAEoA0gDiAEBEhAKA2JhbhgHIAEoA0gEiAEBGiwKClVzZXJzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ARotCgtFdmVudHNFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAM6AjgBQhAKDl91c2Vyc19kZWZhdWx0QhAKDl9zdGF0ZV9kZWZhdWx0QgkKB19pbnZpdGVCBwoFX2tpY2tCBgoEX2JhbiJ3CglKb2luUnVsZXMSKAoJam9pbl9ydWxlGAEgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUSMgoOa2VwdF9hdHRlbmRlZXMYAiADKAsyGi5yb2xsY2FsbC52MS5LZXB0QXR0ZW5kZWVzEgwKBHNhbHQYAyABKAYiOQoNS2VwdEF0dGVuZGVlcxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRITCgt1c2VyX2hhc2hlcxgCIAMoBCJeCgpSb29tTWVtYmVyEg8KB3VzZXJfaWQYASABKAkSLwoKbWVtYmVyc2hpcBgCIAEoDjIbLnJvbGxjYWxsLnYxLlJvb21NZW1iZXJzaGlwEg4KBnJlYXNvbhgDIAEoCSIYCghSb29tTmFtZRIMCgRuYW1lGAEgASgJIkEKC0NhbGxSZW1vdmFsEg8KB3VzZXJfaWQYASABKAkSGwoTbWVtYmVyc2hpcF9wcmVmaXhlcxgCIAMoBkoECAMQBCKzAgoJQ2FsbEVudHJ5EhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhQKDGlkZW50aXR5X2tleRgDIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYBCABKAwSEQoJaXNfc2VuZGVyGAUgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYBiABKAwSEAoIcmV2aXNpb24YByABKAQSFgoObGVhc2VfZGVsYXlfbXMYCCABKA0SDgoGdHRsX21zGAkgASgNEhcKD2FjY2VwdHNfYnVja2V0cxgKIAEoCBIMCgRuYW1lGA4gASgMEiUKBGtpbmQYDyABKA4yFy5yb2xsY2FsbC52MS5NZW1iZXJLaW5kEhgKEGFjY2VwdHNfbWVzc2FnZXMYDSABKAgiXAoJQ2FsbExlYXZlEhEKCWRldmljZV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEigKBnJlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uKmoKBkludGVudBIWChJJTlRFTlRfVU5TUEVDSUZJRUQQABISCg5JTlRFTlRfUFJPTU9URRABEhEKDUlOVEVOVF9ERU1PVEUQAhIQCgxJTlRFTlRfVU5CQU4QAxIPCgtJTlRFTlRfS0lDSxAEKlEKCEpvaW5SdWxlEhkKFUpPSU5fUlVMRV9VTlNQRUNJRklFRBAAEhQKEEpPSU5fUlVMRV9QVUJMSUMQARIUChBKT0lOX1JVTEVfSU5WSVRFEAIqmwEKDlJvb21NZW1iZXJzaGlwEh8KG1JPT01fTUVNQkVSU0hJUF9VTlNQRUNJRklFRBAAEhoKFlJPT01fTUVNQkVSU0hJUF9JTlZJVEUQARIYChRST09NX01FTUJFUlNISVBfSk9JThACEhkKFVJPT01fTUVNQkVSU0hJUF9MRUFWRRADEhcKE1JPT01fTUVNQkVSU0hJUF9CQU4QBCqNAQoKTWVtYmVyS2luZBIbChdNRU1CRVJfS0lORF9VTlNQRUNJRklFRBAAEhYKEk1FTUJFUl9LSU5EX1BFUlNPThABEhUKEU1FTUJFUl9LSU5EX0dVRVNUEAISGAoUTUVNQkVSX0tJTkRfUkVDT1JERVIQAxIZChVNRU1CRVJfS0lORF9DQVBUSU9ORVIQBCrEAgoLTGVhdmVSZWFzb24SHAoYTEVBVkVfUkVBU09OX1VOU1BFQ0lGSUVEEAASGAoUTEVBVkVfUkVBU09OX0hBTkdfVVAQARIeChpMRUFWRV9SRUFTT05fTEVBU0VfRVhQSVJFRBACEhkKFUxFQVZFX1JFQVNPTl9SRVBMQUNFRBADEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fUk9PTRAEEiIKHkxFQVZFX1JFQVNPTl9SRU1PVkVEX0ZST01fQ0FMTBAFEhsKF0xFQVZFX1JFQVNPTl9DQUxMX0VOREVEEAYSHwobTEVBVkVfUkVBU09OX0FDQ0VTU19SRVZPS0VEEAcSHgoaTEVBVkVfUkVBU09OX0VOVFJZX0VYUElSRUQQCBIcChhMRUFWRV9SRUFTT05fT1VUX09GX1ZJRVcQCWIGcHJvdG8z");
+  fileDesc("Chdyb2xsY2FsbC92MS9ldmVudC5wcm90bxILcm9sbGNhbGwudjEiSgoLU2lnbmVkRXZlbnQSDAoEYm9keRgBIAEoDBIRCglzaWduYXR1cmUYAiABKAwSGgoScmVtb3ZhbF9lbGFwc2VkX3VzGAMgASgDIsoHCgVFdmVudBIPCgdyb29tX2lkGAEgASgJEg4KBm9yaWdpbhgCIAEoCRIOCgZrZXlfaWQYAyABKAcSEwoLaW5jYXJuYXRpb24YBCABKAwSEAoIc2VxdWVuY2UYBSABKAQSFgoOcHJldmlvdXNfZXZlbnQYBiABKAwSFwoPY29udHJvbF9wYXJlbnRzGAcgAygMEg4KBnNlbmRlchgIIAEoCRIVCg1jcmVhdGVkX2F0X21zGAkgASgDEiMKBmludGVudBgKIAEoDjITLnJvbGxjYWxsLnYxLkludGVudBIWCg5pbnRlbnRfdXNlcl9pZBgLIAEoDBIYChBlcmFzZWRfYmVmb3JlX21zGA8gASgDEhcKD2NvbmZpcm1lZF9hdF9tcxgOIAEoAxIbChNpc19kYXRlX3VuY29uZmlybWVkGB4gASgIEhkKEWlzX2RhdGVfY29uZmlybWVkGB8gASgIEhMKC2lzX2Jhc2VsaW5lGA0gASgIEhYKDnJlcGVhdGVkX2V2ZW50GBkgASgMEikKBmNyZWF0ZRgQIAEoCzIXLnJvbGxjYWxsLnYxLlJvb21DcmVhdGVIABIwCgxwb3dlcl9sZXZlbHMYESABKAsyGC5yb2xsY2FsbC52MS5Qb3dlckxldmVsc0gAEiwKCmpvaW5fcnVsZXMYEiABKAsyFi5yb2xsY2FsbC52MS5Kb2luUnVsZXNIABIpCgZtZW1iZXIYEyABKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVySAASJQoEbmFtZRgUIAEoCzIVLnJvbGxjYWxsLnYxLlJvb21OYW1lSAASMAoMY2FsbF9yZW1vdmFsGBUgASgLMhgucm9sbGNhbGwudjEuQ2FsbFJlbW92YWxIABIsCgpjYWxsX2VudHJ5GBYgASgLMhYucm9sbGNhbGwudjEuQ2FsbEVudHJ5SAASLAoKY2FsbF9sZWF2ZRgXIAEoCzIWLnJvbGxjYWxsLnYxLkNhbGxMZWF2ZUgAEjAKDHJvb21fdXBncmFkZRgYIAEoCzIYLnJvbGxjYWxsLnYxLlJvb21VcGdyYWRlSAASMAoMcm9vbV9zZXR0aW5nGBogASgLMhgucm9sbGNhbGwudjEuUm9vbVNldHRpbmdIABI0Cg5rZXlfcmV0aXJlbWVudBgoIAEoCzIaLnJvbGxjYWxsLnYxLktleVJldGlyZW1lbnRIABIsCgpjYWxsX2dyYW50GC0gASgLMhYucm9sbGNhbGwudjEuQ2FsbEdyYW50SABCCQoHY29udGVudCIxCgpSb29tQ3JlYXRlEhQKDHJvb21fdmVyc2lvbhgBIAEoDRINCgVub25jZRgCIAEoDCIjCgtSb29tVXBncmFkZRIUCgxyb29tX3ZlcnNpb24YASABKA0ibAoLUm9vbVNldHRpbmcSDAoEbmFtZRgBIAEoCRIPCgVsZXZlbBgCIAEoEkgAEhAKBm51bWJlchgDIAEoEkgAEg4KBHRleHQYBCABKAlIABITCgtpc19jcml0aWNhbBgFIAEoCEIHCgV2YWx1ZSImCg1LZXlSZXRpcmVtZW50EhUKDXN0b2xlbl9rZXlfaWQYASABKAcihgMKC1Bvd2VyTGV2ZWxzEjIKBXVzZXJzGAEgAygLMiMucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuVXNlcnNFbnRyeRIaCg11c2Vyc19kZWZhdWx0GAIgASgDSACIAQESNAoGZXZlbnRzGAMgAygLMiQucm9sbGNhbGwudjEuUG93ZXJMZXZlbHMuRXZlbnRzRW50cnkSGgoNc3RhdGVfZGVmYXVsdBgEIAEoA0gBiAEBEhMKBmludml0ZRgFIAEoA0gCiAEBEhEKBGtpY2sYBiABKANIA4gBARIQCgNiYW4YByABKANIBIgBARosCgpVc2Vyc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEaLQoLRXZlbnRzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4AUIQCg5fdXNlcnNfZGVmYXVsdEIQCg5fc3RhdGVfZGVmYXVsdEIJCgdfaW52aXRlQgcKBV9raWNrQgYKBF9iYW4idwoJSm9pblJ1bGVzEigKCWpvaW5fcnVsZRgBIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEjIKDmtlcHRfYXR0ZW5kZWVzGAIgAygLMhoucm9sbGNhbGwudjEuS2VwdEF0dGVuZGVlcxIMCgRzYWx0GAMgASgGIjkKDUtlcHRBdHRlbmRlZXMSEwoLc2VydmVyX25hbWUYASABKAkSEwoLdXNlcl9oYXNoZXMYAiADKAQiXgoKUm9vbU1lbWJlchIPCgd1c2VyX2lkGAEgASgJEi8KCm1lbWJlcnNoaXAYAiABKA4yGy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyc2hpcBIOCgZyZWFzb24YAyABKAkiGAoIUm9vbU5hbWUSDAoEbmFtZRgBIAEoCSJBCgtDYWxsUmVtb3ZhbBIPCgd1c2VyX2lkGAEgASgJEhsKE21lbWJlcnNoaXBfcHJlZml4ZXMYAiADKAZKBAgDEAQi5gIKCUNhbGxFbnRyeRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIUCgxpZGVudGl0eV9rZXkYAyABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAQgASgMEhEKCWlzX3NlbmRlchgFIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAYgASgMEhAKCHJldmlzaW9uGAcgASgEEhYKDmxlYXNlX2RlbGF5X21zGAggASgNEg4KBnR0bF9tcxgJIAEoDRIXCg9hY2NlcHRzX2J1Y2tldHMYCiABKAgSDAoEbmFtZRgOIAEoDBIlCgRraW5kGA8gASgOMhcucm9sbGNhbGwudjEuTWVtYmVyS2luZBIYChBhY2NlcHRzX21lc3NhZ2VzGA0gASgIEhkKEWhhbmRfcmFpc2VkX2F0X3VzGC0gASgDEhYKDmVuZm9yY2VzX3N0YWdlGC4gASgIIl0KCUNhbGxHcmFudBIQCghzdGFtcF91cxgBIAEoAxITCgtkdXJhdGlvbl9tcxgCIAEoDRIpCgdjaGFuZ2VzGAMgAygLMhgucm9sbGNhbGwudjEuR3JhbnRDaGFuZ2UidwoLR3JhbnRDaGFuZ2USJAoEa2luZBgBIAEoDjIWLnJvbGxjYWxsLnYxLkdyYW50S2luZBITCgt1c2VyX2hhc2hlcxgCIAMoBhIVCg1pc19yZXZvY2F0aW9uGAMgASgIEhYKDnJldm9rZXNfb3RoZXJzGAQgASgIIlwKCUNhbGxMZWF2ZRIRCglkZXZpY2VfaWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBIoCgZyZWFzb24YAyABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbipqCgZJbnRlbnQSFgoSSU5URU5UX1VOU1BFQ0lGSUVEEAASEgoOSU5URU5UX1BST01PVEUQARIRCg1JTlRFTlRfREVNT1RFEAISEAoMSU5URU5UX1VOQkFOEAMSDwoLSU5URU5UX0tJQ0sQBCpRCghKb2luUnVsZRIZChVKT0lOX1JVTEVfVU5TUEVDSUZJRUQQABIUChBKT0lOX1JVTEVfUFVCTElDEAESFAoQSk9JTl9SVUxFX0lOVklURRACKpsBCg5Sb29tTWVtYmVyc2hpcBIfChtST09NX01FTUJFUlNISVBfVU5TUEVDSUZJRUQQABIaChZST09NX01FTUJFUlNISVBfSU5WSVRFEAESGAoUUk9PTV9NRU1CRVJTSElQX0pPSU4QAhIZChVST09NX01FTUJFUlNISVBfTEVBVkUQAxIXChNST09NX01FTUJFUlNISVBfQkFOEAQqjQEKCk1lbWJlcktpbmQSGwoXTUVNQkVSX0tJTkRfVU5TUEVDSUZJRUQQABIWChJNRU1CRVJfS0lORF9QRVJTT04QARIVChFNRU1CRVJfS0lORF9HVUVTVBACEhgKFE1FTUJFUl9LSU5EX1JFQ09SREVSEAMSGQoVTUVNQkVSX0tJTkRfQ0FQVElPTkVSEAQqmQEKCUdyYW50S2luZBIaChZHUkFOVF9LSU5EX1VOU1BFQ0lGSUVEEAASFAoQR1JBTlRfS0lORF9GTE9PUhABEhMKD0dSQU5UX0tJTkRfTkVYVBACEhYKEkdSQU5UX0tJTkRfU0lMRU5DRRADEhMKD0dSQU5UX0tJTkRfSEFORBAEEhgKFEdSQU5UX0tJTkRfQURNSVNTSU9OEAUqhAEKCVN0YWdlUm9sZRIaChZTVEFHRV9ST0xFX1VOU1BFQ0lGSUVEEAASFAoQU1RBR0VfUk9MRV9GTE9PUhABEhMKD1NUQUdFX1JPTEVfTkVYVBACEhcKE1NUQUdFX1JPTEVfQVVESUVOQ0UQAxIXChNTVEFHRV9ST0xFX1NJTEVOQ0VEEAQqxAIKC0xlYXZlUmVhc29uEhwKGExFQVZFX1JFQVNPTl9VTlNQRUNJRklFRBAAEhgKFExFQVZFX1JFQVNPTl9IQU5HX1VQEAESHgoaTEVBVkVfUkVBU09OX0xFQVNFX0VYUElSRUQQAhIZChVMRUFWRV9SRUFTT05fUkVQTEFDRUQQAxIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX1JPT00QBBIiCh5MRUFWRV9SRUFTT05fUkVNT1ZFRF9GUk9NX0NBTEwQBRIbChdMRUFWRV9SRUFTT05fQ0FMTF9FTkRFRBAGEh8KG0xFQVZFX1JFQVNPTl9BQ0NFU1NfUkVWT0tFRBAHEh4KGkxFQVZFX1JFQVNPTl9FTlRSWV9FWFBJUkVEEAgSHAoYTEVBVkVfUkVBU09OX09VVF9PRl9WSUVXEAliBnByb3RvMw");
 
 /**
  * SignedEvent is the unit of storage and replication. Its ID is the SHA-256 of `body`.
@@ -33,7 +33,7 @@ export type SignedEvent = Message<"rollcall.v1.SignedEvent"> & {
   signature: Uint8Array;
 
   /**
-   * For a removal from the call or the room: an upper bound of its time, on the elapsed clock of the server that stores or
+   * For a grant, or a removal from the call or the room: an upper bound of its time, on the elapsed clock of the server that stores or
    * sends this message. It is not signed, and the API omits it.
    *
    * @generated from field: int64 removal_elapsed_us = 3;
@@ -250,6 +250,12 @@ export type Event = Message<"rollcall.v1.Event"> & {
      */
     value: KeyRetirement;
     case: "keyRetirement";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.CallGrant call_grant = 45;
+     */
+    value: CallGrant;
+    case: "callGrant";
   } | { case: undefined; value?: undefined };
 };
 
@@ -666,6 +672,20 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
    * @generated from field: bool accepts_messages = 13;
    */
   acceptsMessages: boolean;
+
+  /**
+   * Zero unless the device has raised its hand: a stamp of its home server, as in CallGrant. A grant can lower the hand.
+   *
+   * @generated from field: int64 hand_raised_at_us = 45;
+   */
+  handRaisedAtUs: bigint;
+
+  /**
+   * Hello.enforces_stage, from room version 4 on.
+   *
+   * @generated from field: bool enforces_stage = 46;
+   */
+  enforcesStage: boolean;
 };
 
 /**
@@ -674,6 +694,80 @@ export type CallEntry = Message<"rollcall.v1.CallEntry"> & {
  */
 export const CallEntrySchema: GenMessage<CallEntry> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_event, 12);
+
+/**
+ * CallGrant is a call event by which a moderator gives or revokes expiring rights, from room version 4 on. For each kind and
+ * user, the grant with the greatest stamp wins, and then the one with the greatest event ID.
+ *
+ * @generated from message rollcall.v1.CallGrant
+ */
+export type CallGrant = Message<"rollcall.v1.CallGrant"> & {
+  /**
+   * The origin's wall clock in Unix time, raised above every stamp that it has seen in the room. It decides no expiry.
+   *
+   * @generated from field: int64 stamp_us = 1;
+   */
+  stampUs: bigint;
+
+  /**
+   * From 1 to 12 hours' worth. Each server counts it from `SignedEvent.removal_elapsed_us`.
+   *
+   * @generated from field: uint32 duration_ms = 2;
+   */
+  durationMs: number;
+
+  /**
+   * At most one for each kind.
+   *
+   * @generated from field: repeated rollcall.v1.GrantChange changes = 3;
+   */
+  changes: GrantChange[];
+};
+
+/**
+ * Describes the message rollcall.v1.CallGrant.
+ * Use `create(CallGrantSchema)` to create a new message.
+ */
+export const CallGrantSchema: GenMessage<CallGrant> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 13);
+
+/**
+ * @generated from message rollcall.v1.GrantChange
+ */
+export type GrantChange = Message<"rollcall.v1.GrantChange"> & {
+  /**
+   * @generated from field: rollcall.v1.GrantKind kind = 1;
+   */
+  kind: GrantKind;
+
+  /**
+   * The first 8 bytes, big-endian, of the SHA-256 of "rollcall.v1 grant", the room ID, a zero byte and the user ID.
+   *
+   * @generated from field: repeated fixed64 user_hashes = 2;
+   */
+  userHashes: bigint[];
+
+  /**
+   * The listed users lose the grant. Otherwise they get it.
+   *
+   * @generated from field: bool is_revocation = 3;
+   */
+  isRevocation: boolean;
+
+  /**
+   * Every user who is not listed loses it.
+   *
+   * @generated from field: bool revokes_others = 4;
+   */
+  revokesOthers: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.GrantChange.
+ * Use `create(GrantChangeSchema)` to create a new message.
+ */
+export const GrantChangeSchema: GenMessage<GrantChange> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_event, 14);
 
 /**
  * CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -703,7 +797,7 @@ export type CallLeave = Message<"rollcall.v1.CallLeave"> & {
  * Use `create(CallLeaveSchema)` to create a new message.
  */
 export const CallLeaveSchema: GenMessage<CallLeave> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_event, 13);
+  messageDesc(file_rollcall_v1_event, 15);
 
 /**
  * Intent states a change that an event's content does not show without the state that it replaces.
@@ -862,6 +956,95 @@ export const MemberKindSchema: GenEnum<MemberKind> = /*@__PURE__*/
   enumDesc(file_rollcall_v1_event, 3);
 
 /**
+ * @generated from enum rollcall.v1.GrantKind
+ */
+export enum GrantKind {
+  /**
+   * @generated from enum value: GRANT_KIND_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: GRANT_KIND_FLOOR = 1;
+   */
+  FLOOR = 1,
+
+  /**
+   * It applies to the memberships whose hands were raised before it, while they stay raised.
+   *
+   * @generated from enum value: GRANT_KIND_NEXT = 2;
+   */
+  NEXT = 2,
+
+  /**
+   * @generated from enum value: GRANT_KIND_SILENCE = 3;
+   */
+  SILENCE = 3,
+
+  /**
+   * Only revoked: that lowers the hands that were raised before.
+   *
+   * @generated from enum value: GRANT_KIND_HAND = 4;
+   */
+  HAND = 4,
+
+  /**
+   * @generated from enum value: GRANT_KIND_ADMISSION = 5;
+   */
+  ADMISSION = 5,
+}
+
+/**
+ * Describes the enum rollcall.v1.GrantKind.
+ */
+export const GrantKindSchema: GenEnum<GrantKind> = /*@__PURE__*/
+  enumDesc(file_rollcall_v1_event, 4);
+
+/**
+ * StageRole says whether a member may send. Receivers decrypt only members with one of the first two values.
+ *
+ * @generated from enum rollcall.v1.StageRole
+ */
+export enum StageRole {
+  /**
+   * The member's level permits it, or the room has no stage.
+   *
+   * @generated from enum value: STAGE_ROLE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: STAGE_ROLE_FLOOR = 1;
+   */
+  FLOOR = 1,
+
+  /**
+   * The member is next in the queue, and may distribute its key.
+   *
+   * @generated from enum value: STAGE_ROLE_NEXT = 2;
+   */
+  NEXT = 2,
+
+  /**
+   * The member's level is below send_level.
+   *
+   * @generated from enum value: STAGE_ROLE_AUDIENCE = 3;
+   */
+  AUDIENCE = 3,
+
+  /**
+   * @generated from enum value: STAGE_ROLE_SILENCED = 4;
+   */
+  SILENCED = 4,
+}
+
+/**
+ * Describes the enum rollcall.v1.StageRole.
+ */
+export const StageRoleSchema: GenEnum<StageRole> = /*@__PURE__*/
+  enumDesc(file_rollcall_v1_event, 5);
+
+/**
  * LeaveReason says why a membership left a roster.
  *
  * @generated from enum rollcall.v1.LeaveReason
@@ -936,5 +1119,5 @@ export enum LeaveReason {
  * Describes the enum rollcall.v1.LeaveReason.
  */
 export const LeaveReasonSchema: GenEnum<LeaveReason> = /*@__PURE__*/
-  enumDesc(file_rollcall_v1_event, 4);
+  enumDesc(file_rollcall_v1_event, 6);
 
