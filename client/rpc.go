@@ -28,9 +28,10 @@ const (
 )
 
 // Services are the Connect clients of one server, which share a connection pool. Admin needs the
-// server's admin token, and Rooms a user's token.
+// server's admin token, and the others a user's token.
 type Services struct {
 	Rooms rollcallv1connect.RoomServiceClient
+	SFU   rollcallv1connect.SfuServiceClient
 	Admin rollcallv1connect.AdminServiceClient
 
 	authorized *authorizedClient
@@ -53,6 +54,7 @@ func NewServices(options Options) (*Services, error) {
 	const baseURL = "https://server.invalid"
 	return &Services{
 		Rooms:      rollcallv1connect.NewRoomServiceClient(authorized, baseURL),
+		SFU:        rollcallv1connect.NewSfuServiceClient(authorized, baseURL),
 		Admin:      rollcallv1connect.NewAdminServiceClient(authorized, baseURL),
 		authorized: authorized,
 	}, nil

@@ -8,6 +8,7 @@ inputs:
       - ../proto/rollcall/v1/device.proto
       - ../proto/rollcall/v1/event.proto
       - ../proto/rollcall/v1/room_service.proto
+      - ../proto/rollcall/v1/sfu_service.proto
       - ../proto/rollcall/v1/stage_service.proto
 plugins:
   - local: protoc-gen-es

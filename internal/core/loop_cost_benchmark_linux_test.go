@@ -34,7 +34,7 @@ func BenchmarkRequestsOnALargeServer(b *testing.B) {
 	b.Run("WatchOneRoom", func(b *testing.B) {
 		errReceived := errors.New("the first response has arrived")
 		for b.Loop() {
-			if err := e.WatchRosters(b.Context(), roomIDs[:1], func(*pb.WatchRostersResponse) error { return errReceived }); !errors.Is(err, errReceived) {
+			if err := e.WatchRosters(b.Context(), &pb.WatchRostersRequest{RoomIds: roomIDs[:1]}, func(*pb.WatchRostersResponse) error { return errReceived }); !errors.Is(err, errReceived) {
 				b.Fatal(err)
 			}
 		}

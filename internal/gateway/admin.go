@@ -45,8 +45,8 @@ func (g *Gateway) requireScope(required auth.Scope, next http.Handler) http.Hand
 	})
 }
 
-// polledMethods change nothing and show no user. Dashboards call them every second, so they are logged at DEBUG.
-var polledMethods = []string{"GetStatus", "ListCalls", "ListNodes", "GetDirectory", "DiagnosePeer"}
+// polledMethods change nothing and list no users. Dashboards and SFUs call them every second, so they are logged at DEBUG.
+var polledMethods = []string{"GetStatus", "ListCalls", "ListNodes", "GetDirectory", "GetMembershipStates", "DiagnosePeer"}
 
 // auditInterceptor logs every call of AdminService.
 type auditInterceptor struct{ logger *slog.Logger }

@@ -27,12 +27,13 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// Options configures a Gateway. Only Nodes and Registerer may be nil.
+// Options configures a Gateway. Only Nodes, SFU and Registerer may be nil.
 type Options struct {
 	// Config supplies the server name, the TLS files and the limits.
 	Config        config.Config
 	Backend       Backend
 	Rooms         rollcallv1connect.RoomServiceHandler
+	SFU           rollcallv1connect.SfuServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
 	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.

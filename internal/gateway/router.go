@@ -24,6 +24,13 @@ const ServerNameHeader = "Rollcall-Server-Name"
 
 const devicePath = "/v1/device"
 
+// rosterProcedures are what an SFU needs.
+var rosterProcedures = []string{
+	rollcallv1connect.AdminServiceWatchRostersProcedure,
+	rollcallv1connect.AdminServiceGetMembershipStatesProcedure,
+	rollcallv1connect.AdminServiceGetDirectoryProcedure,
+}
+
 // newRouter returns the handler of every path. WebSockets outlive their request, and end with ctx.
 func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	router := http.NewServeMux()
@@ -38,12 +45,19 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 		ExposedHeaders: []string{"Retry-After", "Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin", limits.WatchKeepAliveHeader, writeepoch.StaleHeader},
 		MaxAge:         int(2 * time.Hour / time.Second),
 	})
-	path, rooms := rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize))
-	router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(g.attachWriteEpoch(rooms)), maxRoomRequestSize))))
+	addUserService := func(path string, service http.Handler) {
+		router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(g.attachWriteEpoch(service)), maxRoomRequestSize))))
+	}
+	addUserService(rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize)))
+	if g.options.SFU != nil {
+		addUserService(rollcallv1connect.NewSfuServiceHandler(g.options.SFU, g.newServiceOptions(maxRoomRequestSize)))
+	}
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
 	admin = limitBody(g.forwardToLeader(announceKeepAlives(g.attachWriteEpoch(admin))), maxAdminRequestSize)
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
-	router.Handle(rollcallv1connect.AdminServiceWatchRostersProcedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
+	for _, procedure := range rosterProcedures {
+		router.Handle(procedure, crossOrigin.Handler(g.requireScope(auth.ScopeRoster, admin)))
+	}
 
 	router.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
 		if digest, hasMark := g.marks.decodeMark([]byte(request.URL.RawQuery), g.options.Clock.WallTime()); hasMark {

@@ -11,3 +11,6 @@ const (
 	// WatchTimeout is the silence after which the reader ends the stream.
 	WatchTimeout = 3 * WatchKeepAliveInterval
 )
+
+// MaxMembershipStateCount bounds the memberships in one GetMembershipStates request.
+const MaxMembershipStateCount = 1000

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/rollcall/rollcall/internal/sfuticket"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -18,10 +19,13 @@ var (
 	InviteLevel = &Setting{Name: "invite_level", Kind: SettingLevel, Default: defaultModeratorLevel}
 	// LobbyNames lets everyone who may join see the members' names from a lobby.
 	LobbyNames = &Setting{Name: "lobby_shows_names", Kind: SettingChoice, Choices: []string{"true", "false"}, Default: 1}
+	// SFUURL is where the devices of the call find each other's media, and the default audience of their tickets.
+	SFUURL = &Setting{Name: "sfu_url", Kind: SettingText, NormalizeText: sfuticket.NormalizeURL}
 
 	settingTable = []*Setting{
 		InviteLevel,
 		LobbyNames,
+		SFUURL,
 	}
 )
 
@@ -46,6 +50,8 @@ type Setting struct {
 	Default int64
 	// Choices has the most restrictive value last, since the greatest index wins among concurrent events.
 	Choices []string
+	// NormalizeText may be nil. It validates a SettingText other than "". An event's text that it refuses counts as the default.
+	NormalizeText func(string) (string, error)
 	// IsCritical is set if a server that ignores a value other than the default would admit or show too much.
 	IsCritical bool
 }
@@ -94,8 +100,16 @@ func (s *Setting) formatValue(content *pb.RoomSetting) string {
 	case SettingChoice:
 		return s.Choices[s.getNumber(content)]
 	default:
-		return content.GetText()
+		text, _ := s.normalizeText(content.GetText()) // It is "" after a failure.
+		return text
 	}
+}
+
+func (s *Setting) normalizeText(text string) (string, error) {
+	if text == "" || s.NormalizeText == nil {
+		return text, nil
+	}
+	return s.NormalizeText(text)
 }
 
 // parseValue reverses formatValue. For "" the result states the default, so that it is ordered among concurrent values.
@@ -118,7 +132,11 @@ func (s *Setting) parseValue(text string) (*pb.RoomSetting, error) {
 		}
 		content.Value = &pb.RoomSetting_Number{Number: int64(index)}
 	default:
-		content.Value = &pb.RoomSetting_Text{Text: text}
+		normalized, err := s.normalizeText(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", s.Name, err)
+		}
+		content.Value = &pb.RoomSetting_Text{Text: normalized}
 	}
 	content.IsCritical = s.IsCritical && s.formatValue(content) != s.formatValue(nil)
 	return content, nil

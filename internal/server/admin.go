@@ -72,7 +72,7 @@ func (s adminService) WatchRosters(ctx context.Context, request *pb.WatchRosters
 	if err != nil {
 		return err
 	}
-	return current.engine.WatchRosters(ctx, request.RoomIds, stream.Send)
+	return current.engine.WatchRosters(ctx, request, stream.Send)
 }
 
 func (s adminService) ListRoomEvents(ctx context.Context, request *pb.ListEventsRequest) (*pb.ListEventsResponse, error) {

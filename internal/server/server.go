@@ -165,6 +165,7 @@ func (s *server) serve(ctx context.Context) error {
 		HasLocalSocket: hasSystemNetwork,
 		Backend:        s,
 		Rooms:          roomService{s},
+		SFU:            sfuService{s},
 		Admin:          adminService{s},
 		Authenticator:  authenticator,
 		MarkSecret:     s.Secrets.StorageSecret,

@@ -17,6 +17,7 @@ import type { Member, RosterChange } from "./roster.js";
 import type { RosterPage, RosterQuery } from "./roster-queries.js";
 import { type Device, type Entry, Session, type SessionListener } from "./session.js";
 import { decodeHeader } from "./sframe.js";
+import { fetchSfuTicket, type SfuTicket, type SfuTicketOptions } from "./sfu-ticket.js";
 import { Speaker } from "./speaker.js";
 
 const maxApplicationDataSize = 256;
@@ -86,6 +87,7 @@ export interface CallEvents {
 export class Call {
   readonly #events = new Emitter<CallEvents>();
   readonly #device: Device;
+  readonly #roomId: string;
   readonly #session: Session;
   readonly #speaker: Speaker;
   readonly #heldFrames: HeldFrames<MembershipId, Bytes>;
@@ -104,6 +106,7 @@ export class Call {
   constructor(device: Device, roomId: string, options: RejoinOptions, lobby: Lobby | undefined) {
     bindMethods(this, Call.prototype);
     this.#device = device;
+    this.#roomId = roomId;
     const entry = { isSender: false, applicationData: new Uint8Array(), ...copyEntryFields(options) };
     const listener: SessionListener = {
       handleChange: () => this.#publishChanges(),
@@ -218,6 +221,11 @@ export class Call {
     const fetch = membership.roster.fetchIdentityKey(id);
     membership.requestIdentities();
     return copyBytes(await fetch.wait(signal));
+  }
+
+  /** Returns the device's credential for an SFU. It waits for the join or a rejoin, and retries until `signal` aborts. */
+  getSfuTicket(options: SfuTicketOptions = {}): Promise<SfuTicket> {
+    return fetchSfuTicket(this, this.#device, this.#roomId, options);
   }
 
   /** Resolves once the server has acknowledged the present membership, and the roster is complete. */

@@ -32,6 +32,7 @@ export type { Lobby } from "./lobby.js";
 export type { Member, RosterChange } from "./roster.js";
 export type { RosterPage, RosterQuery } from "./roster-queries.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";
+export type { SfuTicket, SfuTicketOptions } from "./sfu-ticket.js";
 export {
   type AttachOptions,
   attachReceiver,

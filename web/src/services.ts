@@ -11,6 +11,7 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { createFailoverFetch, placeholderUrl } from "./failover-fetch.js";
 import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
 import { RoomService } from "./generated/rollcall/v1/room_service_pb.js";
+import { SfuService } from "./generated/rollcall/v1/sfu_service_pb.js";
 import { ServerUrls } from "./server-urls.js";
 
 export interface ServerOptions {
@@ -25,9 +26,10 @@ export interface ServerOptions {
   readonly token: string | (() => string | Promise<string>);
 }
 
-/** The Connect clients of one server. `rooms` needs a user's token, and `admin` the admin token. */
+/** The Connect clients of one server. `admin` needs the admin token, and the others a user's token. */
 export interface Services {
   readonly rooms: Client<typeof RoomService>;
+  readonly sfu: Client<typeof SfuService>;
   readonly admin: Client<typeof AdminService>;
 }
 
@@ -44,7 +46,11 @@ export function createServices(options: ServerOptions): Services {
     interceptors: [addToken],
     fetch: createFailoverFetch(urls),
   });
-  return { rooms: createCopyingClient(RoomService, transport), admin: createCopyingClient(AdminService, transport) };
+  return {
+    rooms: createCopyingClient(RoomService, transport),
+    sfu: createCopyingClient(SfuService, transport),
+    admin: createCopyingClient(AdminService, transport),
+  };
 }
 
 /** Connect reads a request only after the token has arrived, so each method of the result passes it a copy. */

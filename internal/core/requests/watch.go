@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -29,7 +30,8 @@ var (
 // watcher is the queue between the commit pipeline and one WatchRosters call.
 type watcher struct {
 	// roomIDs is empty to watch every room.
-	roomIDs rooms.Selection
+	roomIDs         rooms.Selection
+	includesUpdates bool
 	// available has a value when the fields below have changed.
 	available chan struct{}
 	// awaited has, by room ID and membership ID, the absent members that no change has named yet. Only iterations use it.
@@ -50,7 +52,11 @@ func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 	case len(w.changes) > maxWatchBacklog:
 		w.err = errSlowReader
 	default:
-		w.changes = append(w.changes, changes...)
+		for _, change := range changes {
+			if w.includesUpdates || !change.IsUpdate {
+				w.changes = append(w.changes, change)
+			}
+		}
 	}
 	w.mu.Unlock()
 	select {
@@ -60,10 +66,10 @@ func (w *watcher) enqueue(changes []*pb.RosterChange, isOutdated bool) {
 }
 
 // WatchRosters passes send every member of the rooms' rosters, and then each change, until ctx ends.
-// Without roomIDs it watches every room. An empty response after the first is a keep-alive.
-func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(*pb.WatchRostersResponse) error) error {
-	w := &watcher{roomIDs: make(rooms.Selection, len(roomIDs)), available: make(chan struct{}, 1), awaited: make(map[string]map[string]*roster.Entry)}
-	for _, roomID := range roomIDs {
+// Without room IDs it watches every room. An empty response after the first is a keep-alive.
+func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequest, send func(*pb.WatchRostersResponse) error) error {
+	w := &watcher{roomIDs: make(rooms.Selection, len(request.GetRoomIds())), includesUpdates: request.GetIncludesUpdates(), available: make(chan struct{}, 1), awaited: make(map[string]map[string]*roster.Entry)}
+	for _, roomID := range request.GetRoomIds() {
 		w.roomIDs[roomID] = true
 	}
 	response := &pb.WatchRostersResponse{}
@@ -79,12 +85,15 @@ func (s *Service) WatchRosters(ctx context.Context, roomIDs []string, send func(
 		s.watchers.addWatcher(w)
 		released, readAt = s.rooms.Pipeline.GetReleased(), s.rooms.Now
 	})
+	// RunWithRosters also fails if ctx ends during the iteration that adds the watcher.
+	if released != nil {
+		defer func() {
+			_ = s.host.Run(context.WithoutCancel(ctx), func() error { s.watchers.removeWatcher(w); return nil }) // A stopped engine notifies nobody.
+		}()
+	}
 	if err != nil {
 		return err
 	}
-	defer func() {
-		_ = s.host.Run(context.WithoutCancel(ctx), func() error { s.watchers.removeWatcher(w); return nil }) // A stopped engine notifies nobody.
-	}()
 	if err := s.host.Wait(ctx, released); err != nil {
 		return err
 	}
@@ -131,6 +140,13 @@ func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.
 	return &pb.RosterChange{RoomId: roomID, MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: entry.Content.GetDeviceId(), LeaveReason: reason, ChangedAtUs: int64(s.rooms.Now)}
 }
 
+// newListing returns the change that puts entry on the roster, or updates it.
+func (r *Room) newListing(s *Service, entry *roster.Entry) *pb.RosterChange {
+	change := s.newRosterChange(r.ID, entry, 0)
+	change.IsSender, change.MaySend, change.IdentityKey = entry.Content.IsSender, r.maySend(entry), entry.Content.IdentityKey
+	return change
+}
+
 func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r *Room) {
 	// While the room catches up, its roster hides members that may still have a running lease. They are reported
 	// as absent, so that an SFU keeps forwarding for them.
@@ -145,7 +161,7 @@ func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r 
 	}
 	for entry := range r.Roster.ListPublished() {
 		if entry.WasListed() {
-			response.Changes = append(response.Changes, s.newRosterChange(r.ID, entry, 0))
+			response.Changes = append(response.Changes, r.newListing(s, entry))
 		}
 	}
 }
@@ -209,14 +225,16 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 		return
 	}
 	var encoded []*pb.RosterChange
+	r, needsUpdates := &Room{s.rooms.Loaded[roomID]}, slices.ContainsFunc(watchers, func(w *watcher) bool { return w.includesUpdates })
 	for _, change := range changes {
-		if !change.IsListingChange && !change.IsRemoval() {
-			continue
+		switch isListed := change.Entry.IsListed(); {
+		case change.IsRemoval(), change.IsListingChange && !isListed:
+			encoded = append(encoded, s.newRosterChange(roomID, change.Entry, cmp.Or(change.LeaveReason, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)))
+		case change.IsListingChange, isListed && needsUpdates:
+			listing := r.newListing(s, change.Entry)
+			listing.IsUpdate = !change.IsListingChange
+			encoded = append(encoded, listing)
 		}
-		if change.IsUpdate && !change.Entry.IsListed() {
-			change.LeaveReason = pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
-		}
-		encoded = append(encoded, s.newRosterChange(roomID, change.Entry, change.LeaveReason))
 	}
 	for _, w := range watchers {
 		s.expireAwaitedMembers(w, roomID, encoded)
@@ -230,7 +248,7 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 		isLate := isOutdatedAt(finalizedAt, now)
 		for _, change := range encoded {
 			change.ChangedAtUs = int64(now)
-			isOutdated = isOutdated || isLate && change.LeaveReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+			isOutdated = isOutdated || isLate && !change.IsUpdate && change.LeaveReason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		}
 	})
 	for _, w := range watchers {

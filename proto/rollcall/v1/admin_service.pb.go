@@ -768,9 +768,11 @@ func (x *CallStatus) GetDigests() []*RosterDigest {
 type WatchRostersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for every room. A room need not be known to the server yet.
-	RoomIds       []string `protobuf:"bytes,1,rep,name=room_ids,json=roomIds,proto3" json:"room_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RoomIds []string `protobuf:"bytes,1,rep,name=room_ids,json=roomIds,proto3" json:"room_ids,omitempty"`
+	// Also asks for the changes with `is_update`.
+	IncludesUpdates bool `protobuf:"varint,2,opt,name=includes_updates,json=includesUpdates,proto3" json:"includes_updates,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WatchRostersRequest) Reset() {
@@ -808,6 +810,13 @@ func (x *WatchRostersRequest) GetRoomIds() []string {
 		return x.RoomIds
 	}
 	return nil
+}
+
+func (x *WatchRostersRequest) GetIncludesUpdates() bool {
+	if x != nil {
+		return x.IncludesUpdates
+	}
+	return false
 }
 
 type WatchRostersResponse struct {
@@ -873,9 +882,15 @@ type RosterChange struct {
 	// UNSPECIFIED when the membership entered the roster.
 	LeaveReason LeaveReason `protobuf:"varint,3,opt,name=leave_reason,json=leaveReason,proto3,enum=rollcall.v1.LeaveReason" json:"leave_reason,omitempty"`
 	// When the change became visible, or the first response was read, on the monotonic clock of the process.
-	ChangedAtUs   int64  `protobuf:"varint,4,opt,name=changed_at_us,json=changedAtUs,proto3" json:"changed_at_us,omitempty"`
-	UserId        string `protobuf:"bytes,5,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
-	DeviceId      string `protobuf:"bytes,6,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	ChangedAtUs int64  `protobuf:"varint,4,opt,name=changed_at_us,json=changedAtUs,proto3" json:"changed_at_us,omitempty"`
+	UserId      string `protobuf:"bytes,5,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	DeviceId    string `protobuf:"bytes,6,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	// The member was on the roster already, and its entry or its right to send may have changed.
+	IsUpdate bool `protobuf:"varint,7,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`
+	// These three are unset in a removal. `may_send` is the right to send, which a listener can have too.
+	IsSender      bool   `protobuf:"varint,8,opt,name=is_sender,json=isSender,proto3" json:"is_sender,omitempty"`
+	MaySend       bool   `protobuf:"varint,9,opt,name=may_send,json=maySend,proto3" json:"may_send,omitempty"`
+	IdentityKey   []byte `protobuf:"bytes,10,opt,name=identity_key,json=identityKey,proto3" json:"identity_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -952,6 +967,220 @@ func (x *RosterChange) GetDeviceId() string {
 	return ""
 }
 
+func (x *RosterChange) GetIsUpdate() bool {
+	if x != nil {
+		return x.IsUpdate
+	}
+	return false
+}
+
+func (x *RosterChange) GetIsSender() bool {
+	if x != nil {
+		return x.IsSender
+	}
+	return false
+}
+
+func (x *RosterChange) GetMaySend() bool {
+	if x != nil {
+		return x.MaySend
+	}
+	return false
+}
+
+func (x *RosterChange) GetIdentityKey() []byte {
+	if x != nil {
+		return x.IdentityKey
+	}
+	return nil
+}
+
+type GetMembershipStatesRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	// At most 1,000.
+	MembershipIds [][]byte `protobuf:"bytes,2,rep,name=membership_ids,json=membershipIds,proto3" json:"membership_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMembershipStatesRequest) Reset() {
+	*x = GetMembershipStatesRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMembershipStatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMembershipStatesRequest) ProtoMessage() {}
+
+func (x *GetMembershipStatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMembershipStatesRequest.ProtoReflect.Descriptor instead.
+func (*GetMembershipStatesRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetMembershipStatesRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *GetMembershipStatesRequest) GetMembershipIds() [][]byte {
+	if x != nil {
+		return x.MembershipIds
+	}
+	return nil
+}
+
+type GetMembershipStatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the request.
+	States []*MembershipState `protobuf:"bytes,1,rep,name=states,proto3" json:"states,omitempty"`
+	// False if no user of the server is in the room. It then lists nobody, and learns of no further leave.
+	IsInRoom      bool   `protobuf:"varint,2,opt,name=is_in_room,json=isInRoom,proto3" json:"is_in_room,omitempty"`
+	ServerName    string `protobuf:"bytes,3,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMembershipStatesResponse) Reset() {
+	*x = GetMembershipStatesResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMembershipStatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMembershipStatesResponse) ProtoMessage() {}
+
+func (x *GetMembershipStatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMembershipStatesResponse.ProtoReflect.Descriptor instead.
+func (*GetMembershipStatesResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetMembershipStatesResponse) GetStates() []*MembershipState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+func (x *GetMembershipStatesResponse) GetIsInRoom() bool {
+	if x != nil {
+		return x.IsInRoom
+	}
+	return false
+}
+
+func (x *GetMembershipStatesResponse) GetServerName() string {
+	if x != nil {
+		return x.ServerName
+	}
+	return ""
+}
+
+// MembershipState has neither `is_listed` nor `leave_reason` while the server cannot know whether the member is in the call.
+type MembershipState struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsListed bool                   `protobuf:"varint,1,opt,name=is_listed,json=isListed,proto3" json:"is_listed,omitempty"`
+	// Set once the membership has ended. It is never ENTRY_EXPIRED.
+	LeaveReason LeaveReason `protobuf:"varint,2,opt,name=leave_reason,json=leaveReason,proto3,enum=rollcall.v1.LeaveReason" json:"leave_reason,omitempty"`
+	// These two are set while the server has the membership's entry.
+	UserId        string `protobuf:"bytes,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	MaySend       bool   `protobuf:"varint,4,opt,name=may_send,json=maySend,proto3" json:"may_send,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipState) Reset() {
+	*x = MembershipState{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipState) ProtoMessage() {}
+
+func (x *MembershipState) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipState.ProtoReflect.Descriptor instead.
+func (*MembershipState) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *MembershipState) GetIsListed() bool {
+	if x != nil {
+		return x.IsListed
+	}
+	return false
+}
+
+func (x *MembershipState) GetLeaveReason() LeaveReason {
+	if x != nil {
+		return x.LeaveReason
+	}
+	return LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+func (x *MembershipState) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *MembershipState) GetMaySend() bool {
+	if x != nil {
+		return x.MaySend
+	}
+	return false
+}
+
 type SetAccessRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	UserId string                 `protobuf:"bytes,1,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
@@ -964,7 +1193,7 @@ type SetAccessRequest struct {
 
 func (x *SetAccessRequest) Reset() {
 	*x = SetAccessRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1205,7 @@ func (x *SetAccessRequest) String() string {
 func (*SetAccessRequest) ProtoMessage() {}
 
 func (x *SetAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[11]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1218,7 @@ func (x *SetAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccessRequest.ProtoReflect.Descriptor instead.
 func (*SetAccessRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{11}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAccessRequest) GetUserId() string {
@@ -1022,7 +1251,7 @@ type SetAccessResponse struct {
 
 func (x *SetAccessResponse) Reset() {
 	*x = SetAccessResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1263,7 @@ func (x *SetAccessResponse) String() string {
 func (*SetAccessResponse) ProtoMessage() {}
 
 func (x *SetAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[12]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1276,7 @@ func (x *SetAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAccessResponse.ProtoReflect.Descriptor instead.
 func (*SetAccessResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetAccessResponse) GetReceipt() *Receipt {
@@ -1065,7 +1294,7 @@ type ListDenialsRequest struct {
 
 func (x *ListDenialsRequest) Reset() {
 	*x = ListDenialsRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1306,7 @@ func (x *ListDenialsRequest) String() string {
 func (*ListDenialsRequest) ProtoMessage() {}
 
 func (x *ListDenialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[13]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1319,7 @@ func (x *ListDenialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDenialsRequest.ProtoReflect.Descriptor instead.
 func (*ListDenialsRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
 }
 
 type ListDenialsResponse struct {
@@ -1103,7 +1332,7 @@ type ListDenialsResponse struct {
 
 func (x *ListDenialsResponse) Reset() {
 	*x = ListDenialsResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1344,7 @@ func (x *ListDenialsResponse) String() string {
 func (*ListDenialsResponse) ProtoMessage() {}
 
 func (x *ListDenialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[14]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1357,7 @@ func (x *ListDenialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDenialsResponse.ProtoReflect.Descriptor instead.
 func (*ListDenialsResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListDenialsResponse) GetDenials() []*AccessDenial {
@@ -1151,7 +1380,7 @@ type AccessDenial struct {
 
 func (x *AccessDenial) Reset() {
 	*x = AccessDenial{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1392,7 @@ func (x *AccessDenial) String() string {
 func (*AccessDenial) ProtoMessage() {}
 
 func (x *AccessDenial) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[15]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1405,7 @@ func (x *AccessDenial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDenial.ProtoReflect.Descriptor instead.
 func (*AccessDenial) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AccessDenial) GetUserId() string {
@@ -1209,7 +1438,7 @@ type ListRoomsRequest struct {
 
 func (x *ListRoomsRequest) Reset() {
 	*x = ListRoomsRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1450,7 @@ func (x *ListRoomsRequest) String() string {
 func (*ListRoomsRequest) ProtoMessage() {}
 
 func (x *ListRoomsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[16]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1463,7 @@ func (x *ListRoomsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoomsRequest.ProtoReflect.Descriptor instead.
 func (*ListRoomsRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRoomsRequest) GetPageToken() []byte {
@@ -1255,7 +1484,7 @@ type ListRoomsResponse struct {
 
 func (x *ListRoomsResponse) Reset() {
 	*x = ListRoomsResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1496,7 @@ func (x *ListRoomsResponse) String() string {
 func (*ListRoomsResponse) ProtoMessage() {}
 
 func (x *ListRoomsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[17]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1509,7 @@ func (x *ListRoomsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoomsResponse.ProtoReflect.Descriptor instead.
 func (*ListRoomsResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRoomsResponse) GetRooms() []*StoredRoom {
@@ -1315,7 +1544,7 @@ type StoredRoom struct {
 
 func (x *StoredRoom) Reset() {
 	*x = StoredRoom{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1556,7 @@ func (x *StoredRoom) String() string {
 func (*StoredRoom) ProtoMessage() {}
 
 func (x *StoredRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[18]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1569,7 @@ func (x *StoredRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredRoom.ProtoReflect.Descriptor instead.
 func (*StoredRoom) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredRoom) GetRoomId() string {
@@ -1402,7 +1631,7 @@ type ListUserEventsRequest struct {
 
 func (x *ListUserEventsRequest) Reset() {
 	*x = ListUserEventsRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1643,7 @@ func (x *ListUserEventsRequest) String() string {
 func (*ListUserEventsRequest) ProtoMessage() {}
 
 func (x *ListUserEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[19]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1656,7 @@ func (x *ListUserEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListUserEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListUserEventsRequest) GetUserId() string {
@@ -1459,7 +1688,7 @@ type ListUserEventsResponse struct {
 
 func (x *ListUserEventsResponse) Reset() {
 	*x = ListUserEventsResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1700,7 @@ func (x *ListUserEventsResponse) String() string {
 func (*ListUserEventsResponse) ProtoMessage() {}
 
 func (x *ListUserEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1713,7 @@ func (x *ListUserEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUserEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListUserEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListUserEventsResponse) GetEvents() []*SignedEvent {
@@ -1524,7 +1753,7 @@ type EraseUserRequest struct {
 
 func (x *EraseUserRequest) Reset() {
 	*x = EraseUserRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1536,7 +1765,7 @@ func (x *EraseUserRequest) String() string {
 func (*EraseUserRequest) ProtoMessage() {}
 
 func (x *EraseUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1549,7 +1778,7 @@ func (x *EraseUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseUserRequest.ProtoReflect.Descriptor instead.
 func (*EraseUserRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EraseUserRequest) GetUserId() string {
@@ -1570,7 +1799,7 @@ type EraseUserResponse struct {
 
 func (x *EraseUserResponse) Reset() {
 	*x = EraseUserResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1811,7 @@ func (x *EraseUserResponse) String() string {
 func (*EraseUserResponse) ProtoMessage() {}
 
 func (x *EraseUserResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1824,7 @@ func (x *EraseUserResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseUserResponse.ProtoReflect.Descriptor instead.
 func (*EraseUserResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EraseUserResponse) GetReceipt() *Receipt {
@@ -1621,7 +1850,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1862,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1875,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetErasureRequest) GetUserId() string {
@@ -1670,7 +1899,7 @@ type GetErasureResponse struct {
 
 func (x *GetErasureResponse) Reset() {
 	*x = GetErasureResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1911,7 @@ func (x *GetErasureResponse) String() string {
 func (*GetErasureResponse) ProtoMessage() {}
 
 func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1924,7 @@ func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
 func (*GetErasureResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetErasureResponse) GetConfirmedServers() []string {
@@ -1727,7 +1956,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1968,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1981,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{28}
 }
 
 type GetDirectoryResponse struct {
@@ -1765,7 +1994,7 @@ type GetDirectoryResponse struct {
 
 func (x *GetDirectoryResponse) Reset() {
 	*x = GetDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +2006,7 @@ func (x *GetDirectoryResponse) String() string {
 func (*GetDirectoryResponse) ProtoMessage() {}
 
 func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +2019,7 @@ func (x *GetDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*GetDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetDirectoryResponse) GetDirectory() []byte {
@@ -1810,7 +2039,7 @@ type PublishDirectoryRequest struct {
 
 func (x *PublishDirectoryRequest) Reset() {
 	*x = PublishDirectoryRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2051,7 @@ func (x *PublishDirectoryRequest) String() string {
 func (*PublishDirectoryRequest) ProtoMessage() {}
 
 func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2064,7 @@ func (x *PublishDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PublishDirectoryRequest) GetDirectory() []byte {
@@ -1854,7 +2083,7 @@ type PublishDirectoryResponse struct {
 
 func (x *PublishDirectoryResponse) Reset() {
 	*x = PublishDirectoryResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2095,7 @@ func (x *PublishDirectoryResponse) String() string {
 func (*PublishDirectoryResponse) ProtoMessage() {}
 
 func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2108,7 @@ func (x *PublishDirectoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishDirectoryResponse.ProtoReflect.Descriptor instead.
 func (*PublishDirectoryResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PublishDirectoryResponse) GetVersion() uint64 {
@@ -1898,7 +2127,7 @@ type DiagnosePeerRequest struct {
 
 func (x *DiagnosePeerRequest) Reset() {
 	*x = DiagnosePeerRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2139,7 @@ func (x *DiagnosePeerRequest) String() string {
 func (*DiagnosePeerRequest) ProtoMessage() {}
 
 func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2152,7 @@ func (x *DiagnosePeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerRequest.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DiagnosePeerRequest) GetServerName() string {
@@ -1942,7 +2171,7 @@ type DiagnosePeerResponse struct {
 
 func (x *DiagnosePeerResponse) Reset() {
 	*x = DiagnosePeerResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[30]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2183,7 @@ func (x *DiagnosePeerResponse) String() string {
 func (*DiagnosePeerResponse) ProtoMessage() {}
 
 func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[30]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2196,7 @@ func (x *DiagnosePeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosePeerResponse.ProtoReflect.Descriptor instead.
 func (*DiagnosePeerResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiagnosePeerResponse) GetSteps() []*DiagnosisStep {
@@ -1988,7 +2217,7 @@ type DiagnosisStep struct {
 
 func (x *DiagnosisStep) Reset() {
 	*x = DiagnosisStep{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[31]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2229,7 @@ func (x *DiagnosisStep) String() string {
 func (*DiagnosisStep) ProtoMessage() {}
 
 func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[31]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2242,7 @@ func (x *DiagnosisStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiagnosisStep.ProtoReflect.Descriptor instead.
 func (*DiagnosisStep) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DiagnosisStep) GetName() string {
@@ -2045,7 +2274,7 @@ type CreateBackupRequest struct {
 
 func (x *CreateBackupRequest) Reset() {
 	*x = CreateBackupRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[32]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2286,7 @@ func (x *CreateBackupRequest) String() string {
 func (*CreateBackupRequest) ProtoMessage() {}
 
 func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[32]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2299,7 @@ func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
 func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{35}
 }
 
 type CreateBackupResponse struct {
@@ -2082,7 +2311,7 @@ type CreateBackupResponse struct {
 
 func (x *CreateBackupResponse) Reset() {
 	*x = CreateBackupResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[33]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2323,7 @@ func (x *CreateBackupResponse) String() string {
 func (*CreateBackupResponse) ProtoMessage() {}
 
 func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[33]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2336,7 @@ func (x *CreateBackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBackupResponse.ProtoReflect.Descriptor instead.
 func (*CreateBackupResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateBackupResponse) GetChunk() []byte {
@@ -2129,7 +2358,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2370,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2383,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AcceptLossRequest) GetServerNames() []string {
@@ -2181,7 +2410,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2422,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[35]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2435,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AcceptLossResponse) GetRemainingWait() string {
@@ -2224,7 +2453,7 @@ type GetQuarantineRequest struct {
 
 func (x *GetQuarantineRequest) Reset() {
 	*x = GetQuarantineRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2465,7 @@ func (x *GetQuarantineRequest) String() string {
 func (*GetQuarantineRequest) ProtoMessage() {}
 
 func (x *GetQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2478,7 @@ func (x *GetQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*GetQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{39}
 }
 
 type GetQuarantineResponse struct {
@@ -2267,7 +2496,7 @@ type GetQuarantineResponse struct {
 
 func (x *GetQuarantineResponse) Reset() {
 	*x = GetQuarantineResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2508,7 @@ func (x *GetQuarantineResponse) String() string {
 func (*GetQuarantineResponse) ProtoMessage() {}
 
 func (x *GetQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2521,7 @@ func (x *GetQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*GetQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetQuarantineResponse) GetRecordCount() uint32 {
@@ -2332,7 +2561,7 @@ type ResolveQuarantineRequest struct {
 
 func (x *ResolveQuarantineRequest) Reset() {
 	*x = ResolveQuarantineRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2573,7 @@ func (x *ResolveQuarantineRequest) String() string {
 func (*ResolveQuarantineRequest) ProtoMessage() {}
 
 func (x *ResolveQuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2586,7 @@ func (x *ResolveQuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveQuarantineRequest.ProtoReflect.Descriptor instead.
 func (*ResolveQuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ResolveQuarantineRequest) GetAction() QuarantineAction {
@@ -2377,7 +2606,7 @@ type ResolveQuarantineResponse struct {
 
 func (x *ResolveQuarantineResponse) Reset() {
 	*x = ResolveQuarantineResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2618,7 @@ func (x *ResolveQuarantineResponse) String() string {
 func (*ResolveQuarantineResponse) ProtoMessage() {}
 
 func (x *ResolveQuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[39]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2631,7 @@ func (x *ResolveQuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveQuarantineResponse.ProtoReflect.Descriptor instead.
 func (*ResolveQuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{39}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ResolveQuarantineResponse) GetRecordCount() uint32 {
@@ -2434,7 +2663,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2675,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[40]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2688,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{40}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -2526,7 +2755,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[41]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2767,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[41]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2780,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{41}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{44}
 }
 
 type ListNodesResponse struct {
@@ -2566,7 +2795,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[42]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2807,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[42]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2820,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{42}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListNodesResponse) GetIsLeader() bool {
@@ -2617,7 +2846,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[43]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2858,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[43]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2871,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{43}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RemoveNodeRequest) GetAddress() string {
@@ -2660,7 +2889,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2901,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_admin_service_proto_msgTypes[44]
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2914,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{44}
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{47}
 }
 
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
@@ -2746,19 +2975,39 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12,\n" +
 	"\x12local_member_count\x18\x04 \x01(\rR\x10localMemberCount\x12\x18\n" +
 	"\aservers\x18\x05 \x03(\tR\aservers\x123\n" +
-	"\adigests\x18\x06 \x03(\v2\x19.rollcall.v1.RosterDigestR\adigests\"0\n" +
+	"\adigests\x18\x06 \x03(\v2\x19.rollcall.v1.RosterDigestR\adigests\"[\n" +
 	"\x13WatchRostersRequest\x12\x19\n" +
-	"\broom_ids\x18\x01 \x03(\tR\aroomIds\"\x8d\x01\n" +
+	"\broom_ids\x18\x01 \x03(\tR\aroomIds\x12)\n" +
+	"\x10includes_updates\x18\x02 \x01(\bR\x0fincludesUpdates\"\x8d\x01\n" +
 	"\x14WatchRostersResponse\x123\n" +
 	"\achanges\x18\x01 \x03(\v2\x19.rollcall.v1.RosterChangeR\achanges\x12@\n" +
-	"\x0eabsent_members\x18\x02 \x03(\v2\x19.rollcall.v1.RosterChangeR\rabsentMembers\"\xe3\x01\n" +
+	"\x0eabsent_members\x18\x02 \x03(\v2\x19.rollcall.v1.RosterChangeR\rabsentMembers\"\xdb\x02\n" +
 	"\fRosterChange\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12#\n" +
 	"\rmembership_id\x18\x02 \x01(\fR\fmembershipId\x12;\n" +
 	"\fleave_reason\x18\x03 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\vleaveReason\x12\"\n" +
 	"\rchanged_at_us\x18\x04 \x01(\x03R\vchangedAtUs\x12\x17\n" +
 	"\auser_id\x18\x05 \x01(\tR\x06userId\x12\x1b\n" +
-	"\tdevice_id\x18\x06 \x01(\tR\bdeviceId\"e\n" +
+	"\tdevice_id\x18\x06 \x01(\tR\bdeviceId\x12\x1b\n" +
+	"\tis_update\x18\a \x01(\bR\bisUpdate\x12\x1b\n" +
+	"\tis_sender\x18\b \x01(\bR\bisSender\x12\x19\n" +
+	"\bmay_send\x18\t \x01(\bR\amaySend\x12!\n" +
+	"\fidentity_key\x18\n" +
+	" \x01(\fR\videntityKey\"\\\n" +
+	"\x1aGetMembershipStatesRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12%\n" +
+	"\x0emembership_ids\x18\x02 \x03(\fR\rmembershipIds\"\x92\x01\n" +
+	"\x1bGetMembershipStatesResponse\x124\n" +
+	"\x06states\x18\x01 \x03(\v2\x1c.rollcall.v1.MembershipStateR\x06states\x12\x1c\n" +
+	"\n" +
+	"is_in_room\x18\x02 \x01(\bR\bisInRoom\x12\x1f\n" +
+	"\vserver_name\x18\x03 \x01(\tR\n" +
+	"serverName\"\x9f\x01\n" +
+	"\x0fMembershipState\x12\x1b\n" +
+	"\tis_listed\x18\x01 \x01(\bR\bisListed\x12;\n" +
+	"\fleave_reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\vleaveReason\x12\x17\n" +
+	"\auser_id\x18\x03 \x01(\tR\x06userId\x12\x19\n" +
+	"\bmay_send\x18\x04 \x01(\bR\amaySend\"e\n" +
 	"\x10SetAccessRequest\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1b\n" +
 	"\tdevice_id\x18\x02 \x01(\tR\bdeviceId\x12\x1b\n" +
@@ -2875,11 +3124,12 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x10QuarantineAction\x12!\n" +
 	"\x1dQUARANTINE_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17QUARANTINE_ACTION_APPLY\x10\x01\x12\x1d\n" +
-	"\x19QUARANTINE_ACTION_DISCARD\x10\x022\x88\r\n" +
+	"\x19QUARANTINE_ACTION_DISCARD\x10\x022\xf2\r\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
-	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12Q\n" +
+	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12h\n" +
+	"\x13GetMembershipStates\x12'.rollcall.v1.GetMembershipStatesRequest\x1a(.rollcall.v1.GetMembershipStatesResponse\x12Q\n" +
 	"\x0eListRoomEvents\x12\x1e.rollcall.v1.ListEventsRequest\x1a\x1f.rollcall.v1.ListEventsResponse\x12N\n" +
 	"\rGetRoomRoster\x12\x1d.rollcall.v1.GetRosterRequest\x1a\x1e.rollcall.v1.GetRosterResponse\x12J\n" +
 	"\tSetAccess\x12\x1d.rollcall.v1.SetAccessRequest\x1a\x1e.rollcall.v1.SetAccessResponse\x12P\n" +
@@ -2915,130 +3165,137 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
-	(HealthLevel)(0),                  // 0: rollcall.v1.HealthLevel
-	(PeerPath)(0),                     // 1: rollcall.v1.PeerPath
-	(QuarantineAction)(0),             // 2: rollcall.v1.QuarantineAction
-	(*GetStatusRequest)(nil),          // 3: rollcall.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),         // 4: rollcall.v1.GetStatusResponse
-	(*HealthCheck)(nil),               // 5: rollcall.v1.HealthCheck
-	(*PeerStatus)(nil),                // 6: rollcall.v1.PeerStatus
-	(*MirrorStatus)(nil),              // 7: rollcall.v1.MirrorStatus
-	(*ListCallsRequest)(nil),          // 8: rollcall.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),         // 9: rollcall.v1.ListCallsResponse
-	(*CallStatus)(nil),                // 10: rollcall.v1.CallStatus
-	(*WatchRostersRequest)(nil),       // 11: rollcall.v1.WatchRostersRequest
-	(*WatchRostersResponse)(nil),      // 12: rollcall.v1.WatchRostersResponse
-	(*RosterChange)(nil),              // 13: rollcall.v1.RosterChange
-	(*SetAccessRequest)(nil),          // 14: rollcall.v1.SetAccessRequest
-	(*SetAccessResponse)(nil),         // 15: rollcall.v1.SetAccessResponse
-	(*ListDenialsRequest)(nil),        // 16: rollcall.v1.ListDenialsRequest
-	(*ListDenialsResponse)(nil),       // 17: rollcall.v1.ListDenialsResponse
-	(*AccessDenial)(nil),              // 18: rollcall.v1.AccessDenial
-	(*ListRoomsRequest)(nil),          // 19: rollcall.v1.ListRoomsRequest
-	(*ListRoomsResponse)(nil),         // 20: rollcall.v1.ListRoomsResponse
-	(*StoredRoom)(nil),                // 21: rollcall.v1.StoredRoom
-	(*ListUserEventsRequest)(nil),     // 22: rollcall.v1.ListUserEventsRequest
-	(*ListUserEventsResponse)(nil),    // 23: rollcall.v1.ListUserEventsResponse
-	(*EraseUserRequest)(nil),          // 24: rollcall.v1.EraseUserRequest
-	(*EraseUserResponse)(nil),         // 25: rollcall.v1.EraseUserResponse
-	(*GetErasureRequest)(nil),         // 26: rollcall.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),        // 27: rollcall.v1.GetErasureResponse
-	(*GetDirectoryRequest)(nil),       // 28: rollcall.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil),      // 29: rollcall.v1.GetDirectoryResponse
-	(*PublishDirectoryRequest)(nil),   // 30: rollcall.v1.PublishDirectoryRequest
-	(*PublishDirectoryResponse)(nil),  // 31: rollcall.v1.PublishDirectoryResponse
-	(*DiagnosePeerRequest)(nil),       // 32: rollcall.v1.DiagnosePeerRequest
-	(*DiagnosePeerResponse)(nil),      // 33: rollcall.v1.DiagnosePeerResponse
-	(*DiagnosisStep)(nil),             // 34: rollcall.v1.DiagnosisStep
-	(*CreateBackupRequest)(nil),       // 35: rollcall.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),      // 36: rollcall.v1.CreateBackupResponse
-	(*AcceptLossRequest)(nil),         // 37: rollcall.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),        // 38: rollcall.v1.AcceptLossResponse
-	(*GetQuarantineRequest)(nil),      // 39: rollcall.v1.GetQuarantineRequest
-	(*GetQuarantineResponse)(nil),     // 40: rollcall.v1.GetQuarantineResponse
-	(*ResolveQuarantineRequest)(nil),  // 41: rollcall.v1.ResolveQuarantineRequest
-	(*ResolveQuarantineResponse)(nil), // 42: rollcall.v1.ResolveQuarantineResponse
-	(*NodeStatus)(nil),                // 43: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),          // 44: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),         // 45: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),         // 46: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 47: rollcall.v1.RemoveNodeResponse
-	(*RosterDigest)(nil),              // 48: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                  // 49: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                   // 50: rollcall.v1.Receipt
-	(*SignedEvent)(nil),               // 51: rollcall.v1.SignedEvent
-	(*ListEventsRequest)(nil),         // 52: rollcall.v1.ListEventsRequest
-	(*GetRosterRequest)(nil),          // 53: rollcall.v1.GetRosterRequest
-	(*ListEventsResponse)(nil),        // 54: rollcall.v1.ListEventsResponse
-	(*GetRosterResponse)(nil),         // 55: rollcall.v1.GetRosterResponse
+	(HealthLevel)(0),                    // 0: rollcall.v1.HealthLevel
+	(PeerPath)(0),                       // 1: rollcall.v1.PeerPath
+	(QuarantineAction)(0),               // 2: rollcall.v1.QuarantineAction
+	(*GetStatusRequest)(nil),            // 3: rollcall.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),           // 4: rollcall.v1.GetStatusResponse
+	(*HealthCheck)(nil),                 // 5: rollcall.v1.HealthCheck
+	(*PeerStatus)(nil),                  // 6: rollcall.v1.PeerStatus
+	(*MirrorStatus)(nil),                // 7: rollcall.v1.MirrorStatus
+	(*ListCallsRequest)(nil),            // 8: rollcall.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),           // 9: rollcall.v1.ListCallsResponse
+	(*CallStatus)(nil),                  // 10: rollcall.v1.CallStatus
+	(*WatchRostersRequest)(nil),         // 11: rollcall.v1.WatchRostersRequest
+	(*WatchRostersResponse)(nil),        // 12: rollcall.v1.WatchRostersResponse
+	(*RosterChange)(nil),                // 13: rollcall.v1.RosterChange
+	(*GetMembershipStatesRequest)(nil),  // 14: rollcall.v1.GetMembershipStatesRequest
+	(*GetMembershipStatesResponse)(nil), // 15: rollcall.v1.GetMembershipStatesResponse
+	(*MembershipState)(nil),             // 16: rollcall.v1.MembershipState
+	(*SetAccessRequest)(nil),            // 17: rollcall.v1.SetAccessRequest
+	(*SetAccessResponse)(nil),           // 18: rollcall.v1.SetAccessResponse
+	(*ListDenialsRequest)(nil),          // 19: rollcall.v1.ListDenialsRequest
+	(*ListDenialsResponse)(nil),         // 20: rollcall.v1.ListDenialsResponse
+	(*AccessDenial)(nil),                // 21: rollcall.v1.AccessDenial
+	(*ListRoomsRequest)(nil),            // 22: rollcall.v1.ListRoomsRequest
+	(*ListRoomsResponse)(nil),           // 23: rollcall.v1.ListRoomsResponse
+	(*StoredRoom)(nil),                  // 24: rollcall.v1.StoredRoom
+	(*ListUserEventsRequest)(nil),       // 25: rollcall.v1.ListUserEventsRequest
+	(*ListUserEventsResponse)(nil),      // 26: rollcall.v1.ListUserEventsResponse
+	(*EraseUserRequest)(nil),            // 27: rollcall.v1.EraseUserRequest
+	(*EraseUserResponse)(nil),           // 28: rollcall.v1.EraseUserResponse
+	(*GetErasureRequest)(nil),           // 29: rollcall.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),          // 30: rollcall.v1.GetErasureResponse
+	(*GetDirectoryRequest)(nil),         // 31: rollcall.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil),        // 32: rollcall.v1.GetDirectoryResponse
+	(*PublishDirectoryRequest)(nil),     // 33: rollcall.v1.PublishDirectoryRequest
+	(*PublishDirectoryResponse)(nil),    // 34: rollcall.v1.PublishDirectoryResponse
+	(*DiagnosePeerRequest)(nil),         // 35: rollcall.v1.DiagnosePeerRequest
+	(*DiagnosePeerResponse)(nil),        // 36: rollcall.v1.DiagnosePeerResponse
+	(*DiagnosisStep)(nil),               // 37: rollcall.v1.DiagnosisStep
+	(*CreateBackupRequest)(nil),         // 38: rollcall.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),        // 39: rollcall.v1.CreateBackupResponse
+	(*AcceptLossRequest)(nil),           // 40: rollcall.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),          // 41: rollcall.v1.AcceptLossResponse
+	(*GetQuarantineRequest)(nil),        // 42: rollcall.v1.GetQuarantineRequest
+	(*GetQuarantineResponse)(nil),       // 43: rollcall.v1.GetQuarantineResponse
+	(*ResolveQuarantineRequest)(nil),    // 44: rollcall.v1.ResolveQuarantineRequest
+	(*ResolveQuarantineResponse)(nil),   // 45: rollcall.v1.ResolveQuarantineResponse
+	(*NodeStatus)(nil),                  // 46: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),            // 47: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),           // 48: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),           // 49: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),          // 50: rollcall.v1.RemoveNodeResponse
+	(*RosterDigest)(nil),                // 51: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                    // 52: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                     // 53: rollcall.v1.Receipt
+	(*SignedEvent)(nil),                 // 54: rollcall.v1.SignedEvent
+	(*ListEventsRequest)(nil),           // 55: rollcall.v1.ListEventsRequest
+	(*GetRosterRequest)(nil),            // 56: rollcall.v1.GetRosterRequest
+	(*ListEventsResponse)(nil),          // 57: rollcall.v1.ListEventsResponse
+	(*GetRosterResponse)(nil),           // 58: rollcall.v1.GetRosterResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	6,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
 	7,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
 	5,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
-	43, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	46, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
 	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
 	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
 	10, // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	48, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	51, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
 	13, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
 	13, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
-	49, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	50, // 11: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
-	18, // 12: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
-	21, // 13: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
-	51, // 14: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
-	50, // 15: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	34, // 16: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	2,  // 17: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
-	43, // 18: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	3,  // 19: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	8,  // 20: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	11, // 21: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	52, // 22: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	53, // 23: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
-	14, // 24: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	16, // 25: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	19, // 26: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
-	22, // 27: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
-	24, // 28: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
-	26, // 29: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
-	28, // 30: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	30, // 31: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	32, // 32: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	35, // 33: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	37, // 34: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
-	39, // 35: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
-	41, // 36: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
-	44, // 37: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	46, // 38: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	4,  // 39: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	9,  // 40: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	12, // 41: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	54, // 42: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	55, // 43: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
-	15, // 44: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	17, // 45: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	20, // 46: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	23, // 47: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	25, // 48: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	27, // 49: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	29, // 50: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	31, // 51: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	33, // 52: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	36, // 53: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	38, // 54: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
-	40, // 55: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
-	42, // 56: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
-	45, // 57: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	47, // 58: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	39, // [39:59] is the sub-list for method output_type
-	19, // [19:39] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	52, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	16, // 11: rollcall.v1.GetMembershipStatesResponse.states:type_name -> rollcall.v1.MembershipState
+	52, // 12: rollcall.v1.MembershipState.leave_reason:type_name -> rollcall.v1.LeaveReason
+	53, // 13: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	21, // 14: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
+	24, // 15: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
+	54, // 16: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
+	53, // 17: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 18: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	2,  // 19: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
+	46, // 20: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	3,  // 21: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	8,  // 22: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	11, // 23: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	14, // 24: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
+	55, // 25: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	56, // 26: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
+	17, // 27: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	19, // 28: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	22, // 29: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	25, // 30: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	27, // 31: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	29, // 32: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	31, // 33: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	33, // 34: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	35, // 35: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	38, // 36: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	40, // 37: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	42, // 38: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
+	44, // 39: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
+	47, // 40: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	49, // 41: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	4,  // 42: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	9,  // 43: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	12, // 44: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	15, // 45: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
+	57, // 46: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	58, // 47: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
+	18, // 48: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	20, // 49: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	23, // 50: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	26, // 51: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	28, // 52: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	30, // 53: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	32, // 54: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	34, // 55: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	36, // 56: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	39, // 57: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	41, // 58: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	43, // 59: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
+	45, // 60: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
+	48, // 61: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	50, // 62: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	42, // [42:63] is the sub-list for method output_type
+	21, // [21:42] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -3056,7 +3313,7 @@ func file_rollcall_v1_admin_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,9 @@ const (
 	// AdminServiceWatchRostersProcedure is the fully-qualified name of the AdminService's WatchRosters
 	// RPC.
 	AdminServiceWatchRostersProcedure = "/rollcall.v1.AdminService/WatchRosters"
+	// AdminServiceGetMembershipStatesProcedure is the fully-qualified name of the AdminService's
+	// GetMembershipStates RPC.
+	AdminServiceGetMembershipStatesProcedure = "/rollcall.v1.AdminService/GetMembershipStates"
 	// AdminServiceListRoomEventsProcedure is the fully-qualified name of the AdminService's
 	// ListRoomEvents RPC.
 	AdminServiceListRoomEventsProcedure = "/rollcall.v1.AdminService/ListRoomEvents"
@@ -94,6 +97,9 @@ type AdminServiceClient interface {
 	// WatchRosters streams every roster of the server: first its members, then each change. It
 	// starts when the server is ready, and ends with an error if the reader falls behind.
 	WatchRosters(context.Context, *v1.WatchRostersRequest) (*connect.ServerStreamForClient[v1.WatchRostersResponse], error)
+	// GetMembershipStates tells a membership that has ended from one that the server merely does not list. Only the former
+	// justifies an eviction from an SFU.
+	GetMembershipStates(context.Context, *v1.GetMembershipStatesRequest) (*v1.GetMembershipStatesResponse, error)
 	// ListRoomEvents lists every event that the server has of a room.
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// GetRoomRoster is RoomService.GetRoster for a room that the server is in. Its attendees may all have left the call.
@@ -155,6 +161,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceWatchRostersProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("WatchRosters")),
+			connect.WithClientOptions(opts...),
+		),
+		getMembershipStates: connect.NewClient[v1.GetMembershipStatesRequest, v1.GetMembershipStatesResponse](
+			httpClient,
+			baseURL+AdminServiceGetMembershipStatesProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("GetMembershipStates")),
 			connect.WithClientOptions(opts...),
 		),
 		listRoomEvents: connect.NewClient[v1.ListEventsRequest, v1.ListEventsResponse](
@@ -264,26 +276,27 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // adminServiceClient implements AdminServiceClient.
 type adminServiceClient struct {
-	getStatus         *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
-	listCalls         *connect.Client[v1.ListCallsRequest, v1.ListCallsResponse]
-	watchRosters      *connect.Client[v1.WatchRostersRequest, v1.WatchRostersResponse]
-	listRoomEvents    *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
-	getRoomRoster     *connect.Client[v1.GetRosterRequest, v1.GetRosterResponse]
-	setAccess         *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
-	listDenials       *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
-	listRooms         *connect.Client[v1.ListRoomsRequest, v1.ListRoomsResponse]
-	listUserEvents    *connect.Client[v1.ListUserEventsRequest, v1.ListUserEventsResponse]
-	eraseUser         *connect.Client[v1.EraseUserRequest, v1.EraseUserResponse]
-	getErasure        *connect.Client[v1.GetErasureRequest, v1.GetErasureResponse]
-	getDirectory      *connect.Client[v1.GetDirectoryRequest, v1.GetDirectoryResponse]
-	publishDirectory  *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
-	diagnosePeer      *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
-	createBackup      *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
-	acceptLoss        *connect.Client[v1.AcceptLossRequest, v1.AcceptLossResponse]
-	getQuarantine     *connect.Client[v1.GetQuarantineRequest, v1.GetQuarantineResponse]
-	resolveQuarantine *connect.Client[v1.ResolveQuarantineRequest, v1.ResolveQuarantineResponse]
-	listNodes         *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
-	removeNode        *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
+	getStatus           *connect.Client[v1.GetStatusRequest, v1.GetStatusResponse]
+	listCalls           *connect.Client[v1.ListCallsRequest, v1.ListCallsResponse]
+	watchRosters        *connect.Client[v1.WatchRostersRequest, v1.WatchRostersResponse]
+	getMembershipStates *connect.Client[v1.GetMembershipStatesRequest, v1.GetMembershipStatesResponse]
+	listRoomEvents      *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
+	getRoomRoster       *connect.Client[v1.GetRosterRequest, v1.GetRosterResponse]
+	setAccess           *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
+	listDenials         *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
+	listRooms           *connect.Client[v1.ListRoomsRequest, v1.ListRoomsResponse]
+	listUserEvents      *connect.Client[v1.ListUserEventsRequest, v1.ListUserEventsResponse]
+	eraseUser           *connect.Client[v1.EraseUserRequest, v1.EraseUserResponse]
+	getErasure          *connect.Client[v1.GetErasureRequest, v1.GetErasureResponse]
+	getDirectory        *connect.Client[v1.GetDirectoryRequest, v1.GetDirectoryResponse]
+	publishDirectory    *connect.Client[v1.PublishDirectoryRequest, v1.PublishDirectoryResponse]
+	diagnosePeer        *connect.Client[v1.DiagnosePeerRequest, v1.DiagnosePeerResponse]
+	createBackup        *connect.Client[v1.CreateBackupRequest, v1.CreateBackupResponse]
+	acceptLoss          *connect.Client[v1.AcceptLossRequest, v1.AcceptLossResponse]
+	getQuarantine       *connect.Client[v1.GetQuarantineRequest, v1.GetQuarantineResponse]
+	resolveQuarantine   *connect.Client[v1.ResolveQuarantineRequest, v1.ResolveQuarantineResponse]
+	listNodes           *connect.Client[v1.ListNodesRequest, v1.ListNodesResponse]
+	removeNode          *connect.Client[v1.RemoveNodeRequest, v1.RemoveNodeResponse]
 }
 
 // GetStatus calls rollcall.v1.AdminService.GetStatus.
@@ -307,6 +320,15 @@ func (c *adminServiceClient) ListCalls(ctx context.Context, req *v1.ListCallsReq
 // WatchRosters calls rollcall.v1.AdminService.WatchRosters.
 func (c *adminServiceClient) WatchRosters(ctx context.Context, req *v1.WatchRostersRequest) (*connect.ServerStreamForClient[v1.WatchRostersResponse], error) {
 	return c.watchRosters.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// GetMembershipStates calls rollcall.v1.AdminService.GetMembershipStates.
+func (c *adminServiceClient) GetMembershipStates(ctx context.Context, req *v1.GetMembershipStatesRequest) (*v1.GetMembershipStatesResponse, error) {
+	response, err := c.getMembershipStates.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListRoomEvents calls rollcall.v1.AdminService.ListRoomEvents.
@@ -466,6 +488,9 @@ type AdminServiceHandler interface {
 	// WatchRosters streams every roster of the server: first its members, then each change. It
 	// starts when the server is ready, and ends with an error if the reader falls behind.
 	WatchRosters(context.Context, *v1.WatchRostersRequest, *connect.ServerStream[v1.WatchRostersResponse]) error
+	// GetMembershipStates tells a membership that has ended from one that the server merely does not list. Only the former
+	// justifies an eviction from an SFU.
+	GetMembershipStates(context.Context, *v1.GetMembershipStatesRequest) (*v1.GetMembershipStatesResponse, error)
 	// ListRoomEvents lists every event that the server has of a room.
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// GetRoomRoster is RoomService.GetRoster for a room that the server is in. Its attendees may all have left the call.
@@ -523,6 +548,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceWatchRostersProcedure,
 		svc.WatchRosters,
 		connect.WithSchema(adminServiceMethods.ByName("WatchRosters")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceGetMembershipStatesHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceGetMembershipStatesProcedure,
+		svc.GetMembershipStates,
+		connect.WithSchema(adminServiceMethods.ByName("GetMembershipStates")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceListRoomEventsHandler := connect.NewUnaryHandlerSimple(
@@ -635,6 +666,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListCallsHandler.ServeHTTP(w, r)
 		case AdminServiceWatchRostersProcedure:
 			adminServiceWatchRostersHandler.ServeHTTP(w, r)
+		case AdminServiceGetMembershipStatesProcedure:
+			adminServiceGetMembershipStatesHandler.ServeHTTP(w, r)
 		case AdminServiceListRoomEventsProcedure:
 			adminServiceListRoomEventsHandler.ServeHTTP(w, r)
 		case AdminServiceGetRoomRosterProcedure:
@@ -688,6 +721,10 @@ func (UnimplementedAdminServiceHandler) ListCalls(context.Context, *v1.ListCalls
 
 func (UnimplementedAdminServiceHandler) WatchRosters(context.Context, *v1.WatchRostersRequest, *connect.ServerStream[v1.WatchRostersResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.WatchRosters is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) GetMembershipStates(context.Context, *v1.GetMembershipStatesRequest) (*v1.GetMembershipStatesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.GetMembershipStates is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error) {

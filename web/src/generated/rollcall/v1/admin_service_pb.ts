@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/admin_service.proto.
  */
 export const file_rollcall_v1_admin_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IvwCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cxIRCglub2RlX3VybHMYHiADKAkiVAoLSGVhbHRoQ2hlY2sSDAoEbmFtZRgBIAEoCRInCgVsZXZlbBgCIAEoDjIYLnJvbGxjYWxsLnYxLkhlYWx0aExldmVsEg4KBmRldGFpbBgDIAEoCSLhAQoKUGVlclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIjCgRwYXRoGAIgASgOMhUucm9sbGNhbGwudjEuUGVlclBhdGgSEgoKcmVsYXlfbmFtZRgDIAEoCRIVCg1yb3VuZF90cmlwX21zGAQgASgBEhsKDnJlbmV3YWxfYWdlX21zGAUgASgBSACIAQESGQoRc2hhcmVkX3Jvb21fY291bnQYBiABKA0SEgoKbGFzdF9lcnJvchgHIAEoCRIPCgd2ZXJzaW9uGAggASgJQhEKD19yZW5ld2FsX2FnZV9tcyJTCgxNaXJyb3JTdGF0dXMSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaXNfY29ubmVjdGVkGAIgASgIEhgKEGxhZ19yZWNvcmRfY291bnQYAyABKAQiMgoQTGlzdENhbGxzUmVxdWVzdBINCgVsaW1pdBgBIAEoDRIPCgdjb21wYXJlGAIgASgIIjsKEUxpc3RDYWxsc1Jlc3BvbnNlEiYKBWNhbGxzGAEgAygLMhcucm9sbGNhbGwudjEuQ2FsbFN0YXR1cyKaAQoKQ2FsbFN0YXR1cxIPCgdyb29tX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSFAoMbWVtYmVyX2NvdW50GAMgASgNEhoKEmxvY2FsX21lbWJlcl9jb3VudBgEIAEoDRIPCgdzZXJ2ZXJzGAUgAygJEioKB2RpZ2VzdHMYBiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJEaWdlc3QiJwoTV2F0Y2hSb3N0ZXJzUmVxdWVzdBIQCghyb29tX2lkcxgBIAMoCSJ1ChRXYXRjaFJvc3RlcnNSZXNwb25zZRIqCgdjaGFuZ2VzGAEgAygLMhkucm9sbGNhbGwudjEuUm9zdGVyQ2hhbmdlEjEKDmFic2VudF9tZW1iZXJzGAIgAygLMhkucm9sbGNhbGwudjEuUm9zdGVyQ2hhbmdlIqEBCgxSb3N0ZXJDaGFuZ2USDwoHcm9vbV9pZBgBIAEoCRIVCg1tZW1iZXJzaGlwX2lkGAIgASgMEi4KDGxlYXZlX3JlYXNvbhgDIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhUKDWNoYW5nZWRfYXRfdXMYBCABKAMSDwoHdXNlcl9pZBgFIAEoCRIRCglkZXZpY2VfaWQYBiABKAkiSQoQU2V0QWNjZXNzUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIRCglpc19kZW5pZWQYAyABKAgiOgoRU2V0QWNjZXNzUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiFAoSTGlzdERlbmlhbHNSZXF1ZXN0IkEKE0xpc3REZW5pYWxzUmVzcG9uc2USKgoHZGVuaWFscxgBIAMoCzIZLnJvbGxjYWxsLnYxLkFjY2Vzc0RlbmlhbCJICgxBY2Nlc3NEZW5pYWwSDwoHdXNlcl9pZBgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSFAoMZGVuaWVkX2F0X21zGAMgASgDIiYKEExpc3RSb29tc1JlcXVlc3QSEgoKcGFnZV90b2tlbhgBIAEoDCJUChFMaXN0Um9vbXNSZXNwb25zZRImCgVyb29tcxgBIAMoCzIXLnJvbGxjYWxsLnYxLlN0b3JlZFJvb20SFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgMIqABCgpTdG9yZWRSb29tEg8KB3Jvb21faWQYASABKAkSDwoHY3JlYXRvchgCIAEoCRIUCgxpbml0aWFsX25hbWUYAyABKAkSFQoNY3JlYXRlZF9hdF9tcxgEIAEoAxIYChBsYXN0X2V2ZW50X2F0X21zGAUgASgDEg8KB3NlcnZlcnMYBiADKAkSGAoQY2FsbF9ldmVudF9jb3VudBgHIAEoBCI8ChVMaXN0VXNlckV2ZW50c1JlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCRISCgpwYWdlX3Rva2VuGAIgASgMIpQBChZMaXN0VXNlckV2ZW50c1Jlc3BvbnNlEigKBmV2ZW50cxgBIAMoCzIYLnJvbGxjYWxsLnYxLlNpZ25lZEV2ZW50EhcKD25leHRfcGFnZV90b2tlbhgCIAEoDBIXCg9zaW1pbGFyX3VzZXJfaWQYAyABKAkSHgoWZGVsZXRlZF9tZW1iZXJzaGlwX2lkcxgEIAMoDCIjChBFcmFzZVVzZXJSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkiTgoRRXJhc2VVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQSEgoKc3RheV9jb3VudBgCIAEoDSIkChFHZXRFcmFzdXJlUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJImMKEkdldEVyYXN1cmVSZXNwb25zZRIZChFjb25maXJtZWRfc2VydmVycxgBIAMoCRIbChN1bmNvbmZpcm1lZF9zZXJ2ZXJzGAIgAygJEhUKDXN0YWxlX21pcnJvcnMYAyADKAkiFQoTR2V0RGlyZWN0b3J5UmVxdWVzdCIpChRHZXREaXJlY3RvcnlSZXNwb25zZRIRCglkaXJlY3RvcnkYASABKAwiLAoXUHVibGlzaERpcmVjdG9yeVJlcXVlc3QSEQoJZGlyZWN0b3J5GAEgASgMIisKGFB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEIioKE0RpYWdub3NlUGVlclJlcXVlc3QSEwoLc2VydmVyX25hbWUYASABKAkiQQoURGlhZ25vc2VQZWVyUmVzcG9uc2USKQoFc3RlcHMYASADKAsyGi5yb2xsY2FsbC52MS5EaWFnbm9zaXNTdGVwIkEKDURpYWdub3Npc1N0ZXASDAoEbmFtZRgBIAEoCRISCgpoYXNfcGFzc2VkGAIgASgIEg4KBmRldGFpbBgDIAEoCSIVChNDcmVhdGVCYWNrdXBSZXF1ZXN0IiUKFENyZWF0ZUJhY2t1cFJlc3BvbnNlEg0KBWNodW5rGAEgASgMIkgKEUFjY2VwdExvc3NSZXF1ZXN0EhQKDHNlcnZlcl9uYW1lcxgBIAMoCRIdChVhbGxvd3NfZW1wdHlfZGF0YWJhc2UYAiABKAgiLAoSQWNjZXB0TG9zc1Jlc3BvbnNlEhYKDnJlbWFpbmluZ193YWl0GAEgASgJIhYKFEdldFF1YXJhbnRpbmVSZXF1ZXN0ImEKFUdldFF1YXJhbnRpbmVSZXNwb25zZRIUCgxyZWNvcmRfY291bnQYASABKA0SDgoGd3JpdGVzGAIgAygJEhAKCHJvb21faWRzGAMgAygJEhAKCHVzZXJfaWRzGAQgAygJIkkKGFJlc29sdmVRdWFyYW50aW5lUmVxdWVzdBItCgZhY3Rpb24YASABKA4yHS5yb2xsY2FsbC52MS5RdWFyYW50aW5lQWN0aW9uIjEKGVJlc29sdmVRdWFyYW50aW5lUmVzcG9uc2USFAoMcmVjb3JkX2NvdW50GAEgASgNIrABCgpOb2RlU3RhdHVzEg8KB2FkZHJlc3MYASABKAkSEQoJaXNfbGVhZGVyGAIgASgIEhAKCGlzX3ZvdGVyGAMgASgIEhQKDGlzX3JlYWNoYWJsZRgEIAEoCBIXCg9sYWdfZW50cnlfY291bnQYBSABKAQSDwoHdmVyc2lvbhgGIAEoCRIPCgdwcm9ibGVtGAcgASgJEhsKE3NlcnZlc19vbmx5X2RldmljZXMYCCABKAgiEgoQTGlzdE5vZGVzUmVxdWVzdCJOChFMaXN0Tm9kZXNSZXNwb25zZRIRCglpc19sZWFkZXIYASABKAgSJgoFbm9kZXMYAiADKAsyFy5yb2xsY2FsbC52MS5Ob2RlU3RhdHVzIiQKEVJlbW92ZU5vZGVSZXF1ZXN0Eg8KB2FkZHJlc3MYASABKAkiFAoSUmVtb3ZlTm9kZVJlc3BvbnNlKnMKC0hlYWx0aExldmVsEhwKGEhFQUxUSF9MRVZFTF9VTlNQRUNJRklFRBAAEhMKD0hFQUxUSF9MRVZFTF9PSxABEhgKFEhFQUxUSF9MRVZFTF9XQVJOSU5HEAISFwoTSEVBTFRIX0xFVkVMX0ZBSUxFRBADKnoKCFBlZXJQYXRoEhkKFVBFRVJfUEFUSF9VTlNQRUNJRklFRBAAEhIKDlBFRVJfUEFUSF9JRExFEAESEgoOUEVFUl9QQVRIX0RPV04QAhIUChBQRUVSX1BBVEhfRElSRUNUEAMSFQoRUEVFUl9QQVRIX1JFTEFZRUQQBCpxChBRdWFyYW50aW5lQWN0aW9uEiEKHVFVQVJBTlRJTkVfQUNUSU9OX1VOU1BFQ0lGSUVEEAASGwoXUVVBUkFOVElORV9BQ1RJT05fQVBQTFkQARIdChlRVUFSQU5USU5FX0FDVElPTl9ESVNDQVJEEAIyiA0KDEFkbWluU2VydmljZRJKCglHZXRTdGF0dXMSHS5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuR2V0U3RhdHVzUmVzcG9uc2USSgoJTGlzdENhbGxzEh0ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3RDYWxsc1Jlc3BvbnNlElUKDFdhdGNoUm9zdGVycxIgLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1JlcXVlc3QaIS5yb2xsY2FsbC52MS5XYXRjaFJvc3RlcnNSZXNwb25zZTABElEKDkxpc3RSb29tRXZlbnRzEh4ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1JlcXVlc3QaHy5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVzcG9uc2USTgoNR2V0Um9vbVJvc3RlchIdLnJvbGxjYWxsLnYxLkdldFJvc3RlclJlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRSb3N0ZXJSZXNwb25zZRJKCglTZXRBY2Nlc3MSHS5yb2xsY2FsbC52MS5TZXRBY2Nlc3NSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVzcG9uc2USUAoLTGlzdERlbmlhbHMSHy5yb2xsY2FsbC52MS5MaXN0RGVuaWFsc1JlcXVlc3QaIC5yb2xsY2FsbC52MS5MaXN0RGVuaWFsc1Jlc3BvbnNlEkoKCUxpc3RSb29tcxIdLnJvbGxjYWxsLnYxLkxpc3RSb29tc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Um9vbXNSZXNwb25zZRJZCg5MaXN0VXNlckV2ZW50cxIiLnJvbGxjYWxsLnYxLkxpc3RVc2VyRXZlbnRzUmVxdWVzdBojLnJvbGxjYWxsLnYxLkxpc3RVc2VyRXZlbnRzUmVzcG9uc2USSgoJRXJhc2VVc2VyEh0ucm9sbGNhbGwudjEuRXJhc2VVc2VyUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkVyYXNlVXNlclJlc3BvbnNlEk0KCkdldEVyYXN1cmUSHi5yb2xsY2FsbC52MS5HZXRFcmFzdXJlUmVxdWVzdBofLnJvbGxjYWxsLnYxLkdldEVyYXN1cmVSZXNwb25zZRJTCgxHZXREaXJlY3RvcnkSIC5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXF1ZXN0GiEucm9sbGNhbGwudjEuR2V0RGlyZWN0b3J5UmVzcG9uc2USXwoQUHVibGlzaERpcmVjdG9yeRIkLnJvbGxjYWxsLnYxLlB1Ymxpc2hEaXJlY3RvcnlSZXF1ZXN0GiUucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlc3BvbnNlElMKDERpYWdub3NlUGVlchIgLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlcXVlc3QaIS5yb2xsY2FsbC52MS5EaWFnbm9zZVBlZXJSZXNwb25zZRJVCgxDcmVhdGVCYWNrdXASIC5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXF1ZXN0GiEucm9sbGNhbGwudjEuQ3JlYXRlQmFja3VwUmVzcG9uc2UwARJNCgpBY2NlcHRMb3NzEh4ucm9sbGNhbGwudjEuQWNjZXB0TG9zc1JlcXVlc3QaHy5yb2xsY2FsbC52MS5BY2NlcHRMb3NzUmVzcG9uc2USVgoNR2V0UXVhcmFudGluZRIhLnJvbGxjYWxsLnYxLkdldFF1YXJhbnRpbmVSZXF1ZXN0GiIucm9sbGNhbGwudjEuR2V0UXVhcmFudGluZVJlc3BvbnNlEmIKEVJlc29sdmVRdWFyYW50aW5lEiUucm9sbGNhbGwudjEuUmVzb2x2ZVF1YXJhbnRpbmVSZXF1ZXN0GiYucm9sbGNhbGwudjEuUmVzb2x2ZVF1YXJhbnRpbmVSZXNwb25zZRJKCglMaXN0Tm9kZXMSHS5yb2xsY2FsbC52MS5MaXN0Tm9kZXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdE5vZGVzUmVzcG9uc2USTQoKUmVtb3ZlTm9kZRIeLnJvbGxjYWxsLnYxLlJlbW92ZU5vZGVSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuUmVtb3ZlTm9kZVJlc3BvbnNlYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
+  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IvwCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cxIRCglub2RlX3VybHMYHiADKAkiVAoLSGVhbHRoQ2hlY2sSDAoEbmFtZRgBIAEoCRInCgVsZXZlbBgCIAEoDjIYLnJvbGxjYWxsLnYxLkhlYWx0aExldmVsEg4KBmRldGFpbBgDIAEoCSLhAQoKUGVlclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIjCgRwYXRoGAIgASgOMhUucm9sbGNhbGwudjEuUGVlclBhdGgSEgoKcmVsYXlfbmFtZRgDIAEoCRIVCg1yb3VuZF90cmlwX21zGAQgASgBEhsKDnJlbmV3YWxfYWdlX21zGAUgASgBSACIAQESGQoRc2hhcmVkX3Jvb21fY291bnQYBiABKA0SEgoKbGFzdF9lcnJvchgHIAEoCRIPCgd2ZXJzaW9uGAggASgJQhEKD19yZW5ld2FsX2FnZV9tcyJTCgxNaXJyb3JTdGF0dXMSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaXNfY29ubmVjdGVkGAIgASgIEhgKEGxhZ19yZWNvcmRfY291bnQYAyABKAQiMgoQTGlzdENhbGxzUmVxdWVzdBINCgVsaW1pdBgBIAEoDRIPCgdjb21wYXJlGAIgASgIIjsKEUxpc3RDYWxsc1Jlc3BvbnNlEiYKBWNhbGxzGAEgAygLMhcucm9sbGNhbGwudjEuQ2FsbFN0YXR1cyKaAQoKQ2FsbFN0YXR1cxIPCgdyb29tX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSFAoMbWVtYmVyX2NvdW50GAMgASgNEhoKEmxvY2FsX21lbWJlcl9jb3VudBgEIAEoDRIPCgdzZXJ2ZXJzGAUgAygJEioKB2RpZ2VzdHMYBiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJEaWdlc3QiQQoTV2F0Y2hSb3N0ZXJzUmVxdWVzdBIQCghyb29tX2lkcxgBIAMoCRIYChBpbmNsdWRlc191cGRhdGVzGAIgASgIInUKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2USMQoOYWJzZW50X21lbWJlcnMYAiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2Ui7wEKDFJvc3RlckNoYW5nZRIPCgdyb29tX2lkGAEgASgJEhUKDW1lbWJlcnNoaXBfaWQYAiABKAwSLgoMbGVhdmVfcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFQoNY2hhbmdlZF9hdF91cxgEIAEoAxIPCgd1c2VyX2lkGAUgASgJEhEKCWRldmljZV9pZBgGIAEoCRIRCglpc191cGRhdGUYByABKAgSEQoJaXNfc2VuZGVyGAggASgIEhAKCG1heV9zZW5kGAkgASgIEhQKDGlkZW50aXR5X2tleRgKIAEoDCJFChpHZXRNZW1iZXJzaGlwU3RhdGVzUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhYKDm1lbWJlcnNoaXBfaWRzGAIgAygMInQKG0dldE1lbWJlcnNoaXBTdGF0ZXNSZXNwb25zZRIsCgZzdGF0ZXMYASADKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwU3RhdGUSEgoKaXNfaW5fcm9vbRgCIAEoCBITCgtzZXJ2ZXJfbmFtZRgDIAEoCSJ3Cg9NZW1iZXJzaGlwU3RhdGUSEQoJaXNfbGlzdGVkGAEgASgIEi4KDGxlYXZlX3JlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEg8KB3VzZXJfaWQYAyABKAkSEAoIbWF5X3NlbmQYBCABKAgiSQoQU2V0QWNjZXNzUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIRCglpc19kZW5pZWQYAyABKAgiOgoRU2V0QWNjZXNzUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiFAoSTGlzdERlbmlhbHNSZXF1ZXN0IkEKE0xpc3REZW5pYWxzUmVzcG9uc2USKgoHZGVuaWFscxgBIAMoCzIZLnJvbGxjYWxsLnYxLkFjY2Vzc0RlbmlhbCJICgxBY2Nlc3NEZW5pYWwSDwoHdXNlcl9pZBgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSFAoMZGVuaWVkX2F0X21zGAMgASgDIiYKEExpc3RSb29tc1JlcXVlc3QSEgoKcGFnZV90b2tlbhgBIAEoDCJUChFMaXN0Um9vbXNSZXNwb25zZRImCgVyb29tcxgBIAMoCzIXLnJvbGxjYWxsLnYxLlN0b3JlZFJvb20SFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgMIqABCgpTdG9yZWRSb29tEg8KB3Jvb21faWQYASABKAkSDwoHY3JlYXRvchgCIAEoCRIUCgxpbml0aWFsX25hbWUYAyABKAkSFQoNY3JlYXRlZF9hdF9tcxgEIAEoAxIYChBsYXN0X2V2ZW50X2F0X21zGAUgASgDEg8KB3NlcnZlcnMYBiADKAkSGAoQY2FsbF9ldmVudF9jb3VudBgHIAEoBCI8ChVMaXN0VXNlckV2ZW50c1JlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCRISCgpwYWdlX3Rva2VuGAIgASgMIpQBChZMaXN0VXNlckV2ZW50c1Jlc3BvbnNlEigKBmV2ZW50cxgBIAMoCzIYLnJvbGxjYWxsLnYxLlNpZ25lZEV2ZW50EhcKD25leHRfcGFnZV90b2tlbhgCIAEoDBIXCg9zaW1pbGFyX3VzZXJfaWQYAyABKAkSHgoWZGVsZXRlZF9tZW1iZXJzaGlwX2lkcxgEIAMoDCIjChBFcmFzZVVzZXJSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkiTgoRRXJhc2VVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQSEgoKc3RheV9jb3VudBgCIAEoDSIkChFHZXRFcmFzdXJlUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJImMKEkdldEVyYXN1cmVSZXNwb25zZRIZChFjb25maXJtZWRfc2VydmVycxgBIAMoCRIbChN1bmNvbmZpcm1lZF9zZXJ2ZXJzGAIgAygJEhUKDXN0YWxlX21pcnJvcnMYAyADKAkiFQoTR2V0RGlyZWN0b3J5UmVxdWVzdCIpChRHZXREaXJlY3RvcnlSZXNwb25zZRIRCglkaXJlY3RvcnkYASABKAwiLAoXUHVibGlzaERpcmVjdG9yeVJlcXVlc3QSEQoJZGlyZWN0b3J5GAEgASgMIisKGFB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRIPCgd2ZXJzaW9uGAEgASgEIioKE0RpYWdub3NlUGVlclJlcXVlc3QSEwoLc2VydmVyX25hbWUYASABKAkiQQoURGlhZ25vc2VQZWVyUmVzcG9uc2USKQoFc3RlcHMYASADKAsyGi5yb2xsY2FsbC52MS5EaWFnbm9zaXNTdGVwIkEKDURpYWdub3Npc1N0ZXASDAoEbmFtZRgBIAEoCRISCgpoYXNfcGFzc2VkGAIgASgIEg4KBmRldGFpbBgDIAEoCSIVChNDcmVhdGVCYWNrdXBSZXF1ZXN0IiUKFENyZWF0ZUJhY2t1cFJlc3BvbnNlEg0KBWNodW5rGAEgASgMIkgKEUFjY2VwdExvc3NSZXF1ZXN0EhQKDHNlcnZlcl9uYW1lcxgBIAMoCRIdChVhbGxvd3NfZW1wdHlfZGF0YWJhc2UYAiABKAgiLAoSQWNjZXB0TG9zc1Jlc3BvbnNlEhYKDnJlbWFpbmluZ193YWl0GAEgASgJIhYKFEdldFF1YXJhbnRpbmVSZXF1ZXN0ImEKFUdldFF1YXJhbnRpbmVSZXNwb25zZRIUCgxyZWNvcmRfY291bnQYASABKA0SDgoGd3JpdGVzGAIgAygJEhAKCHJvb21faWRzGAMgAygJEhAKCHVzZXJfaWRzGAQgAygJIkkKGFJlc29sdmVRdWFyYW50aW5lUmVxdWVzdBItCgZhY3Rpb24YASABKA4yHS5yb2xsY2FsbC52MS5RdWFyYW50aW5lQWN0aW9uIjEKGVJlc29sdmVRdWFyYW50aW5lUmVzcG9uc2USFAoMcmVjb3JkX2NvdW50GAEgASgNIrABCgpOb2RlU3RhdHVzEg8KB2FkZHJlc3MYASABKAkSEQoJaXNfbGVhZGVyGAIgASgIEhAKCGlzX3ZvdGVyGAMgASgIEhQKDGlzX3JlYWNoYWJsZRgEIAEoCBIXCg9sYWdfZW50cnlfY291bnQYBSABKAQSDwoHdmVyc2lvbhgGIAEoCRIPCgdwcm9ibGVtGAcgASgJEhsKE3NlcnZlc19vbmx5X2RldmljZXMYCCABKAgiEgoQTGlzdE5vZGVzUmVxdWVzdCJOChFMaXN0Tm9kZXNSZXNwb25zZRIRCglpc19sZWFkZXIYASABKAgSJgoFbm9kZXMYAiADKAsyFy5yb2xsY2FsbC52MS5Ob2RlU3RhdHVzIiQKEVJlbW92ZU5vZGVSZXF1ZXN0Eg8KB2FkZHJlc3MYASABKAkiFAoSUmVtb3ZlTm9kZVJlc3BvbnNlKnMKC0hlYWx0aExldmVsEhwKGEhFQUxUSF9MRVZFTF9VTlNQRUNJRklFRBAAEhMKD0hFQUxUSF9MRVZFTF9PSxABEhgKFEhFQUxUSF9MRVZFTF9XQVJOSU5HEAISFwoTSEVBTFRIX0xFVkVMX0ZBSUxFRBADKnoKCFBlZXJQYXRoEhkKFVBFRVJfUEFUSF9VTlNQRUNJRklFRBAAEhIKDlBFRVJfUEFUSF9JRExFEAESEgoOUEVFUl9QQVRIX0RPV04QAhIUChBQRUVSX1BBVEhfRElSRUNUEAMSFQoRUEVFUl9QQVRIX1JFTEFZRUQQBCpxChBRdWFyYW50aW5lQWN0aW9uEiEKHVFVQVJBTlRJTkVfQUNUSU9OX1VOU1BFQ0lGSUVEEAASGwoXUVVBUkFOVElORV9BQ1RJT05fQVBQTFkQARIdChlRVUFSQU5USU5FX0FDVElPTl9ESVNDQVJEEAIy8g0KDEFkbWluU2VydmljZRJKCglHZXRTdGF0dXMSHS5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuR2V0U3RhdHVzUmVzcG9uc2USSgoJTGlzdENhbGxzEh0ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3RDYWxsc1Jlc3BvbnNlElUKDFdhdGNoUm9zdGVycxIgLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1JlcXVlc3QaIS5yb2xsY2FsbC52MS5XYXRjaFJvc3RlcnNSZXNwb25zZTABEmgKE0dldE1lbWJlcnNoaXBTdGF0ZXMSJy5yb2xsY2FsbC52MS5HZXRNZW1iZXJzaGlwU3RhdGVzUmVxdWVzdBooLnJvbGxjYWxsLnYxLkdldE1lbWJlcnNoaXBTdGF0ZXNSZXNwb25zZRJRCg5MaXN0Um9vbUV2ZW50cxIeLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1Jlc3BvbnNlEk4KDUdldFJvb21Sb3N0ZXISHS5yb2xsY2FsbC52MS5HZXRSb3N0ZXJSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuR2V0Um9zdGVyUmVzcG9uc2USSgoJU2V0QWNjZXNzEh0ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1Jlc3BvbnNlElAKC0xpc3REZW5pYWxzEh8ucm9sbGNhbGwudjEuTGlzdERlbmlhbHNSZXF1ZXN0GiAucm9sbGNhbGwudjEuTGlzdERlbmlhbHNSZXNwb25zZRJKCglMaXN0Um9vbXMSHS5yb2xsY2FsbC52MS5MaXN0Um9vbXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdFJvb21zUmVzcG9uc2USWQoOTGlzdFVzZXJFdmVudHMSIi5yb2xsY2FsbC52MS5MaXN0VXNlckV2ZW50c1JlcXVlc3QaIy5yb2xsY2FsbC52MS5MaXN0VXNlckV2ZW50c1Jlc3BvbnNlEkoKCUVyYXNlVXNlchIdLnJvbGxjYWxsLnYxLkVyYXNlVXNlclJlcXVlc3QaHi5yb2xsY2FsbC52MS5FcmFzZVVzZXJSZXNwb25zZRJNCgpHZXRFcmFzdXJlEh4ucm9sbGNhbGwudjEuR2V0RXJhc3VyZVJlcXVlc3QaHy5yb2xsY2FsbC52MS5HZXRFcmFzdXJlUmVzcG9uc2USUwoMR2V0RGlyZWN0b3J5EiAucm9sbGNhbGwudjEuR2V0RGlyZWN0b3J5UmVxdWVzdBohLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlc3BvbnNlEl8KEFB1Ymxpc2hEaXJlY3RvcnkSJC5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBolLnJvbGxjYWxsLnYxLlB1Ymxpc2hEaXJlY3RvcnlSZXNwb25zZRJTCgxEaWFnbm9zZVBlZXISIC5yb2xsY2FsbC52MS5EaWFnbm9zZVBlZXJSZXF1ZXN0GiEucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVzcG9uc2USVQoMQ3JlYXRlQmFja3VwEiAucm9sbGNhbGwudjEuQ3JlYXRlQmFja3VwUmVxdWVzdBohLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlc3BvbnNlMAESTQoKQWNjZXB0TG9zcxIeLnJvbGxjYWxsLnYxLkFjY2VwdExvc3NSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuQWNjZXB0TG9zc1Jlc3BvbnNlElYKDUdldFF1YXJhbnRpbmUSIS5yb2xsY2FsbC52MS5HZXRRdWFyYW50aW5lUmVxdWVzdBoiLnJvbGxjYWxsLnYxLkdldFF1YXJhbnRpbmVSZXNwb25zZRJiChFSZXNvbHZlUXVhcmFudGluZRIlLnJvbGxjYWxsLnYxLlJlc29sdmVRdWFyYW50aW5lUmVxdWVzdBomLnJvbGxjYWxsLnYxLlJlc29sdmVRdWFyYW50aW5lUmVzcG9uc2USSgoJTGlzdE5vZGVzEh0ucm9sbGNhbGwudjEuTGlzdE5vZGVzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1Jlc3BvbnNlEk0KClJlbW92ZU5vZGUSHi5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVxdWVzdBofLnJvbGxjYWxsLnYxLlJlbW92ZU5vZGVSZXNwb25zZWIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_room_service]);
 
 /**
  * @generated from message rollcall.v1.GetStatusRequest
@@ -327,6 +327,13 @@ export type WatchRostersRequest = Message<"rollcall.v1.WatchRostersRequest"> & {
    * @generated from field: repeated string room_ids = 1;
    */
   roomIds: string[];
+
+  /**
+   * Also asks for the changes with `is_update`.
+   *
+   * @generated from field: bool includes_updates = 2;
+   */
+  includesUpdates: boolean;
 };
 
 /**
@@ -401,6 +408,30 @@ export type RosterChange = Message<"rollcall.v1.RosterChange"> & {
    * @generated from field: string device_id = 6;
    */
   deviceId: string;
+
+  /**
+   * The member was on the roster already, and its entry or its right to send may have changed.
+   *
+   * @generated from field: bool is_update = 7;
+   */
+  isUpdate: boolean;
+
+  /**
+   * These three are unset in a removal. `may_send` is the right to send, which a listener can have too.
+   *
+   * @generated from field: bool is_sender = 8;
+   */
+  isSender: boolean;
+
+  /**
+   * @generated from field: bool may_send = 9;
+   */
+  maySend: boolean;
+
+  /**
+   * @generated from field: bytes identity_key = 10;
+   */
+  identityKey: Uint8Array;
 };
 
 /**
@@ -409,6 +440,99 @@ export type RosterChange = Message<"rollcall.v1.RosterChange"> & {
  */
 export const RosterChangeSchema: GenMessage<RosterChange> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_admin_service, 10);
+
+/**
+ * @generated from message rollcall.v1.GetMembershipStatesRequest
+ */
+export type GetMembershipStatesRequest = Message<"rollcall.v1.GetMembershipStatesRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+
+  /**
+   * At most 1,000.
+   *
+   * @generated from field: repeated bytes membership_ids = 2;
+   */
+  membershipIds: Uint8Array[];
+};
+
+/**
+ * Describes the message rollcall.v1.GetMembershipStatesRequest.
+ * Use `create(GetMembershipStatesRequestSchema)` to create a new message.
+ */
+export const GetMembershipStatesRequestSchema: GenMessage<GetMembershipStatesRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 11);
+
+/**
+ * @generated from message rollcall.v1.GetMembershipStatesResponse
+ */
+export type GetMembershipStatesResponse = Message<"rollcall.v1.GetMembershipStatesResponse"> & {
+  /**
+   * In the order of the request.
+   *
+   * @generated from field: repeated rollcall.v1.MembershipState states = 1;
+   */
+  states: MembershipState[];
+
+  /**
+   * False if no user of the server is in the room. It then lists nobody, and learns of no further leave.
+   *
+   * @generated from field: bool is_in_room = 2;
+   */
+  isInRoom: boolean;
+
+  /**
+   * @generated from field: string server_name = 3;
+   */
+  serverName: string;
+};
+
+/**
+ * Describes the message rollcall.v1.GetMembershipStatesResponse.
+ * Use `create(GetMembershipStatesResponseSchema)` to create a new message.
+ */
+export const GetMembershipStatesResponseSchema: GenMessage<GetMembershipStatesResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 12);
+
+/**
+ * MembershipState has neither `is_listed` nor `leave_reason` while the server cannot know whether the member is in the call.
+ *
+ * @generated from message rollcall.v1.MembershipState
+ */
+export type MembershipState = Message<"rollcall.v1.MembershipState"> & {
+  /**
+   * @generated from field: bool is_listed = 1;
+   */
+  isListed: boolean;
+
+  /**
+   * Set once the membership has ended. It is never ENTRY_EXPIRED.
+   *
+   * @generated from field: rollcall.v1.LeaveReason leave_reason = 2;
+   */
+  leaveReason: LeaveReason;
+
+  /**
+   * These two are set while the server has the membership's entry.
+   *
+   * @generated from field: string user_id = 3;
+   */
+  userId: string;
+
+  /**
+   * @generated from field: bool may_send = 4;
+   */
+  maySend: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.MembershipState.
+ * Use `create(MembershipStateSchema)` to create a new message.
+ */
+export const MembershipStateSchema: GenMessage<MembershipState> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 13);
 
 /**
  * @generated from message rollcall.v1.SetAccessRequest
@@ -437,7 +561,7 @@ export type SetAccessRequest = Message<"rollcall.v1.SetAccessRequest"> & {
  * Use `create(SetAccessRequestSchema)` to create a new message.
  */
 export const SetAccessRequestSchema: GenMessage<SetAccessRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 11);
+  messageDesc(file_rollcall_v1_admin_service, 14);
 
 /**
  * @generated from message rollcall.v1.SetAccessResponse
@@ -454,7 +578,7 @@ export type SetAccessResponse = Message<"rollcall.v1.SetAccessResponse"> & {
  * Use `create(SetAccessResponseSchema)` to create a new message.
  */
 export const SetAccessResponseSchema: GenMessage<SetAccessResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 12);
+  messageDesc(file_rollcall_v1_admin_service, 15);
 
 /**
  * @generated from message rollcall.v1.ListDenialsRequest
@@ -467,7 +591,7 @@ export type ListDenialsRequest = Message<"rollcall.v1.ListDenialsRequest"> & {
  * Use `create(ListDenialsRequestSchema)` to create a new message.
  */
 export const ListDenialsRequestSchema: GenMessage<ListDenialsRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 13);
+  messageDesc(file_rollcall_v1_admin_service, 16);
 
 /**
  * @generated from message rollcall.v1.ListDenialsResponse
@@ -486,7 +610,7 @@ export type ListDenialsResponse = Message<"rollcall.v1.ListDenialsResponse"> & {
  * Use `create(ListDenialsResponseSchema)` to create a new message.
  */
 export const ListDenialsResponseSchema: GenMessage<ListDenialsResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 14);
+  messageDesc(file_rollcall_v1_admin_service, 17);
 
 /**
  * @generated from message rollcall.v1.AccessDenial
@@ -517,7 +641,7 @@ export type AccessDenial = Message<"rollcall.v1.AccessDenial"> & {
  * Use `create(AccessDenialSchema)` to create a new message.
  */
 export const AccessDenialSchema: GenMessage<AccessDenial> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 15);
+  messageDesc(file_rollcall_v1_admin_service, 18);
 
 /**
  * @generated from message rollcall.v1.ListRoomsRequest
@@ -534,7 +658,7 @@ export type ListRoomsRequest = Message<"rollcall.v1.ListRoomsRequest"> & {
  * Use `create(ListRoomsRequestSchema)` to create a new message.
  */
 export const ListRoomsRequestSchema: GenMessage<ListRoomsRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 16);
+  messageDesc(file_rollcall_v1_admin_service, 19);
 
 /**
  * @generated from message rollcall.v1.ListRoomsResponse
@@ -558,7 +682,7 @@ export type ListRoomsResponse = Message<"rollcall.v1.ListRoomsResponse"> & {
  * Use `create(ListRoomsResponseSchema)` to create a new message.
  */
 export const ListRoomsResponseSchema: GenMessage<ListRoomsResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 17);
+  messageDesc(file_rollcall_v1_admin_service, 20);
 
 /**
  * @generated from message rollcall.v1.StoredRoom
@@ -611,7 +735,7 @@ export type StoredRoom = Message<"rollcall.v1.StoredRoom"> & {
  * Use `create(StoredRoomSchema)` to create a new message.
  */
 export const StoredRoomSchema: GenMessage<StoredRoom> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 18);
+  messageDesc(file_rollcall_v1_admin_service, 21);
 
 /**
  * @generated from message rollcall.v1.ListUserEventsRequest
@@ -633,7 +757,7 @@ export type ListUserEventsRequest = Message<"rollcall.v1.ListUserEventsRequest">
  * Use `create(ListUserEventsRequestSchema)` to create a new message.
  */
 export const ListUserEventsRequestSchema: GenMessage<ListUserEventsRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 19);
+  messageDesc(file_rollcall_v1_admin_service, 22);
 
 /**
  * @generated from message rollcall.v1.ListUserEventsResponse
@@ -671,7 +795,7 @@ export type ListUserEventsResponse = Message<"rollcall.v1.ListUserEventsResponse
  * Use `create(ListUserEventsResponseSchema)` to create a new message.
  */
 export const ListUserEventsResponseSchema: GenMessage<ListUserEventsResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 20);
+  messageDesc(file_rollcall_v1_admin_service, 23);
 
 /**
  * @generated from message rollcall.v1.EraseUserRequest
@@ -688,7 +812,7 @@ export type EraseUserRequest = Message<"rollcall.v1.EraseUserRequest"> & {
  * Use `create(EraseUserRequestSchema)` to create a new message.
  */
 export const EraseUserRequestSchema: GenMessage<EraseUserRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 21);
+  messageDesc(file_rollcall_v1_admin_service, 24);
 
 /**
  * @generated from message rollcall.v1.EraseUserResponse
@@ -712,7 +836,7 @@ export type EraseUserResponse = Message<"rollcall.v1.EraseUserResponse"> & {
  * Use `create(EraseUserResponseSchema)` to create a new message.
  */
 export const EraseUserResponseSchema: GenMessage<EraseUserResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 22);
+  messageDesc(file_rollcall_v1_admin_service, 25);
 
 /**
  * @generated from message rollcall.v1.GetErasureRequest
@@ -729,7 +853,7 @@ export type GetErasureRequest = Message<"rollcall.v1.GetErasureRequest"> & {
  * Use `create(GetErasureRequestSchema)` to create a new message.
  */
 export const GetErasureRequestSchema: GenMessage<GetErasureRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 23);
+  messageDesc(file_rollcall_v1_admin_service, 26);
 
 /**
  * GetErasureResponse is the state of the user's latest erasure.
@@ -762,7 +886,7 @@ export type GetErasureResponse = Message<"rollcall.v1.GetErasureResponse"> & {
  * Use `create(GetErasureResponseSchema)` to create a new message.
  */
 export const GetErasureResponseSchema: GenMessage<GetErasureResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 24);
+  messageDesc(file_rollcall_v1_admin_service, 27);
 
 /**
  * @generated from message rollcall.v1.GetDirectoryRequest
@@ -775,7 +899,7 @@ export type GetDirectoryRequest = Message<"rollcall.v1.GetDirectoryRequest"> & {
  * Use `create(GetDirectoryRequestSchema)` to create a new message.
  */
 export const GetDirectoryRequestSchema: GenMessage<GetDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 25);
+  messageDesc(file_rollcall_v1_admin_service, 28);
 
 /**
  * @generated from message rollcall.v1.GetDirectoryResponse
@@ -794,7 +918,7 @@ export type GetDirectoryResponse = Message<"rollcall.v1.GetDirectoryResponse"> &
  * Use `create(GetDirectoryResponseSchema)` to create a new message.
  */
 export const GetDirectoryResponseSchema: GenMessage<GetDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 26);
+  messageDesc(file_rollcall_v1_admin_service, 29);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryRequest
@@ -813,7 +937,7 @@ export type PublishDirectoryRequest = Message<"rollcall.v1.PublishDirectoryReque
  * Use `create(PublishDirectoryRequestSchema)` to create a new message.
  */
 export const PublishDirectoryRequestSchema: GenMessage<PublishDirectoryRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 27);
+  messageDesc(file_rollcall_v1_admin_service, 30);
 
 /**
  * @generated from message rollcall.v1.PublishDirectoryResponse
@@ -830,7 +954,7 @@ export type PublishDirectoryResponse = Message<"rollcall.v1.PublishDirectoryResp
  * Use `create(PublishDirectoryResponseSchema)` to create a new message.
  */
 export const PublishDirectoryResponseSchema: GenMessage<PublishDirectoryResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 28);
+  messageDesc(file_rollcall_v1_admin_service, 31);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerRequest
@@ -847,7 +971,7 @@ export type DiagnosePeerRequest = Message<"rollcall.v1.DiagnosePeerRequest"> & {
  * Use `create(DiagnosePeerRequestSchema)` to create a new message.
  */
 export const DiagnosePeerRequestSchema: GenMessage<DiagnosePeerRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 29);
+  messageDesc(file_rollcall_v1_admin_service, 32);
 
 /**
  * @generated from message rollcall.v1.DiagnosePeerResponse
@@ -864,7 +988,7 @@ export type DiagnosePeerResponse = Message<"rollcall.v1.DiagnosePeerResponse"> &
  * Use `create(DiagnosePeerResponseSchema)` to create a new message.
  */
 export const DiagnosePeerResponseSchema: GenMessage<DiagnosePeerResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 30);
+  messageDesc(file_rollcall_v1_admin_service, 33);
 
 /**
  * @generated from message rollcall.v1.DiagnosisStep
@@ -891,7 +1015,7 @@ export type DiagnosisStep = Message<"rollcall.v1.DiagnosisStep"> & {
  * Use `create(DiagnosisStepSchema)` to create a new message.
  */
 export const DiagnosisStepSchema: GenMessage<DiagnosisStep> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 31);
+  messageDesc(file_rollcall_v1_admin_service, 34);
 
 /**
  * @generated from message rollcall.v1.CreateBackupRequest
@@ -904,7 +1028,7 @@ export type CreateBackupRequest = Message<"rollcall.v1.CreateBackupRequest"> & {
  * Use `create(CreateBackupRequestSchema)` to create a new message.
  */
 export const CreateBackupRequestSchema: GenMessage<CreateBackupRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 32);
+  messageDesc(file_rollcall_v1_admin_service, 35);
 
 /**
  * @generated from message rollcall.v1.CreateBackupResponse
@@ -921,7 +1045,7 @@ export type CreateBackupResponse = Message<"rollcall.v1.CreateBackupResponse"> &
  * Use `create(CreateBackupResponseSchema)` to create a new message.
  */
 export const CreateBackupResponseSchema: GenMessage<CreateBackupResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 33);
+  messageDesc(file_rollcall_v1_admin_service, 36);
 
 /**
  * @generated from message rollcall.v1.AcceptLossRequest
@@ -947,7 +1071,7 @@ export type AcceptLossRequest = Message<"rollcall.v1.AcceptLossRequest"> & {
  * Use `create(AcceptLossRequestSchema)` to create a new message.
  */
 export const AcceptLossRequestSchema: GenMessage<AcceptLossRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 34);
+  messageDesc(file_rollcall_v1_admin_service, 37);
 
 /**
  * @generated from message rollcall.v1.AcceptLossResponse
@@ -966,7 +1090,7 @@ export type AcceptLossResponse = Message<"rollcall.v1.AcceptLossResponse"> & {
  * Use `create(AcceptLossResponseSchema)` to create a new message.
  */
 export const AcceptLossResponseSchema: GenMessage<AcceptLossResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 35);
+  messageDesc(file_rollcall_v1_admin_service, 38);
 
 /**
  * @generated from message rollcall.v1.GetQuarantineRequest
@@ -979,7 +1103,7 @@ export type GetQuarantineRequest = Message<"rollcall.v1.GetQuarantineRequest"> &
  * Use `create(GetQuarantineRequestSchema)` to create a new message.
  */
 export const GetQuarantineRequestSchema: GenMessage<GetQuarantineRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 36);
+  messageDesc(file_rollcall_v1_admin_service, 39);
 
 /**
  * @generated from message rollcall.v1.GetQuarantineResponse
@@ -1017,7 +1141,7 @@ export type GetQuarantineResponse = Message<"rollcall.v1.GetQuarantineResponse">
  * Use `create(GetQuarantineResponseSchema)` to create a new message.
  */
 export const GetQuarantineResponseSchema: GenMessage<GetQuarantineResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 37);
+  messageDesc(file_rollcall_v1_admin_service, 40);
 
 /**
  * @generated from message rollcall.v1.ResolveQuarantineRequest
@@ -1034,7 +1158,7 @@ export type ResolveQuarantineRequest = Message<"rollcall.v1.ResolveQuarantineReq
  * Use `create(ResolveQuarantineRequestSchema)` to create a new message.
  */
 export const ResolveQuarantineRequestSchema: GenMessage<ResolveQuarantineRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 38);
+  messageDesc(file_rollcall_v1_admin_service, 41);
 
 /**
  * @generated from message rollcall.v1.ResolveQuarantineResponse
@@ -1053,7 +1177,7 @@ export type ResolveQuarantineResponse = Message<"rollcall.v1.ResolveQuarantineRe
  * Use `create(ResolveQuarantineResponseSchema)` to create a new message.
  */
 export const ResolveQuarantineResponseSchema: GenMessage<ResolveQuarantineResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 39);
+  messageDesc(file_rollcall_v1_admin_service, 42);
 
 /**
  * @generated from message rollcall.v1.NodeStatus
@@ -1117,7 +1241,7 @@ export type NodeStatus = Message<"rollcall.v1.NodeStatus"> & {
  * Use `create(NodeStatusSchema)` to create a new message.
  */
 export const NodeStatusSchema: GenMessage<NodeStatus> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 40);
+  messageDesc(file_rollcall_v1_admin_service, 43);
 
 /**
  * @generated from message rollcall.v1.ListNodesRequest
@@ -1130,7 +1254,7 @@ export type ListNodesRequest = Message<"rollcall.v1.ListNodesRequest"> & {
  * Use `create(ListNodesRequestSchema)` to create a new message.
  */
 export const ListNodesRequestSchema: GenMessage<ListNodesRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 41);
+  messageDesc(file_rollcall_v1_admin_service, 44);
 
 /**
  * @generated from message rollcall.v1.ListNodesResponse
@@ -1156,7 +1280,7 @@ export type ListNodesResponse = Message<"rollcall.v1.ListNodesResponse"> & {
  * Use `create(ListNodesResponseSchema)` to create a new message.
  */
 export const ListNodesResponseSchema: GenMessage<ListNodesResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 42);
+  messageDesc(file_rollcall_v1_admin_service, 45);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeRequest
@@ -1173,7 +1297,7 @@ export type RemoveNodeRequest = Message<"rollcall.v1.RemoveNodeRequest"> & {
  * Use `create(RemoveNodeRequestSchema)` to create a new message.
  */
 export const RemoveNodeRequestSchema: GenMessage<RemoveNodeRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 43);
+  messageDesc(file_rollcall_v1_admin_service, 46);
 
 /**
  * @generated from message rollcall.v1.RemoveNodeResponse
@@ -1186,7 +1310,7 @@ export type RemoveNodeResponse = Message<"rollcall.v1.RemoveNodeResponse"> & {
  * Use `create(RemoveNodeResponseSchema)` to create a new message.
  */
 export const RemoveNodeResponseSchema: GenMessage<RemoveNodeResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_admin_service, 44);
+  messageDesc(file_rollcall_v1_admin_service, 47);
 
 /**
  * @generated from enum rollcall.v1.HealthLevel
@@ -1284,7 +1408,8 @@ export const QuarantineActionSchema: GenEnum<QuarantineAction> = /*@__PURE__*/
   enumDesc(file_rollcall_v1_admin_service, 2);
 
 /**
- * AdminService needs the server's admin token in "Authorization: Bearer". WatchRosters also accepts its roster token.
+ * AdminService needs the server's admin token in "Authorization: Bearer". WatchRosters, GetMembershipStates and GetDirectory also
+ * accept its roster token.
  *
  * @generated from service rollcall.v1.AdminService
  */
@@ -1317,6 +1442,17 @@ export const AdminService: GenService<{
     methodKind: "server_streaming";
     input: typeof WatchRostersRequestSchema;
     output: typeof WatchRostersResponseSchema;
+  },
+  /**
+   * GetMembershipStates tells a membership that has ended from one that the server merely does not list. Only the former
+   * justifies an eviction from an SFU.
+   *
+   * @generated from rpc rollcall.v1.AdminService.GetMembershipStates
+   */
+  getMembershipStates: {
+    methodKind: "unary";
+    input: typeof GetMembershipStatesRequestSchema;
+    output: typeof GetMembershipStatesResponseSchema;
   },
   /**
    * ListRoomEvents lists every event that the server has of a room.

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// ticketRetryDelay is the least wait after a retryable failure of GetSFUTicket.
+const ticketRetryDelay = 250 * time.Millisecond
+
+// SFUTicket proves the device's membership to one SFU for 60 s.
+type SFUTicket struct {
+	// Ticket is a JWT that the home server has signed.
+	Ticket string
+	// SFUURL is its audience.
+	SFUURL       string
+	MembershipID MembershipID
+	// MaySend is the right to send, which a listener can have too.
+	MaySend bool
+}
+
+// GetSFUTicket returns a ticket for the SFU at sfuURL, or for "" at the room's setting sfu_url. It waits for the join or a
+// rejoin, and retries until ctx or the call ends.
+func (c *Call) GetSFUTicket(ctx context.Context, sfuURL string) (SFUTicket, error) {
+	options := c.client.options
+	urls := c.client.addresses.ListURLs()
+	options.ServerURL, options.FallbackURLs = urls[0], urls[1:]
+	services, err := NewServices(options)
+	if err != nil {
+		return SFUTicket{}, err
+	}
+	defer services.Close()
+	for {
+		if _, err := c.WaitJoined(ctx); err != nil {
+			return SFUTicket{}, fmt.Errorf("get SFU ticket: %w", err)
+		}
+		id := c.GetMembershipID()
+		response, err := services.SFU.GetSfuTicket(ctx, &pb.GetSfuTicketRequest{RoomId: c.roomID, MembershipId: id[:], SfuUrl: sfuURL})
+		switch connect.CodeOf(err) {
+		case connect.CodeUnavailable, connect.CodeResourceExhausted, connect.CodeFailedPrecondition:
+			// The last means that the membership has ended, which the call is about to learn.
+			if c.GetState().Phase != Ended && c.clock.Sleep(ctx, ticketRetryDelay) == nil {
+				continue
+			}
+		case connect.CodeUnimplemented:
+			err = fmt.Errorf("the home server's release issues no tickets: %w", err)
+		}
+		if err != nil {
+			return SFUTicket{}, fmt.Errorf("get SFU ticket: %w", err)
+		}
+		return SFUTicket{Ticket: response.Ticket, SFUURL: response.SfuUrl, MembershipID: id, MaySend: response.MaySend}, nil
+	}
+}
