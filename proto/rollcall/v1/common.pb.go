@@ -119,6 +119,17 @@ const (
 	DenialCause_DENIAL_CAUSE_DEVICE_REVOKED DenialCause = 6
 	// The user's level is below join_call_level.
 	DenialCause_DENIAL_CAUSE_CALL_CLOSED DenialCause = 45
+	// The user needs a moderator's admission, and may knock for it.
+	DenialCause_DENIAL_CAUSE_MUST_KNOCK DenialCause = 50
+	// The user may knock again a minute after the refusal.
+	DenialCause_DENIAL_CAUSE_KNOCK_REFUSED DenialCause = 51
+	// The room's guest_rule is "refused".
+	DenialCause_DENIAL_CAUSE_GUESTS_REFUSED DenialCause = 52
+	DenialCause_DENIAL_CAUSE_LINK_INVALID   DenialCause = 53
+	DenialCause_DENIAL_CAUSE_LINK_EXPIRED   DenialCause = 54
+	// Also if the link's creator is no longer a moderator.
+	DenialCause_DENIAL_CAUSE_LINK_REVOKED DenialCause = 55
+	DenialCause_DENIAL_CAUSE_LINK_USED_UP DenialCause = 56
 )
 
 // Enum value maps for DenialCause.
@@ -132,6 +143,13 @@ var (
 		5:  "DENIAL_CAUSE_SUSPENDED",
 		6:  "DENIAL_CAUSE_DEVICE_REVOKED",
 		45: "DENIAL_CAUSE_CALL_CLOSED",
+		50: "DENIAL_CAUSE_MUST_KNOCK",
+		51: "DENIAL_CAUSE_KNOCK_REFUSED",
+		52: "DENIAL_CAUSE_GUESTS_REFUSED",
+		53: "DENIAL_CAUSE_LINK_INVALID",
+		54: "DENIAL_CAUSE_LINK_EXPIRED",
+		55: "DENIAL_CAUSE_LINK_REVOKED",
+		56: "DENIAL_CAUSE_LINK_USED_UP",
 	}
 	DenialCause_value = map[string]int32{
 		"DENIAL_CAUSE_UNSPECIFIED":    0,
@@ -142,6 +160,13 @@ var (
 		"DENIAL_CAUSE_SUSPENDED":      5,
 		"DENIAL_CAUSE_DEVICE_REVOKED": 6,
 		"DENIAL_CAUSE_CALL_CLOSED":    45,
+		"DENIAL_CAUSE_MUST_KNOCK":     50,
+		"DENIAL_CAUSE_KNOCK_REFUSED":  51,
+		"DENIAL_CAUSE_GUESTS_REFUSED": 52,
+		"DENIAL_CAUSE_LINK_INVALID":   53,
+		"DENIAL_CAUSE_LINK_EXPIRED":   54,
+		"DENIAL_CAUSE_LINK_REVOKED":   55,
+		"DENIAL_CAUSE_LINK_USED_UP":   56,
 	}
 )
 
@@ -599,7 +624,7 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\n" +
 	"\x12\x1d\n" +
 	"\x19ERROR_CODE_STORAGE_FAILED\x10\v\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\f*\xf2\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\f*\xcc\x03\n" +
 	"\vDenialCause\x12\x1c\n" +
 	"\x18DENIAL_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DENIAL_CAUSE_BANNED\x10\x01\x12\x17\n" +
@@ -608,7 +633,14 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x18DENIAL_CAUSE_NOT_INVITED\x10\x04\x12\x1a\n" +
 	"\x16DENIAL_CAUSE_SUSPENDED\x10\x05\x12\x1f\n" +
 	"\x1bDENIAL_CAUSE_DEVICE_REVOKED\x10\x06\x12\x1c\n" +
-	"\x18DENIAL_CAUSE_CALL_CLOSED\x10-B\xa6\x01\n" +
+	"\x18DENIAL_CAUSE_CALL_CLOSED\x10-\x12\x1b\n" +
+	"\x17DENIAL_CAUSE_MUST_KNOCK\x102\x12\x1e\n" +
+	"\x1aDENIAL_CAUSE_KNOCK_REFUSED\x103\x12\x1f\n" +
+	"\x1bDENIAL_CAUSE_GUESTS_REFUSED\x104\x12\x1d\n" +
+	"\x19DENIAL_CAUSE_LINK_INVALID\x105\x12\x1d\n" +
+	"\x19DENIAL_CAUSE_LINK_EXPIRED\x106\x12\x1d\n" +
+	"\x19DENIAL_CAUSE_LINK_REVOKED\x107\x12\x1d\n" +
+	"\x19DENIAL_CAUSE_LINK_USED_UP\x108B\xa6\x01\n" +
 	"\x0fcom.rollcall.v1B\vCommonProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (

@@ -1588,6 +1588,8 @@ type CallEntry struct {
 	HandRaisedAtUs int64 `protobuf:"varint,45,opt,name=hand_raised_at_us,json=handRaisedAtUs,proto3" json:"hand_raised_at_us,omitempty"`
 	// Hello.enforces_stage, from room version 4 on.
 	EnforcesStage bool `protobuf:"varint,46,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
+	// From room version 4 on. A guest needs one, and so does an attendee behind a lock that does not keep it.
+	Admission     *Admission `protobuf:"bytes,50,opt,name=admission,proto3" json:"admission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1729,93 @@ func (x *CallEntry) GetEnforcesStage() bool {
 	return false
 }
 
+func (x *CallEntry) GetAdmission() *Admission {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+// Admission is a moderator's answer to a knock. It is in no stream: the entries of the admitted user carry it.
+type Admission struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ModeratorId string                 `protobuf:"bytes,1,opt,name=moderator_id,json=moderatorId,proto3" json:"moderator_id,omitempty"`
+	// Set if the guest rule admitted the user, in the name of the link's creator. It counts only while that rule is "direct".
+	IsAutomatic bool `protobuf:"varint,2,opt,name=is_automatic,json=isAutomatic,proto3" json:"is_automatic,omitempty"`
+	// The JoinRules.salt of the lock that the admission passes. The fields below are set only with it.
+	LockId *uint64 `protobuf:"fixed64,3,opt,name=lock_id,json=lockId,proto3,oneof" json:"lock_id,omitempty"`
+	KeyId  uint32  `protobuf:"fixed32,4,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	// By the moderator's server. It covers the room ID, the user ID and the first three fields.
+	Signature     []byte `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Admission) Reset() {
+	*x = Admission{}
+	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Admission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Admission) ProtoMessage() {}
+
+func (x *Admission) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Admission.ProtoReflect.Descriptor instead.
+func (*Admission) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Admission) GetModeratorId() string {
+	if x != nil {
+		return x.ModeratorId
+	}
+	return ""
+}
+
+func (x *Admission) GetIsAutomatic() bool {
+	if x != nil {
+		return x.IsAutomatic
+	}
+	return false
+}
+
+func (x *Admission) GetLockId() uint64 {
+	if x != nil && x.LockId != nil {
+		return *x.LockId
+	}
+	return 0
+}
+
+func (x *Admission) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *Admission) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // CallGrant is a call event by which a moderator gives or revokes expiring rights, from room version 4 on. For each kind and
 // user, the grant with the greatest stamp wins, and then the one with the greatest event ID.
 type CallGrant struct {
@@ -1743,7 +1832,7 @@ type CallGrant struct {
 
 func (x *CallGrant) Reset() {
 	*x = CallGrant{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	mi := &file_rollcall_v1_event_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1844,7 @@ func (x *CallGrant) String() string {
 func (*CallGrant) ProtoMessage() {}
 
 func (x *CallGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[13]
+	mi := &file_rollcall_v1_event_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1857,7 @@ func (x *CallGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallGrant.ProtoReflect.Descriptor instead.
 func (*CallGrant) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CallGrant) GetStampUs() int64 {
@@ -1807,7 +1896,7 @@ type GrantChange struct {
 
 func (x *GrantChange) Reset() {
 	*x = GrantChange{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[14]
+	mi := &file_rollcall_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1908,7 @@ func (x *GrantChange) String() string {
 func (*GrantChange) ProtoMessage() {}
 
 func (x *GrantChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[14]
+	mi := &file_rollcall_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1921,7 @@ func (x *GrantChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantChange.ProtoReflect.Descriptor instead.
 func (*GrantChange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GrantChange) GetKind() GrantKind {
@@ -1876,7 +1965,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[15]
+	mi := &file_rollcall_v1_event_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1977,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[15]
+	mi := &file_rollcall_v1_event_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1990,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -2028,7 +2117,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"]\n" +
 	"\vCallRemoval\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12/\n" +
-	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xa1\x04\n" +
+	"\x13membership_prefixes\x18\x02 \x03(\x06R\x12membershipPrefixesJ\x04\b\x03\x10\x04\"\xd7\x04\n" +
 	"\tCallEntry\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -2046,7 +2135,16 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x04kind\x18\x0f \x01(\x0e2\x17.rollcall.v1.MemberKindR\x04kind\x12)\n" +
 	"\x10accepts_messages\x18\r \x01(\bR\x0facceptsMessages\x12)\n" +
 	"\x11hand_raised_at_us\x18- \x01(\x03R\x0ehandRaisedAtUs\x12%\n" +
-	"\x0eenforces_stage\x18. \x01(\bR\renforcesStage\"{\n" +
+	"\x0eenforces_stage\x18. \x01(\bR\renforcesStage\x124\n" +
+	"\tadmission\x182 \x01(\v2\x16.rollcall.v1.AdmissionR\tadmission\"\xb0\x01\n" +
+	"\tAdmission\x12!\n" +
+	"\fmoderator_id\x18\x01 \x01(\tR\vmoderatorId\x12!\n" +
+	"\fis_automatic\x18\x02 \x01(\bR\visAutomatic\x12\x1c\n" +
+	"\alock_id\x18\x03 \x01(\x06H\x00R\x06lockId\x88\x01\x01\x12\x15\n" +
+	"\x06key_id\x18\x04 \x01(\aR\x05keyId\x12\x1c\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignatureB\n" +
+	"\n" +
+	"\b_lock_id\"{\n" +
 	"\tCallGrant\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
@@ -2126,7 +2224,7 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_rollcall_v1_event_proto_goTypes = []any{
 	(Intent)(0),           // 0: rollcall.v1.Intent
 	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
@@ -2148,11 +2246,12 @@ var file_rollcall_v1_event_proto_goTypes = []any{
 	(*RoomName)(nil),      // 17: rollcall.v1.RoomName
 	(*CallRemoval)(nil),   // 18: rollcall.v1.CallRemoval
 	(*CallEntry)(nil),     // 19: rollcall.v1.CallEntry
-	(*CallGrant)(nil),     // 20: rollcall.v1.CallGrant
-	(*GrantChange)(nil),   // 21: rollcall.v1.GrantChange
-	(*CallLeave)(nil),     // 22: rollcall.v1.CallLeave
-	nil,                   // 23: rollcall.v1.PowerLevels.UsersEntry
-	nil,                   // 24: rollcall.v1.PowerLevels.EventsEntry
+	(*Admission)(nil),     // 20: rollcall.v1.Admission
+	(*CallGrant)(nil),     // 21: rollcall.v1.CallGrant
+	(*GrantChange)(nil),   // 22: rollcall.v1.GrantChange
+	(*CallLeave)(nil),     // 23: rollcall.v1.CallLeave
+	nil,                   // 24: rollcall.v1.PowerLevels.UsersEntry
+	nil,                   // 25: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
@@ -2163,25 +2262,26 @@ var file_rollcall_v1_event_proto_depIdxs = []int32{
 	17, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
 	18, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
 	19, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	22, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	23, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
 	10, // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
 	11, // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
 	12, // 11: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
-	20, // 12: rollcall.v1.Event.call_grant:type_name -> rollcall.v1.CallGrant
-	23, // 13: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	24, // 14: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	21, // 12: rollcall.v1.Event.call_grant:type_name -> rollcall.v1.CallGrant
+	24, // 13: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	25, // 14: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
 	1,  // 15: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
 	15, // 16: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
 	2,  // 17: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
 	3,  // 18: rollcall.v1.CallEntry.kind:type_name -> rollcall.v1.MemberKind
-	21, // 19: rollcall.v1.CallGrant.changes:type_name -> rollcall.v1.GrantChange
-	4,  // 20: rollcall.v1.GrantChange.kind:type_name -> rollcall.v1.GrantKind
-	6,  // 21: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 19: rollcall.v1.CallEntry.admission:type_name -> rollcall.v1.Admission
+	22, // 20: rollcall.v1.CallGrant.changes:type_name -> rollcall.v1.GrantChange
+	4,  // 21: rollcall.v1.GrantChange.kind:type_name -> rollcall.v1.GrantKind
+	6,  // 22: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_event_proto_init() }
@@ -2209,13 +2309,14 @@ func file_rollcall_v1_event_proto_init() {
 		(*RoomSetting_Text)(nil),
 	}
 	file_rollcall_v1_event_proto_msgTypes[6].OneofWrappers = []any{}
+	file_rollcall_v1_event_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -104,6 +104,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_Introduction
 	//	*ReplicationMessage_ErasureRequest
 	//	*ReplicationMessage_ErasureConfirmation
+	//	*ReplicationMessage_Knocks
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -362,6 +363,15 @@ func (x *ReplicationMessage) GetErasureConfirmation() *Erasure {
 	return nil
 }
 
+func (x *ReplicationMessage) GetKnocks() *KnockMessage {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_Knocks); ok {
+			return x.Knocks
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -477,6 +487,11 @@ type ReplicationMessage_ErasureConfirmation struct {
 	ErasureConfirmation *Erasure `protobuf:"bytes,31,opt,name=erasure_confirmation,json=erasureConfirmation,proto3,oneof"`
 }
 
+type ReplicationMessage_Knocks struct {
+	// Release 0.3 ignores it.
+	Knocks *KnockMessage `protobuf:"bytes,50,opt,name=knocks,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -522,6 +537,8 @@ func (*ReplicationMessage_Introduction) isReplicationMessage_Body() {}
 func (*ReplicationMessage_ErasureRequest) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ErasureConfirmation) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_Knocks) isReplicationMessage_Body() {}
 
 // Introduction says that the sender has just let a server without a copy bootstrap the room. The receiver may answer that server
 // as if it had sent a summary with these fields and `needs_answer`. Release 0.3 ignores it.
@@ -2078,11 +2095,13 @@ type LogRecord struct {
 	Expiries    []*Expiry              `protobuf:"bytes,4,rep,name=expiries,proto3" json:"expiries,omitempty"`
 	Joins       []*JoinRecord          `protobuf:"bytes,5,rep,name=joins,proto3" json:"joins,omitempty"`
 	// Additions to the deletions in the server's own streams.
-	Deletions      []*StreamDeletion `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
-	Erasures       []*Erasure        `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	FetchMarkers   []*FetchMarker    `protobuf:"bytes,12,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
-	WriteValues    []*WriteValue     `protobuf:"bytes,13,rep,name=write_values,json=writeValues,proto3" json:"write_values,omitempty"`
-	ReadableRanges []*ReadableRange  `protobuf:"bytes,20,rep,name=readable_ranges,json=readableRanges,proto3" json:"readable_ranges,omitempty"`
+	Deletions      []*StreamDeletion  `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Erasures       []*Erasure         `protobuf:"bytes,11,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	FetchMarkers   []*FetchMarker     `protobuf:"bytes,12,rep,name=fetch_markers,json=fetchMarkers,proto3" json:"fetch_markers,omitempty"`
+	WriteValues    []*WriteValue      `protobuf:"bytes,13,rep,name=write_values,json=writeValues,proto3" json:"write_values,omitempty"`
+	ReadableRanges []*ReadableRange   `protobuf:"bytes,20,rep,name=readable_ranges,json=readableRanges,proto3" json:"readable_ranges,omitempty"`
+	GuestLinks     []*GuestLinkRecord `protobuf:"bytes,50,rep,name=guest_links,json=guestLinks,proto3" json:"guest_links,omitempty"`
+	KnockDecisions []*DecisionRecord  `protobuf:"bytes,51,rep,name=knock_decisions,json=knockDecisions,proto3" json:"knock_decisions,omitempty"`
 	// The checkpoint of the elapsed clock. A replay converts each field whose name ends with `elapsed_us`, at any depth.
 	ElapsedCheckpoint []byte `protobuf:"bytes,30,opt,name=elapsed_checkpoint,json=elapsedCheckpoint,proto3" json:"elapsed_checkpoint,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -2185,6 +2204,20 @@ func (x *LogRecord) GetWriteValues() []*WriteValue {
 func (x *LogRecord) GetReadableRanges() []*ReadableRange {
 	if x != nil {
 		return x.ReadableRanges
+	}
+	return nil
+}
+
+func (x *LogRecord) GetGuestLinks() []*GuestLinkRecord {
+	if x != nil {
+		return x.GuestLinks
+	}
+	return nil
+}
+
+func (x *LogRecord) GetKnockDecisions() []*DecisionRecord {
+	if x != nil {
+		return x.KnockDecisions
 	}
 	return nil
 }
@@ -3153,11 +3186,11 @@ var File_rollcall_v1_replication_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"\x96\x01\n" +
+	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x17rollcall/v1/knock.proto\"\x96\x01\n" +
 	"\x10ReplicationFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
 	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
-	"\x12_elapsed_offset_us\"\xbf\v\n" +
+	"\x12_elapsed_offset_us\"\xf4\v\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -3184,7 +3217,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fsummary_changes\x18\x16 \x01(\v2\x1b.rollcall.v1.SummaryChangesH\x00R\x0esummaryChanges\x12?\n" +
 	"\fintroduction\x18\x1d \x01(\v2\x19.rollcall.v1.IntroductionH\x00R\fintroduction\x12?\n" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
-	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x12&\n" +
+	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x123\n" +
+	"\x06knocks\x182 \x01(\v2\x19.rollcall.v1.KnockMessageH\x00R\x06knocks\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"g\n" +
 	"\fIntroduction\x12(\n" +
@@ -3306,7 +3340,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x82\x05\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\x87\x06\n" +
 	"\tLogRecord\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12:\n" +
 	"\faccess_rules\x18\x02 \x03(\v2\x17.rollcall.v1.AccessRuleR\vaccessRules\x12;\n" +
@@ -3320,7 +3354,10 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\berasures\x18\v \x03(\v2\x14.rollcall.v1.ErasureR\berasures\x12=\n" +
 	"\rfetch_markers\x18\f \x03(\v2\x18.rollcall.v1.FetchMarkerR\ffetchMarkers\x12:\n" +
 	"\fwrite_values\x18\r \x03(\v2\x17.rollcall.v1.WriteValueR\vwriteValues\x12C\n" +
-	"\x0freadable_ranges\x18\x14 \x03(\v2\x1a.rollcall.v1.ReadableRangeR\x0ereadableRanges\x12-\n" +
+	"\x0freadable_ranges\x18\x14 \x03(\v2\x1a.rollcall.v1.ReadableRangeR\x0ereadableRanges\x12=\n" +
+	"\vguest_links\x182 \x03(\v2\x1c.rollcall.v1.GuestLinkRecordR\n" +
+	"guestLinks\x12D\n" +
+	"\x0fknock_decisions\x183 \x03(\v2\x1b.rollcall.v1.DecisionRecordR\x0eknockDecisions\x12-\n" +
 	"\x12elapsed_checkpoint\x18\x1e \x01(\fR\x11elapsedCheckpointJ\x06\b\xe8\a\x10\xe9\aJ\x06\b\xe9\a\x10\xea\a\":\n" +
 	"\n" +
 	"WriteValue\x12\x16\n" +
@@ -3459,8 +3496,11 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*AccessRule)(nil),         // 34: rollcall.v1.AccessRule
 	(*AccessDecision)(nil),     // 35: rollcall.v1.AccessDecision
 	(*Error)(nil),              // 36: rollcall.v1.Error
-	(*SignedEvent)(nil),        // 37: rollcall.v1.SignedEvent
-	(LeaveReason)(0),           // 38: rollcall.v1.LeaveReason
+	(*KnockMessage)(nil),       // 37: rollcall.v1.KnockMessage
+	(*SignedEvent)(nil),        // 38: rollcall.v1.SignedEvent
+	(*GuestLinkRecord)(nil),    // 39: rollcall.v1.GuestLinkRecord
+	(*DecisionRecord)(nil),     // 40: rollcall.v1.DecisionRecord
+	(LeaveReason)(0),           // 41: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
@@ -3484,52 +3524,55 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	2,  // 18: rollcall.v1.ReplicationMessage.introduction:type_name -> rollcall.v1.Introduction
 	5,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	5,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	6,  // 21: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
-	37, // 22: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	6,  // 23: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	4,  // 24: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	6,  // 25: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
-	6,  // 26: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	6,  // 27: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	12, // 28: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	10, // 29: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	25, // 30: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	6,  // 31: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	25, // 32: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	11, // 33: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	11, // 34: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	16, // 35: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	6,  // 36: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	21, // 37: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	37, // 38: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	37, // 39: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	34, // 40: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	27, // 41: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	28, // 42: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	30, // 43: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	4,  // 44: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	5,  // 45: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	25, // 46: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	24, // 47: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	26, // 48: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
-	6,  // 49: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	6,  // 50: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	38, // 51: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	29, // 52: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	30, // 53: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	28, // 54: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	29, // 55: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	31, // 56: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	38, // 57: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	24, // 58: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	32, // 59: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	32, // 60: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	35, // 61: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	37, // 21: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
+	6,  // 22: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
+	38, // 23: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	6,  // 24: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	4,  // 25: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	6,  // 26: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
+	6,  // 27: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	6,  // 28: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	12, // 29: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	10, // 30: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	25, // 31: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	6,  // 32: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	25, // 33: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	11, // 34: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	11, // 35: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	16, // 36: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	6,  // 37: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	21, // 38: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	38, // 39: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	38, // 40: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	34, // 41: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	27, // 42: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	28, // 43: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	30, // 44: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	4,  // 45: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	5,  // 46: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	25, // 47: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	24, // 48: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	26, // 49: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
+	39, // 50: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
+	40, // 51: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	6,  // 52: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	6,  // 53: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	41, // 54: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	29, // 55: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	30, // 56: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	28, // 57: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	29, // 58: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	31, // 59: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	41, // 60: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	24, // 61: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	32, // 62: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	32, // 63: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	35, // 64: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3539,6 +3582,7 @@ func file_rollcall_v1_replication_proto_init() {
 	}
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_event_proto_init()
+	file_rollcall_v1_knock_proto_init()
 	file_rollcall_v1_replication_proto_msgTypes[0].OneofWrappers = []any{}
 	file_rollcall_v1_replication_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReplicationMessage_Events)(nil),
@@ -3564,6 +3608,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_Introduction)(nil),
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
+		(*ReplicationMessage_Knocks)(nil),
 	}
 	file_rollcall_v1_replication_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
