@@ -39,6 +39,7 @@ type Call struct {
 	clock     clock.Clock
 	connector connector
 	speaker
+	roomStateHolder
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
@@ -176,6 +177,7 @@ func (c *Call) setObserver(observer *Observer) {
 func (c *Client) newCall() *Call {
 	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
 	call.speaker = speaker{call: call}
+	call.stateOwner = call
 	call.connector.initialize(c, call)
 	return call
 }

@@ -219,6 +219,8 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 		c.client.addresses.SetNodeURLs(body.NodeList.NodeUrls)
 	case *pb.ServerMessage_ResumeMark:
 		c.connector.setResumeMark(body.ResumeMark)
+	case *pb.ServerMessage_RoomState:
+		c.applyRoomState(body.RoomState)
 	case *pb.ServerMessage_RejoinContext:
 		c.rejoinContext = body.RejoinContext
 	case *pb.ServerMessage_Error:
@@ -456,7 +458,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		own.isRequested, c.isSynchronized = true, false
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
-			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, AcceptsBuckets: true,
+			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, AcceptsBuckets: true, AcceptsRoomState: true,
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, RejoinContext: c.rejoinContext,
 			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},

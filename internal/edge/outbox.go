@@ -69,6 +69,7 @@ type outbox struct {
 	askedAt                     clock.Time
 	keyLimiters                 pairLimiters
 	senderState
+	stateSubscription
 }
 
 // keyGroup is the key records of one write.
@@ -115,6 +116,7 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 	}
 	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
 	own.readsShortRecords = join.AcceptsBuckets
+	own.acceptsRoomState, own.needsRoomState = join.AcceptsRoomState, join.AcceptsRoomState
 	own.setClaim(pb.ClaimState_CLAIM_STATE_ATTACHED)
 	// The device repeats its unconfirmed keys on each connection.
 	own.senderState = senderState{requesters: own.requesters}
@@ -264,6 +266,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	if s.isBlocked {
 		return
 	}
+	own.appendRoomState(frame)
 	log := own.getChangeLog()
 	if s.mayHaveLateAddition || own.version < max(log.oldestVersion, log.lastAddedVersion) {
 		s.mayHaveLateAddition, frame.CreatedAt = true, now

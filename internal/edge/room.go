@@ -37,6 +37,7 @@ type room struct {
 	changeLog
 	// moderators is nil under a core of release 0.3, and no device then gets a summary.
 	moderators *pb.Moderators
+	described  describedState
 	summary    *summaryView
 	byName     nameIndex
 	// digestSum is the sum of the members' hashes.
@@ -160,6 +161,7 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 		r.removeOmittedMembers(update, &summary)
 	}
 	r.setModerators(update.Moderators, now, &summary)
+	r.setDescription(update.Description, now)
 	for _, removed := range update.Removals {
 		removal := &pb.Removal{Reason: removed.Removal.GetReason(), ConfirmedAtUs: int64(convertTime(clock.Time(removed.Removal.GetConfirmedAtUs())))}
 		removal.DepartureProof = removed.Removal.GetDepartureProof()

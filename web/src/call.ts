@@ -13,6 +13,7 @@ import { getTrack } from "./keyring/media-key.js";
 import type { Lobby } from "./lobby.js";
 import { MemberHistory } from "./member-history.js";
 import type { Membership } from "./membership.js";
+import { type RoomState, RoomStateHolder } from "./room-state.js";
 import type { Member, RosterChange } from "./roster.js";
 import type { RosterPage, RosterQuery } from "./roster-queries.js";
 import { type Device, type Entry, Session, type SessionListener } from "./session.js";
@@ -77,6 +78,8 @@ export interface CallEvents {
   /** The changes of one server message, in order. The end of the call produces none. */
   roster: readonly RosterChange[];
   rosterSize: RosterSize;
+  /** The room's name, lock, settings or levels have become known, or have changed. */
+  room: RoomState;
   /** The own key or its validity has changed, so it must be exported again. Adding a listener emits it too. */
   senderKey: undefined;
   /** The keys of this sender must be exported again: one has arrived, a pin has taken effect, or the call is closed. */
@@ -92,6 +95,7 @@ export class Call {
   readonly #speaker: Speaker;
   readonly #heldFrames: HeldFrames<MembershipId, Bytes>;
   readonly #history = new MemberHistory();
+  readonly #room = new RoomStateHolder((state) => this.#events.emit("room", state));
   /** The last result of `getState`. */
   #state: CallState | undefined;
   /** The last result of `getRoster`. */
@@ -114,6 +118,7 @@ export class Call {
         this.#heldFrames.retryFrames(sender);
         this.#events.emit("receiverKey", sender);
       },
+      handleRoomState: (state) => this.#room.applyMessage(state),
       handleExpiry: (membership) => {
         membership.roster.retainMembers(new Set());
         this.#publishChanges(membership);
@@ -162,6 +167,14 @@ export class Call {
       reason,
       error: isResponsive ? undefined : failure,
     };
+  }
+
+  /**
+   * Returns the same object until the room changes. It is defined once the call has joined, except on a server of
+   * release 0.3.
+   */
+  getRoom(): RoomState | undefined {
+    return this.#room.state;
   }
 
   /** Returns the present membership, which changes on a rejoin. */

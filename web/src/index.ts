@@ -29,6 +29,7 @@ export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type Membe
 export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";
 export type { Preview } from "./lobby-room.js";
 export type { Lobby } from "./lobby.js";
+export type { RoomState } from "./room-state.js";
 export type { Member, RosterChange } from "./roster.js";
 export type { RosterPage, RosterQuery } from "./roster-queries.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";

@@ -7,7 +7,13 @@ import { convertToError, RemovedError, ServerError } from "./errors.js";
 import { Deferred } from "./events.js";
 import { supersedeWrites } from "./failover-fetch.js";
 import { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
-import type { MembershipEnded, ServerFrame, ServerMessage, Welcome } from "./generated/rollcall/v1/device_pb.js";
+import type {
+  MembershipEnded,
+  RoomState,
+  ServerFrame,
+  ServerMessage,
+  Welcome,
+} from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import type { MembershipId } from "./identity.js";
 import { decodeKeyRecords } from "./keyring/key-records.js";
@@ -70,6 +76,7 @@ export interface SessionListener {
   /** Anything that the application can see may have changed. */
   handleChange(): void;
   handleKey(sender: MembershipId): void;
+  handleRoomState(state: RoomState): void;
   /** `membership` has expired, and another will replace it. */
   handleExpiry(membership: Membership): void;
 }
@@ -242,6 +249,9 @@ export class Session implements TransportListener {
         break;
       case "resumeMark":
         this.transport.setResumeMark(body.value);
+        break;
+      case "roomState":
+        this.listener.handleRoomState(body.value);
         break;
       case "rejoinContext":
         // The value is a view of the whole frame.
@@ -429,6 +439,7 @@ export class Session implements TransportListener {
       const { departedPrefixes, departureProofs } = membership.roster;
       const history = {
         acceptsBuckets: true,
+        acceptsRoomState: true,
         prefersSummary: this.prefersSummary && (!membership.hasHadSnapshot || membership.summaryCount > 0),
         isResume: membership.hasHadSnapshot,
         isRejoin: this.#previousPublicKey !== undefined,

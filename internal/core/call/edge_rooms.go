@@ -50,6 +50,7 @@ func listRooms(rooms map[string]*Room) (updates []*pb.RoomUpdate) {
 			continue
 		}
 		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Moderators: r.listModerators(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
+		whole.Description = r.state.GetGraph().DescribeRoom()
 		for entry := range r.roster.ListPublished() {
 			whole.Entries = append(whole.Entries, newRoomEntry(entry))
 		}
@@ -105,7 +106,7 @@ func (edge *Edge) selectUpdates(updates []*pb.RoomUpdate, cache digestCache) []*
 			continue
 		}
 		if delete(sums, update.RoomId); !update.IsUnloaded && sum == cache.computeSum(update, edge.digests.Salt) {
-			selected[index] = &pb.RoomUpdate{RoomId: update.RoomId, Origins: update.Origins, Moderators: update.Moderators, HasSameEntries: true}
+			selected[index] = &pb.RoomUpdate{RoomId: update.RoomId, Origins: update.Origins, Moderators: update.Moderators, Description: update.Description, HasSameEntries: true}
 		}
 	}
 	return selected

@@ -41,8 +41,8 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 			update.Entries = append(update.Entries, newRoomEntry(change.Entry))
 		}
 	}
-	if !r.HasPublishedModerators { // It is also false in the first update.
-		update.Moderators, r.HasPublishedModerators = r.listModerators(), true
+	if !r.HasPublishedState { // It is also false in the first update.
+		update.Moderators, update.Description, r.HasPublishedState = r.listModerators(), r.state.GetGraph().DescribeRoom(), true
 	}
 	if len(changes) > 0 || len(update.Origins) > 0 || update.Moderators != nil {
 		m.roomUpdates = append(m.roomUpdates, update)

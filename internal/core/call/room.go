@@ -50,6 +50,7 @@ type Graph interface {
 	PrecedesEntry(id event.ID, parentIDs [][]byte) bool
 	ListHeadIDs() [][]byte
 	ListModerators() []string
+	DescribeRoom() *pb.RoomDescription
 	ListPrecedingEvents(userID string) [][]byte
 	ListRevokedPrefixes(userID string) []uint64
 	FindLastJoin(userID string) event.ID
@@ -71,8 +72,8 @@ type Room struct {
 	mayExcludeOwn, hasReportedDepartures bool
 	// hasLoadedHeads is set while the room's heads are the loadedHeadIDs of a membership.
 	hasLoadedHeads bool
-	// HasPublishedModerators must be cleared when a power level may have changed.
-	HasPublishedModerators bool
+	// HasPublishedState must be cleared when the result of Graph.DescribeRoom may have changed.
+	HasPublishedState bool
 	// isPublished is set by the first PublishRoom.
 	isPublished bool
 }

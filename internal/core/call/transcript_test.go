@@ -80,6 +80,7 @@ func (s *transcript) FindLeave(id event.MembershipID) (pb.LeaveReason, event.ID)
 func (*transcript) GetMember(string) (pb.RoomMembership, event.ID) {
 	return pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, event.ID{}
 }
+func (*transcript) DescribeRoom() *pb.RoomDescription                       { return nil }
 func (*transcript) ListModerators() []string                                { return nil }
 func (*transcript) ListRevokedPrefixes(string) []uint64                     { return nil }
 func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { return 0 }

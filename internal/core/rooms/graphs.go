@@ -2,7 +2,6 @@ package rooms
 
 import (
 	"errors"
-	"strings"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -54,7 +53,7 @@ func (r *Room) ApplyGraphUpdate() {
 	}
 	if update.IsRebuilt {
 		r.resetParticipants()
-		r.Call.HasPublishedModerators = false
+		r.Call.HasPublishedState = false
 	}
 	r.applyStateChanges(update.Changes)
 	if len(update.Changes) > 0 || update.IsRelayDue {
@@ -81,8 +80,8 @@ func (r *Room) applyStateChanges(changes []roomgraph.Change) {
 		if change.Type == roomgraph.TypeCallRemoval || r.GetState().GetVersion() >= event.RoomVersion4 && affectsEntries(change) {
 			mayExclude, mayAdmitAny = true, true
 		}
-		if strings.HasPrefix(change.Type, roomgraph.TypePowerLevels) || change.Type == roomgraph.TypeCreate {
-			r.Call.HasPublishedModerators = false
+		if change.Type != roomgraph.TypeMember && change.Type != roomgraph.TypeCallRemoval {
+			r.Call.HasPublishedState = false
 		}
 		isJoined, wasJoined := change.Current == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, change.Previous == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 		if isJoined == wasJoined {
