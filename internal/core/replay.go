@@ -87,7 +87,7 @@ func (e *Engine) decodeRecords(payloads [][]byte) (records []replayedRecord, err
 		if err != nil {
 			return nil, fmt.Errorf("decode log record: %w", err)
 		}
-		e.loop.ElapsedClock.Observe(checkpoints[index], now)
+		e.loop.ElapsedClock.ObserveReturned(checkpoints[index], now)
 	}
 	for index, record := range records {
 		record.ElapsedCheckpoint = nil

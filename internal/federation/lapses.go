@@ -1,38 +1,61 @@
 package federation
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxLapseReportSize holds the prefixes of about 500,000 memberships.
-const maxLapseReportSize = 4 << 20
+const (
+	// maxLapseReportSize holds the prefixes of about 500,000 memberships.
+	maxLapseReportSize = 4 << 20
+	// lapseRelayDelay is the head start of the direct path. The relays then start within lapseRelayPeriod. P2: limits.LapseDelay
+	// leaves 5 s for these and the two handshakes of a relayed path.
+	lapseRelayDelay, lapseRelayPeriod = 500 * time.Millisecond, time.Second
+)
 
 // ReportLapses sends report to the server name on a connection of its own, and returns nil once that server has applied it. It needs
-// neither Run nor a link, so any node can call it. Release 0.3 refuses it.
+// neither Run nor a link, so any node can call it. Without links it cannot search for a relay, so it tries each third server until
+// one path has answered. Release 0.3 relays a report, but refuses one.
 func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.LapseReport) error {
-	addresses, err := n.listAddresses(name)
-	if err != nil {
+	if _, err := n.listAddresses(name); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
 	defer cancel()
-	errDelivered := errors.New("another address has taken the report")
+	errDelivered := errors.New("another path has taken the report")
 	var dials errgroup.Group
 	ctx, endDials := context.WithCancelCause(ctx)
 	defer endDials(nil)
-	for _, address := range addresses {
-		dials.Go(func() error {
-			err := n.sendLapseReport(ctx, name, address, report)
-			if err == nil {
-				endDials(errDelivered)
-			}
-			return explainFailure(ctx, err)
-		})
+	var hasAnswered atomic.Bool
+	startRound := func(relayName string) {
+		for addressIndex := range n.countRoundDials(name, relayName) {
+			dials.Go(func() error {
+				err := n.sendLapseReport(ctx, name, relayName, addressIndex, report, &hasAnswered)
+				if err == nil {
+					endDials(errDelivered)
+				}
+				return explainFailure(ctx, err)
+			})
+		}
+	}
+	startRound("")
+	servers, delay := n.options.Directory.Get().ListServers(), lapseRelayDelay
+	for _, relay := range servers {
+		if _, err := n.listAddresses(relay.Name); err != nil || relay.Name == name || relay.Name == n.options.ServerName {
+			continue
+		}
+		if n.options.Clock.Sleep(ctx, delay) != nil || hasAnswered.Load() {
+			break
+		}
+		startRound(relay.Name)
+		delay = lapseRelayPeriod / time.Duration(len(servers))
 	}
 	if err := dials.Wait(); !errors.Is(context.Cause(ctx), errDelivered) {
 		return err
@@ -40,13 +63,22 @@ func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.Laps
 	return nil
 }
 
-func (n *Network) sendLapseReport(ctx context.Context, name, address string, report *pb.LapseReport) error {
-	socket, err := n.options.Dial(ctx, "tcp", address)
+// sendLapseReport goes through relayName unless that is empty. It sets hasAnswered once the server name has authenticated.
+func (n *Network) sendLapseReport(ctx context.Context, name, relayName string, addressIndex int, report *pb.LapseReport, hasAnswered *atomic.Bool) error {
+	socket, err := n.dialAddress(ctx, cmp.Or(relayName, name), addressIndex)
 	if err != nil {
 		return err
 	}
 	defer guardSocket(ctx, socket).Close()
-	c, err := n.requestService(socket, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_LAPSE_REPORT})
+	if relayName != "" {
+		if socket, err = n.requestRelay(socket, name, relayName); err != nil {
+			return err
+		}
+	}
+	c, err := n.requestService(socket, &pb.LinkHello{PeerName: name, Purpose: pb.LinkPurpose_LINK_PURPOSE_LAPSE_REPORT, RelayName: relayName})
+	if c != nil {
+		hasAnswered.Store(true)
+	}
 	if err != nil {
 		return err
 	}

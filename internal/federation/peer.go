@@ -236,16 +236,21 @@ func (n *Network) startDials(p *peer, now clock.Time) {
 // startDialRound dials every address at once, so that no dead node delays an answer beyond dialAnswerTimeout. A relay
 // takes the addresses of p in turn, one for each connection.
 func (n *Network) startDialRound(p *peer, schedule *dialSchedule, relayName string, now clock.Time) {
-	dialCount := 1
-	for _, name := range []string{p.name, cmp.Or(relayName, p.name)} {
-		if addresses, err := n.listAddresses(name); err == nil {
-			dialCount = max(dialCount, len(addresses))
-		}
-	}
-	for index := range dialCount {
+	for index := range n.countRoundDials(p.name, relayName) {
 		n.startDial(p, schedule, relayName, schedule.roundCount+index, now)
 	}
 	schedule.roundCount++
+}
+
+// countRoundDials returns how many dials reach every address of the server name and of relayName, which may be empty.
+func (n *Network) countRoundDials(name, relayName string) int {
+	dialCount := 1
+	for _, dialed := range []string{name, cmp.Or(relayName, name)} {
+		if addresses, err := n.listAddresses(dialed); err == nil {
+			dialCount = max(dialCount, len(addresses))
+		}
+	}
+	return dialCount
 }
 
 func (n *Network) startDial(p *peer, schedule *dialSchedule, relayName string, addressIndex int, now clock.Time) {
@@ -294,8 +299,7 @@ func (n *Network) dialLink(ctx context.Context, name, relayName string, addressI
 	guard := guardSocket(ctx, socket)
 	defer guard.Close()
 	if relayName != "" {
-		socket, err = n.requestService(socket, &pb.LinkHello{PeerName: relayName, Purpose: pb.LinkPurpose_LINK_PURPOSE_RELAY, RelayTarget: name})
-		if err != nil {
+		if socket, err = n.requestRelay(socket, name, relayName); err != nil {
 			return err
 		}
 	}

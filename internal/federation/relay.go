@@ -58,6 +58,11 @@ func (n *Network) admitRelay(sourceName, targetName string) (_ context.Context, 
 	}, nil
 }
 
+// requestRelay returns a connection to the server name, inside socket, which leads to relayName.
+func (n *Network) requestRelay(socket net.Conn, name, relayName string) (net.Conn, error) {
+	return n.requestService(socket, &pb.LinkHello{PeerName: relayName, Purpose: pb.LinkPurpose_LINK_PURPOSE_RELAY, RelayTarget: name})
+}
+
 // serveRelay connects the authenticated connection c to the directory's address of its relay_target.
 func (n *Network) serveRelay(handshakeCtx context.Context, c *connection, guard *socketGuard) error {
 	ctx, finish, err := n.admitRelay(c.peerHello.ServerName, c.peerHello.RelayTarget)

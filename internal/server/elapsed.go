@@ -20,6 +20,20 @@ func (s *server) prepareStore(r *run) error {
 	return err
 }
 
+// recordPossibleLoss tells the elapsed clock that the store may have lost records since the previous run.
+func (r *run) recordPossibleLoss() error {
+	checkpoint, isChanged := r.elapsedClock.MarkPossibleLoss()
+	if !isChanged {
+		return nil
+	}
+	batch := r.store.NewBatch()
+	batch.PutElapsedCheckpoint(checkpoint)
+	if err := r.store.Apply(batch); err != nil || r.leadership == nil {
+		return err // The marker follows a later sync.
+	}
+	return r.store.Sync()
+}
+
 // observeCheckpoints measures the time since the leader's last checkpoint until ctx ends.
 func (s *server) observeCheckpoints(ctx context.Context, opened *store.Store) {
 	for s.Clock.Sleep(ctx, checkpointPollInterval) == nil {

@@ -319,6 +319,8 @@ func (s *server) createNetwork(r *run, incarnation event.Incarnation) (err error
 		Clock:            s.Clock,
 		Logger:           s.Logger,
 		Registerer:       r.registry,
+
+		RecordPossibleLoss: r.recordPossibleLoss,
 	})
 	return err
 }

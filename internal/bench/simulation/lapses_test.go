@@ -16,6 +16,17 @@ func TestLongSeriesOfFailoversExtendsNoLease(t *testing.T) {
 	simulateNodes(t, func(f *nodeFixture) { f.verifyFailoverSeries(limits.LeaseDelay-3*time.Second, 15*time.Second) })
 }
 
+// P2: the other server is connected only through a third one.
+func TestLongSeriesOfFailoversExtendsNoLeaseBehindARelay(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		for _, node := range f.nodes {
+			f.Network.Cut(node.Name, f.Servers[serverB].Name)
+		}
+		time.Sleep(limits.ConvergenceTimeout)
+		f.verifyFailoverSeries(limits.LeaseDelay-3*time.Second, 15*time.Second)
+	})
+}
+
 // P2, P6: the devices of every node and of the other server lose the silent member once and in time, and no live one.
 func TestRandomFailoverSeriesHideOnlyASilentMember(t *testing.T) {
 	slow.SkipIfShort(t)
@@ -25,7 +36,14 @@ func TestRandomFailoverSeriesHideOnlyASilentMember(t *testing.T) {
 			simulateNodes(t, func(f *nodeFixture) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
 				silence := 9*time.Second + time.Duration(random.Int64N(int64(10*time.Second)))
-				f.joinNode(random.IntN(len(f.nodes)), "vanished").host.PowerOff()
+				vanished := f.joinNode(random.IntN(len(f.nodes)), "vanished")
+				if random.IntN(2) == 0 {
+					for _, node := range f.nodes {
+						f.Network.Cut(node.Name, f.Servers[serverB].Name)
+					}
+					time.Sleep(limits.ConvergenceTimeout)
+				}
+				vanished.host.PowerOff()
 				requireRemovals := func() {
 					for _, member := range f.devices {
 						if added, removed := member.countChanges(client.MemberAdded, "vanished"), member.countChanges(client.MemberRemoved, "vanished"); added != 1 || removed != 1 {

@@ -217,3 +217,37 @@ func TestLostBranchSchedules(t *testing.T) {
 		})
 	}
 }
+
+// P6: no machine measures the reboot, and the lost removals are closer to each other than a join's request is to its admission.
+func TestRemovalsThatReturnFromALostBranchEndNoLaterJoin(t *testing.T) {
+	simulateNodes(t, func(f *nodeFixture) {
+		b := &lostBranch{nodeFixture: f, holder: f.nodes[1], other: f.nodes[0], areMirrorsAway: true}
+		f.nodes[2].CutPower()
+		time.Sleep(10 * time.Second)
+		f.requireNoError(b.other.CopyData(0))
+		b.setMirrorsCut()
+		time.Sleep(5 * time.Second)
+		var requests sync.WaitGroup
+		for range 100 {
+			requests.Go(func() {
+				if _, err := b.newRooms(b.other, creatorName).EndCall(f.Context(), &pb.EndCallRequest{RoomId: f.roomID}); err != nil {
+					f.Errorf("EndCall returned %v", err)
+				}
+			})
+			time.Sleep(30 * time.Millisecond)
+		}
+		requests.Wait()
+		time.Sleep(300 * time.Millisecond)
+		b.holder.CutPower()
+		b.other.CutPower()
+		f.requireNoError(errors.Join(b.other.RestoreData(0), b.other.Start(), f.nodes[2].Start()))
+		b.startServing(f.nodes[2])
+		var members []*device
+		for index := range 5 {
+			members = append(members, f.joinNode(2, fmt.Sprint("joiner", index)))
+		}
+		f.requireNoError(b.holder.Start())
+		time.Sleep(10 * time.Second)
+		f.requireSameMembership(members...)
+	})
+}

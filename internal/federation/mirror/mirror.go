@@ -83,6 +83,8 @@ type Options struct {
 	IsLogComplete bool
 	// IsDiskVerified says that the store is not an old copy, so this run needs no read quorum. It still asks the mirrors.
 	IsDiskVerified bool
+	// RecordPossibleLoss, if set, is called by New unless the store is known to have every record of the previous run.
+	RecordPossibleLoss func() error
 	// Marker outlives the run, and may show whether the store is an old copy. It defaults to an empty one.
 	Marker *marker.Marker
 	// BootID identifies the machine's boot.
@@ -222,6 +224,11 @@ func New(options Options) (*Mirror, error) {
 	}
 	if err := m.load(); err != nil {
 		return nil, fmt.Errorf("load the mirrored logs: %w", err)
+	}
+	if options.RecordPossibleLoss != nil && (m.needsRestore || !m.isDiskVerified && !options.IsLogComplete) {
+		if err := options.RecordPossibleLoss(); err != nil {
+			return nil, err
+		}
 	}
 	m.followDirectory()
 	if options.IsLogComplete && !m.needsRestore {

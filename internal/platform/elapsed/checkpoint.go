@@ -7,7 +7,7 @@ import (
 )
 
 // checkpointSize is the length of an encoded Checkpoint.
-const checkpointSize = 32
+const checkpointSize = 40
 
 // Checkpoint is a reading with the boot and the uptime at which it was taken. The zero Checkpoint is that of a store
 // without readings.
@@ -17,13 +17,15 @@ type Checkpoint struct {
 	uptime  time.Duration
 	// gapEnd is Clock.GetGapEnd.
 	gapEnd Time
+	// lossEnd is the first reading of the last run whose store may have lacked records. Zero stands for that of the next run.
+	lossEnd Time
 }
 
 // Encode returns the stored form of c.
 func (c Checkpoint) Encode() []byte {
 	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, checkpointSize), uint64(c.reading))
 	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, c.bootID), uint64(c.uptime))
-	return binary.BigEndian.AppendUint64(encoded, uint64(c.gapEnd))
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(c.gapEnd)), uint64(c.lossEnd))
 }
 
 // DecodeCheckpoint is the inverse of Encode. An empty input is the zero Checkpoint.
@@ -39,5 +41,6 @@ func DecodeCheckpoint(encoded []byte) (Checkpoint, error) {
 		bootID:  binary.BigEndian.Uint64(encoded[8:]),
 		uptime:  time.Duration(binary.BigEndian.Uint64(encoded[16:])),
 		gapEnd:  Time(binary.BigEndian.Uint64(encoded[24:])),
+		lossEnd: Time(binary.BigEndian.Uint64(encoded[32:])),
 	}, nil
 }

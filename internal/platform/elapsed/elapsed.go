@@ -3,10 +3,12 @@
 // up to the rate error of the machines' monotonic clocks. It never reads a wall clock.
 //
 // A reading is valid in the run that took it, and in each run that continues from a Checkpoint of the same store. A reading
-// from any other history, such as a record that a mirror returns, needs Clock.ConvertReading.
+// from any other history, such as a record that a mirror returns, needs Clock.ConvertReading. Such a record precedes the last
+// run whose store may have lacked records (Clock.MarkPossibleLoss), however many runs have followed.
 package elapsed
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +33,8 @@ type Clock struct {
 	source    *Source
 	stored    Checkpoint
 	startedAt clock.Time
+	// returned has observed the checkpoints of ObserveReturned as of the end of the loss.
+	returned *Source
 	// fixed is nil until the first GetTimeAt.
 	fixed        atomic.Pointer[origin]
 	isContinuous atomic.Bool
@@ -88,18 +92,32 @@ func (c *Clock) NewCheckpoint(now clock.Time) Checkpoint {
 	if c.fixed.Load() == nil && c.stored.reading != 0 {
 		return c.stored
 	}
-	return Checkpoint{reading: c.GetTimeAt(now), gapEnd: c.GetGapEnd(), bootID: c.source.boot.ID, uptime: c.source.boot.UptimeAtEpoch + now.Sub(clock.Epoch)}
+	return Checkpoint{reading: c.GetTimeAt(now), gapEnd: c.GetGapEnd(), lossEnd: c.getLossEnd(), bootID: c.source.boot.ID, uptime: c.source.boot.UptimeAtEpoch + now.Sub(clock.Epoch)}
 }
 
-// Observe is Source.Observe.
-func (c *Clock) Observe(checkpoint Checkpoint, now clock.Time) { c.source.Observe(checkpoint, now) }
+// MarkPossibleLoss states that the store may lack records of earlier runs. It must precede every other use of c. If isChanged,
+// the caller must store checkpoint before any later run can count its store as complete.
+func (c *Clock) MarkPossibleLoss() (checkpoint Checkpoint, isChanged bool) {
+	isChanged, c.stored.lossEnd = c.stored.lossEnd != 0, 0
+	return c.stored, isChanged
+}
+
+// getLossEnd returns a reading that follows every record which the store lacks.
+func (c *Clock) getLossEnd() Time { return cmp.Or(c.stored.lossEnd, c.getOrigin().reading) }
+
+// ObserveReturned is Source.Observe for the checkpoint of a record that the store lacks.
+func (c *Clock) ObserveReturned(checkpoint Checkpoint, now clock.Time) {
+	c.source.Observe(checkpoint, now)
+	c.returned.Observe(checkpoint, c.ToClockTime(c.getLossEnd()))
+}
 
 // ConvertReading returns a reading of c that is no earlier than the event which reading dates. reading was stored with
-// checkpoint, by a run that preceded this one. A zero reading stays zero.
+// checkpoint, which ObserveReturned has had. A zero reading stays zero.
 func (c *Clock) ConvertReading(reading Time, checkpoint Checkpoint, now clock.Time) Time {
 	if reading == 0 {
 		return 0
 	}
 	age, _ := c.source.getAge(checkpoint, now)
-	return max(1, min(c.GetTimeAt(now).Add(-age-max(0, checkpoint.reading.Sub(reading))), c.GetTimeAt(c.startedAt)))
+	ageByLoss, _ := c.returned.getAge(checkpoint, now)
+	return max(1, min(c.GetTimeAt(now).Add(-max(age, ageByLoss)-max(0, checkpoint.reading.Sub(reading))), c.GetTimeAt(c.startedAt)))
 }

@@ -35,7 +35,7 @@ type testWorld struct {
 	disk      testDisk
 	// history has each earlier state of the disk, as a backup and as a mirrored record.
 	history []testDisk
-	// earlierCount is the length of history at the start of the run.
+	// earlierCount is the length of history at the start of the last run that may have lacked records.
 	earlierCount int
 }
 
@@ -64,8 +64,14 @@ func (w *testWorld) restart(m *testMachine, isReboot bool) {
 }
 
 func (w *testWorld) startRun(m *testMachine) {
-	stored, _ := DecodeCheckpoint(w.disk.checkpoint.Encode())
+	w.continueRun(m)
 	w.earlierCount = len(w.history)
+	w.disk.checkpoint, _ = w.clock.MarkPossibleLoss()
+}
+
+// continueRun starts a run that has every record of the previous one.
+func (w *testWorld) continueRun(m *testMachine) {
+	stored, _ := DecodeCheckpoint(w.disk.checkpoint.Encode())
 	w.leader, w.clock = m, m.source.StartClock(stored, w.getClockTime(m))
 }
 
@@ -80,7 +86,7 @@ func (w *testWorld) recordEvent() { w.commit(w.now, w.clock.GetTimeAt(w.getClock
 func (w *testWorld) replay(records ...testDisk) {
 	now := w.getClockTime(w.leader)
 	for _, record := range records {
-		w.clock.Observe(record.checkpoint, now)
+		w.clock.ObserveReturned(record.checkpoint, now)
 	}
 	for _, record := range records {
 		for _, eventAt := range slices.Sorted(maps.Keys(record.readings)) {
@@ -115,6 +121,7 @@ func TestAgeNeverExceedsRealTime(t *testing.T) {
 			"write":    func(*rapid.T) { w.disk.checkpoint = w.clock.NewCheckpoint(w.getClockTime(w.leader)) },
 			"peer":     func(t *rapid.T) { w.observePeer(uint64(rapid.IntRange(1, len(w.bootTimes)).Draw(t, "boot")), 0) },
 			"failover": func(t *rapid.T) { w.startRun(drawMachine(t)) },
+			"continue": func(t *rapid.T) { w.continueRun(drawMachine(t)) },
 			"restore":  func(t *rapid.T) { w.disk = drawDisk(t); w.startRun(drawMachine(t)) },
 			"wipe":     func(t *rapid.T) { w.disk = testDisk{readings: map[time.Duration]Time{}}; w.startRun(drawMachine(t)) },
 			"replay":   func(t *rapid.T) { w.replay(drawRecord(t), drawRecord(t)) },
@@ -160,6 +167,31 @@ func TestCountedTime(t *testing.T) {
 			t.Errorf("%s: the age is %v, expected %v", name, w.getAge(0), test.expectedAge)
 		}
 	}
+}
+
+// The lost events are 1 s apart, and no machine knows their boot.
+func TestReturnedRecordsPrecedeTheRunThatLostThem(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := newTestWorld()
+		w.recordEvent()
+		snapshot := w.disk
+		for range 2 {
+			w.now += time.Second
+			w.recordEvent()
+		}
+		w.disk, w.now = snapshot, time.Minute
+		w.restart(w.leader, true)
+		w.recordEvent()
+		for range rapid.IntRange(0, 4).Draw(t, "runCount") {
+			w.now += time.Duration(rapid.IntRange(1, 100).Draw(t, "seconds")) * time.Second
+			w.recordEvent()
+			w.continueRun(&w.machines[rapid.IntRange(0, 1).Draw(t, "machine")])
+		}
+		w.replay(w.history[1], w.history[2])
+		if readings := w.disk.readings; readings[2*time.Second] > readings[time.Minute] || readings[time.Second] > readings[time.Minute].Add(-time.Second) {
+			t.Fatalf("the readings by real time are %v, expected the order of those times", readings)
+		}
+	})
 }
 
 func TestReadBootIsStableOnLinux(t *testing.T) {

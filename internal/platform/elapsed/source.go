@@ -85,5 +85,5 @@ func (s *Source) getAge(checkpoint Checkpoint, now clock.Time) (age time.Duratio
 
 // StartClock returns the Clock of a run that continues from stored, the latest checkpoint of its store.
 func (s *Source) StartClock(stored Checkpoint, now clock.Time) *Clock {
-	return &Clock{source: s, stored: stored, startedAt: now}
+	return &Clock{source: s, stored: stored, startedAt: now, returned: NewSource(s.boot)}
 }
