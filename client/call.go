@@ -96,6 +96,8 @@ type Call struct {
 	// changed is closed at the next change that waitUntil may wait for. It is nil without waiters.
 	changed  chan struct{}
 	watchers []*rosterWatcher
+	// keysChanged wakes LiveKitKeys.Run after every input that can change a key. It is nil without that.
+	keysChanged chan<- struct{}
 	// membershipStorage embeds the membership in the Call, so that encrypting or decrypting a frame touches fewer
 	// memory pages; see journal/generator-speed.md.
 	membershipStorage membership

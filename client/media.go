@@ -178,6 +178,7 @@ func (c *Call) sendWithHandles(message *pb.ClientMessage) {
 
 // observeSenderKey reports a new key index, and a validity that has fallen below that of an exported key (P4).
 func (c *Call) observeSenderKey() {
+	signalChannel(c.keysChanged)
 	own := c.membership
 	index, validUntil := own.ring.GetSenderIndex()
 	isRevoked := validUntil < own.exportedUntil
@@ -194,6 +195,7 @@ func (c *Call) observeSenderKey() {
 
 // revokeExportedKey tells an engine that it must stop, because the membership of its key is ending or the device has stopped speaking.
 func (c *Call) revokeExportedKey() {
+	signalChannel(c.keysChanged)
 	if own := c.membership; own != nil && own.exportedUntil != 0 {
 		own.exportedUntil = 0
 		if c.observer.SenderKeyChanged != nil {

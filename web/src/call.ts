@@ -339,6 +339,22 @@ export class Call {
     return { ...(await exportKey(membership.id, generation.key, generation.validUntil - now)), firstCounter };
   }
 
+  /**
+   * Returns the current key for an engine that draws its own nonces, and has only `stepCount` steps for each generation.
+   * @internal
+   */
+  async exportStepLimitedKey(stepCount: number): Promise<ExportedKey> {
+    const membership = this.#getSendingMembership();
+    const now = this.#device.clock.getTime();
+    const { generation } = membership.ring.sender.reserveCounters(now, 0, 0n);
+    const previousValidUntil = generation.validUntil;
+    membership.ring.sender.limitSteps(now, stepCount);
+    const { key, validUntil } = generation;
+    if (validUntil < previousValidUntil) membership.schedulePoll(0);
+    if (now >= validUntil) throw new FrameError("muted");
+    return exportKey(membership.id, key, validUntil - now);
+  }
+
   /** Returns the keys that the device holds of one sender, or of all. */
   exportReceiverKeys(sender?: MembershipId): Promise<ExportedKey[]> {
     const now = this.#device.clock.getTime();

@@ -21,6 +21,8 @@ export interface ExportedKey {
   readonly validForMs: number;
 }
 
+export type KeyValidity = Pick<ExportedKey, "validUntilMs" | "validForMs">;
+
 export interface ExportedSenderKey extends ExportedKey {
   /** The first of `reservedCounterCount` frame counters that nothing else uses in this generation. */
   readonly firstCounter: bigint;
@@ -47,7 +49,7 @@ export async function exportKey(sender: MembershipId, key: MediaKey, validFor: n
 }
 
 /** Returns a function that says whether `key`, which has just been received, is still valid. */
-function createValidityCheck({ validUntilMs, validForMs }: ExportedKey): () => boolean {
+export function createValidityCheck({ validUntilMs, validForMs }: KeyValidity): () => boolean {
   const importedAtMs = performance.now();
   return () => Date.now() < validUntilMs && performance.now() - importedAtMs < validForMs;
 }

@@ -19,6 +19,8 @@ declare global {
 export interface AttachOptions {
   /** Receives the error of an unsupported codec, or of a worker that failed. The default is `reportError`. */
   readonly onError?: (error: Error) => void;
+  /** Ends the blank frames that an SFU inserts into a muted track. A receiver drops those without asking for a key. */
+  readonly injectedTrailer?: Uint8Array | undefined;
 }
 
 export interface SenderAttachment {
@@ -66,10 +68,10 @@ class Attachment {
 
   constructor(
     call: Call,
-    connection: RTCPeerConnection,
+    connection: Pick<RTCPeerConnection, "getConfiguration">,
     private readonly target: RTCRtpSender | RTCRtpReceiver,
     direction: TransformOptions["direction"],
-    { onError = (error) => reportError(error) }: AttachOptions,
+    { onError = (error) => reportError(error), injectedTrailer }: AttachOptions,
     onMissingKey?: (data: Uint8Array<ArrayBuffer>) => void,
   ) {
     if (typeof RTCRtpScriptTransform === "undefined") {
@@ -91,7 +93,7 @@ class Attachment {
     this.cleanups.push(() => used.removeEventListener("error", handleFailure));
 
     const { port1, port2 } = new MessageChannel();
-    const options: TransformOptions = { direction, callId: getCallId(call.getTarget()), port: port2 };
+    const options: TransformOptions = { direction, callId: getCallId(call.getTarget()), port: port2, injectedTrailer };
     target.transform = new RTCRtpScriptTransform(used, options, [port2]);
     port1.onmessage = ({ data: message }: MessageEvent<WorkerMessage>) => {
       if (message.type === "codecRequest") this.#answerCodecRequest(message.payloadType);
@@ -128,7 +130,7 @@ class Attachment {
 /** Encrypts the frames of `rtpSender`, on a track of its own. Call it before `connection` negotiates that sender. */
 export function attachSender(
   call: Call,
-  connection: RTCPeerConnection,
+  connection: Pick<RTCPeerConnection, "getConfiguration">,
   rtpSender: RTCRtpSender,
   options: AttachOptions = {},
 ): SenderAttachment {
@@ -159,7 +161,7 @@ export function attachSender(
  */
 export function attachReceiver(
   call: Call,
-  connection: RTCPeerConnection,
+  connection: Pick<RTCPeerConnection, "getConfiguration">,
   rtpReceiver: RTCRtpReceiver,
   sender: MembershipId,
   options: AttachOptions = {},

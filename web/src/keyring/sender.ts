@@ -110,6 +110,12 @@ export class Sender implements SenderState {
     return { generation, firstCounter: BigInt(track) * sequenceLimit + sequence };
   }
 
+  /** Freezes a current generation that has ratcheted, so that it ends before it can reach the step `stepCount`. */
+  limitSteps(now: number, stepCount: number): void {
+    const step = getStep(this.current?.key.index ?? 0n);
+    if (step > 0) this.current?.freeze(now + (stepCount - step) * ratchetInterval - keyValidity);
+  }
+
   /** Freezes the generations that `peer` holds, as of its last confirmation. */
   revokeHolder(now: number, peer: Peer, departure: Departure): void {
     for (const generation of this.listGenerations()) {

@@ -1,6 +1,6 @@
 // The worker's side of one RTP sender or receiver.
 
-import { type Bytes, concatBytes } from "../bytes.js";
+import { type Bytes, concatBytes, emptyBytes } from "../bytes.js";
 import { FrameError } from "../errors.js";
 import { Deferred } from "../events.js";
 import { type ExportedKey, FrameDecryptor, FrameEncryptor, parseFrameHeader } from "../exported-key.js";
@@ -48,6 +48,9 @@ export class FrameTransform {
   async transformFrame(data: Bytes, payloadType: number | undefined): Promise<Bytes | undefined> {
     try {
       if (this.options.direction === "encrypt") return await this.#convertFrame(data, payloadType);
+      const trailer = this.options.injectedTrailer ?? emptyBytes;
+      if (trailer.length > 0 && trailer.every((byte, index) => data.at(index - trailer.length) === byte))
+        return undefined;
       return await this.heldFrames.addFrame(this, data.length, () => this.#convertFrame(data, payloadType));
     } catch (error) {
       if (error instanceof FrameError) return undefined;

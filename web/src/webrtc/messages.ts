@@ -10,6 +10,7 @@ export interface TransformOptions {
   /** Identifies the Call within the page. Transforms with the same `callId` share their replay windows. */
   readonly callId: number;
   readonly port: MessagePort;
+  readonly injectedTrailer?: Uint8Array | undefined;
 }
 
 /** The only message to the worker itself, and not to a port. It frees the replay windows of a call that has ended. */

@@ -24,7 +24,10 @@ export async function serveScript(scriptUrl: URL, packageDirectory = join(reposi
       { in: scriptUrl.pathname, out: "main" },
       ...workerNames.map((name) => ({ in: join(sourceDirectory, name), out: basename(name, ".ts") })),
     ],
-    alias: { "@rollcall/client": join(sourceDirectory, "index.ts") },
+    alias: {
+      "@rollcall/client": join(sourceDirectory, "index.ts"),
+      "@rollcall/client/livekit": join(sourceDirectory, "livekit.ts"),
+    },
     outdir: "site",
     write: false,
     bundle: true,
