@@ -52,70 +52,93 @@ func addOwner(owners []*pb.AccountOwner, settings config.OIDC) (_ []*pb.AccountO
 	if previous.Issuer == unknownIssuer {
 		cause = "the restored database does not state the provider of its accounts"
 	}
-	return nil, false, fmt.Errorf("oidc.issuer and oidc.user_claim are %q and %q, but %s.\n"+
-		"If each value of the claim still means the same person, add same_users_as = '%s' under [oidc].\n"+
-		"Otherwise set an unused namespace under [oidc], which gives these users new accounts", own.Issuer, own.UserClaim, cause, formatOwner(previous))
+	return nil, false, fmt.Errorf("%[1]s.issuer and %[1]s.user_claim are %[2]q and %[3]q, but %[4]s.\n"+
+		"If each value of the claim still means the same person, add same_users_as = '%[5]s' under [%[1]s].\n"+
+		"Otherwise set an unused namespace under [%[1]s], which gives these users new accounts", settings.GetTable(), own.Issuer, own.UserClaim, cause, formatOwner(previous))
+}
+
+// addOwners is addOwner for each of providers.
+func addOwners(owners []*pb.AccountOwner, providers []config.OIDC) (_ []*pb.AccountOwner, areListed bool, err error) {
+	areListed = true
+	for _, settings := range providers {
+		var isListed bool
+		if owners, isListed, err = addOwner(owners, settings); err != nil {
+			return nil, false, err
+		}
+		areListed = areListed && isListed
+	}
+	return owners, areListed, nil
 }
 
 // CheckSavedOwners is CheckAccountOwners for a database that cannot be opened, by the copy in dataDirectory.
-func CheckSavedOwners(dataDirectory string, settings config.OIDC) error {
-	saved, _ := readKeys(getKeyFile(dataDirectory), settings) // The server logs the error, and checks its own log.
-	if settings.Issuer == "" || len(saved.Owners) > 0 && saved.Owners[0].Issuer == unknownIssuer {
+func CheckSavedOwners(dataDirectory string, providers []config.OIDC) error {
+	if len(providers) == 0 {
+		return nil
+	}
+	saved, _ := readKeys(getKeyFile(dataDirectory), providers[0]) // The server logs the error, and checks its own log.
+	if len(saved.Owners) > 0 && saved.Owners[0].Issuer == unknownIssuer {
 		return nil // The mirrors may state the provider.
 	}
-	_, _, err := addOwner(saved.Owners, settings)
+	_, _, err := addOwners(saved.Owners, providers)
 	return err
 }
+
+// HasProviders reports whether an OIDC provider is configured.
+func (a *Authenticator) HasProviders() bool { return len(a.providers) > 0 }
 
 // MarkOwnerUnknown durably records that the accounts may be those of any provider, unless the data directory names one.
 // It must not run concurrently with CheckAccountOwners.
 func (a *Authenticator) MarkOwnerUnknown() error {
-	if len(a.provider.savedOwners) > 0 || a.provider.owners.Load() != nil {
+	if len(a.savedOwners) > 0 || a.owners.Load() != nil {
 		return nil
 	}
 	owners := []*pb.AccountOwner{{Issuer: unknownIssuer}}
 	err := writeKeys(a.keyFile, savedKeys{Owners: owners})
 	if err == nil {
-		a.provider.savedOwners = owners
+		a.savedOwners = owners
 	}
 	return err
 }
 
-// CheckAccountOwners lets the provider's tokens pass, or returns why the server must stop. logged has the owners in the
+// CheckAccountOwners lets the providers' tokens pass, or returns why the server must stop. logged has the owners in the
 // server's log. Unless isComplete is set, an unlisted provider is neither accepted nor refused. The answer is final once
 // isLogged is set. It must not be called without an OIDC provider.
 func (a *Authenticator) CheckAccountOwners(logged []*pb.AccountOwner, isComplete bool) (isLogged bool, _ error) {
-	p, known := a.provider, logged
+	known := logged
 	if len(logged) == 0 {
-		known = p.savedOwners
+		known = a.savedOwners
 	}
-	owners, isListed, err := addOwner(known, p.settings)
+	var providers []config.OIDC
+	for _, p := range a.providers {
+		providers = append(providers, p.settings)
+	}
+	owners, isListed, err := addOwners(known, providers)
 	if !isListed && !isComplete {
 		return false, nil
 	}
-	if err == nil && p.owners.Swap(&owners) == nil {
-		close(p.ownersChecked)
-		p.requestSave()
+	if err == nil && a.owners.Swap(&owners) == nil {
+		close(a.ownersChecked)
+		a.requestSave()
 	}
 	return isListed && len(logged) > 0, err
 }
 
-// GetAccountOwners returns the list that CheckAccountOwners has accepted, which includes the configured provider, or nil.
+// GetAccountOwners returns the list that CheckAccountOwners has accepted, which includes the configured providers, or nil.
 func (a *Authenticator) GetAccountOwners() []*pb.AccountOwner {
-	if a.provider == nil || a.provider.owners.Load() == nil {
+	if a.owners.Load() == nil {
 		return nil
 	}
-	return *a.provider.owners.Load()
+	return *a.owners.Load()
 }
 
-func (p *provider) waitForOwnerCheck(ctx context.Context) error {
-	if p.owners.Load() != nil {
+func (a *Authenticator) waitForOwnerCheck(ctx context.Context) error {
+	if a.owners.Load() != nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, ownerCheckTimeout)
 	defer cancel()
 	select {
-	case <-p.ownersChecked:
+	case <-a.ownersChecked:
 		return nil
 	case <-ctx.Done():
 		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, minFetchInterval, "the server is not ready: it has not recovered the list of its OIDC providers")

@@ -39,7 +39,7 @@ func TestNamespaceKeepsOnePopulation(t *testing.T) {
 func TestTokenWaitsForTheCheckOfOwners(t *testing.T) {
 	p := startProvider(t)
 	settings := config.OIDC{Issuer: p.Issuer(), Audience: p.ClientID, UserClaim: "sub", Namespace: "city"}
-	a, token := New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), OIDC: settings, Clock: &p.clock}), p.signToken(p.Keypair, nil)
+	a, token := New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), Providers: []config.OIDC{settings}, Clock: &p.clock}), p.signToken(p.Keypair, nil)
 	_, err := a.CheckAccountOwners(nil, false)
 	checkNoError(t, err)
 	checkToken(t, a, "during a restore", token, unavailable)

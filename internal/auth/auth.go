@@ -1,5 +1,5 @@
 // Package auth turns bearer tokens into identities. A user's token is a JWT that this server issued
-// or that its OIDC provider did; the admin token is a separate secret. A token is checked once for
+// or that one of its OIDC providers did; the admin token is a separate secret. A token is checked once for
 // each connection or API call, so its expiry ends nothing that is running. Suspended users and
 // revoked devices are not known here.
 package auth
@@ -63,8 +63,9 @@ func GetIdentity(ctx context.Context) Identity {
 type Options struct {
 	ServerName string
 	Secrets    *config.Secrets
-	OIDC       config.OIDC
-	// DataDirectory, unless it is empty, keeps the OIDC provider's keys through a restart. MonitorProvider saves them.
+	// Providers is the result of config.Config.ListProviders.
+	Providers []config.OIDC
+	// DataDirectory, unless it is empty, keeps the OIDC providers' keys through a restart. MonitorProviders saves them.
 	DataDirectory string
 	Clock         clock.Clock
 	Logger        *slog.Logger
@@ -75,24 +76,33 @@ type Authenticator struct {
 	serverName string
 	clock      clock.Clock
 	secrets    atomic.Pointer[config.Secrets]
-	// provider is nil without OIDC.
-	provider *provider
-	// keyFile is empty if the provider's keys are not saved.
+	logger     *slog.Logger
+	providers  []*provider
+	// keyFile is empty if the providers' keys are not saved.
 	keyFile string
+	// unsaved has a value if owners or a provider's keys may have changed since saveKeys last read them.
+	unsaved chan struct{}
+
+	// savedOwners is from keyFile.
+	savedOwners []*pb.AccountOwner
+	// owners is set, and then ownersChecked is closed, when CheckAccountOwners first accepts the providers.
+	owners        atomic.Pointer[[]*pb.AccountOwner]
+	ownersChecked chan struct{}
 }
 
-// New returns an Authenticator. It starts no goroutine, and does not contact the OIDC provider
-// before the first token that needs it, or MonitorProvider. It accepts no such token before CheckAccountOwners.
+// New returns an Authenticator. It starts no goroutine, and does not contact an OIDC provider
+// before the first token that needs it, or MonitorProviders. It accepts no such token before CheckAccountOwners.
 func New(options Options) *Authenticator {
-	options.Clock = cmp.Or[clock.Clock](options.Clock, clock.System{})
-	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	a := &Authenticator{serverName: options.ServerName, clock: options.Clock}
-	if options.OIDC.Issuer != "" {
-		a.provider = newProvider(options.OIDC, options.Clock, options.Logger)
-		if options.DataDirectory != "" {
-			a.keyFile = getKeyFile(options.DataDirectory)
-			a.provider.loadKeys(a.keyFile)
-		}
+	a := &Authenticator{
+		serverName: options.ServerName, clock: cmp.Or[clock.Clock](options.Clock, clock.System{}), logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		unsaved: make(chan struct{}, 1), ownersChecked: make(chan struct{}),
+	}
+	for _, settings := range options.Providers {
+		a.providers = append(a.providers, newProvider(settings, a.clock, a.logger, a.requestSave))
+	}
+	if len(a.providers) > 0 && options.DataDirectory != "" {
+		a.keyFile = getKeyFile(options.DataDirectory)
+		a.loadKeys()
 	}
 	a.SetSecrets(options.Secrets)
 	return a
@@ -117,7 +127,7 @@ func (a *Authenticator) AuthenticateUser(ctx context.Context, token string) (Ide
 	if jose.SignatureAlgorithm(parsed.Headers[0].Algorithm) == localAlgorithm {
 		return a.verifyLocalToken(parsed)
 	}
-	if a.provider == nil {
+	if len(a.providers) == 0 {
 		return Identity{}, refuseToken("%s did not issue the token, and has no OIDC provider", a.serverName)
 	}
 	return a.verifyProviderToken(ctx, parsed)
@@ -126,7 +136,9 @@ func (a *Authenticator) AuthenticateUser(ctx context.Context, token string) (Ide
 // HasKey reports whether the key that verified the token of identity is still in use. It never waits.
 func (a *Authenticator) HasKey(identity Identity) bool {
 	return reflect.DeepEqual(identity.key, a.secrets.Load().TokenKey) ||
-		a.provider != nil && slices.ContainsFunc(a.provider.cache.Load().keys, func(key jose.JSONWebKey) bool { return reflect.DeepEqual(identity.key, key.Key) })
+		slices.ContainsFunc(a.providers, func(p *provider) bool {
+			return slices.ContainsFunc(p.cache.Load().keys, func(key jose.JSONWebKey) bool { return reflect.DeepEqual(identity.key, key.Key) })
+		})
 }
 
 var acceptedAlgorithms = []jose.SignatureAlgorithm{

@@ -12,10 +12,29 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 )
 
+// selectProvider returns the provider that token names. Only its keys can verify the token.
+func (a *Authenticator) selectProvider(token *jwt.JSONWebToken) (*provider, error) {
+	if len(a.providers) == 1 {
+		return a.providers[0], nil
+	}
+	var claims claimSet
+	var issuer string
+	if token.UnsafeClaimsWithoutVerification(&claims) == nil && claims.decodeClaim("iss", "a string", &issuer) == nil {
+		if index := slices.IndexFunc(a.providers, func(p *provider) bool { return p.settings.Issuer == issuer }); index >= 0 {
+			return a.providers[index], nil
+		}
+	}
+	return nil, refuseToken("the token's issuer is %.200q, which is none of the %d OIDC providers of %s", issuer, len(a.providers), a.serverName)
+}
+
 func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSONWebToken) (Identity, error) {
+	p, err := a.selectProvider(token)
+	if err != nil {
+		return Identity{}, err
+	}
 	header := token.Headers[0]
 	var lastKey any // findKey stops at the key that verifies the token.
-	err := a.provider.findKey(ctx, func(key jose.JSONWebKey) bool {
+	err = p.findKey(ctx, func(key jose.JSONWebKey) bool {
 		lastKey = key.Key
 		return (header.KeyID == "" || header.KeyID == key.KeyID) &&
 			(key.Algorithm == "" || key.Algorithm == header.Algorithm) &&
@@ -24,7 +43,7 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if err != nil {
 		return Identity{}, err
 	}
-	settings := a.provider.settings
+	settings := p.settings
 	claims, err := a.readClaims(token, settings.Issuer, settings.Audience)
 	var name string
 	if err = cmp.Or(err, claims.decodeClaim(settings.UserClaim, "a string", &name)); err != nil {
@@ -38,34 +57,42 @@ func (a *Authenticator) verifyProviderToken(ctx context.Context, token *jwt.JSON
 	if settings.UserClaim == "email" && !slices.Contains([]string{`true`, `"true"`}, string(claims["email_verified"])) {
 		return Identity{}, refuseToken(`the token's "email_verified" claim is not true`)
 	}
-	if err := cmp.Or(checkTokenType(header, claims), a.provider.waitForOwnerCheck(ctx)); err != nil {
+	if err := cmp.Or(checkTokenType(header, claims), a.waitForOwnerCheck(ctx)); err != nil {
 		return Identity{}, err
 	}
-	return claims.newIdentity(event.MapNamespacedUserID(settings.Namespace, name, a.serverName), "name", "", lastKey)
+	return claims.newIdentity(event.MapNamespacedUserID(settings.Namespace, name, a.serverName), cmp.Or(settings.NameClaim, "name"), settings.KindClaim, lastKey)
 }
 
-// MonitorProvider fetches the OIDC provider's keys at once and then periodically, until ctx ends.
-func (a *Authenticator) MonitorProvider(ctx context.Context) {
+// MonitorProviders fetches each OIDC provider's keys at once and then periodically, until ctx ends.
+func (a *Authenticator) MonitorProviders(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	if a.keyFile != "" {
-		var saver sync.WaitGroup
-		defer saver.Wait()
-		saver.Go(func() { a.provider.saveKeys(ctx, a.keyFile) })
+		tasks.Go(func() { a.saveKeys(ctx) })
 	}
-	for a.provider != nil && ctx.Err() == nil {
+	for _, p := range a.providers {
+		tasks.Go(func() { p.monitorKeys(ctx) })
+	}
+}
+
+func (p *provider) monitorKeys(ctx context.Context) {
+	for ctx.Err() == nil {
 		interval := monitorInterval
 		select {
-		case result := <-a.provider.startFetch(a.provider.cache.Load()):
+		case result := <-p.startFetch(p.cache.Load()):
 			if result.Val.(*keyCache).failure != nil {
 				interval = monitorRetryInterval
 			}
 		case <-ctx.Done():
 		}
-		_ = a.clock.Sleep(ctx, interval) // The loop's condition notices the end of ctx.
+		_ = p.clock.Sleep(ctx, interval) // The loop's condition notices the end of ctx.
 	}
 }
 
-// ProviderStatus is the outcome of the fetches of the OIDC provider's keys.
+// ProviderStatus is the outcome of the fetches of one OIDC provider's keys.
 type ProviderStatus struct {
+	// Table is that of config.OIDC.
+	Table string
 	// KeyCount is the number of keys in use. They are from the last fetch that succeeded.
 	KeyCount int
 	// Refusals names each signing key of that fetch that is not in use, and the cause.
@@ -74,8 +101,11 @@ type ProviderStatus struct {
 	Failure error
 }
 
-// GetProviderStatus returns the outcome of the latest fetches. It must not be called without an OIDC provider.
-func (a *Authenticator) GetProviderStatus() ProviderStatus {
-	cache := a.provider.cache.Load()
-	return ProviderStatus{KeyCount: len(cache.keys), Refusals: cache.refusals, Failure: cache.failure}
+// ListProviderStatuses returns the outcome of the latest fetches, in the order of Options.Providers.
+func (a *Authenticator) ListProviderStatuses() (statuses []ProviderStatus) {
+	for _, p := range a.providers {
+		cache := p.cache.Load()
+		statuses = append(statuses, ProviderStatus{Table: p.settings.Table, KeyCount: len(cache.keys), Refusals: cache.refusals, Failure: cache.failure})
+	}
+	return statuses
 }

@@ -82,7 +82,7 @@ func (p *testProvider) newAuthenticator(userClaim string) *Authenticator {
 }
 
 func (p *testProvider) newCheckedAuthenticator(settings config.OIDC, dataDirectory string) *Authenticator {
-	a := New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), OIDC: settings, DataDirectory: dataDirectory, Clock: &p.clock})
+	a := New(Options{ServerName: "a.example", Secrets: config.GenerateSecrets(), Providers: []config.OIDC{settings}, DataDirectory: dataDirectory, Clock: &p.clock})
 	_, err := a.CheckAccountOwners(nil, true)
 	checkNoError(p.t, err)
 	return a
@@ -199,11 +199,11 @@ func TestKeyThatIsPublishedDuringAFetchIsFound(t *testing.T) {
 	a := p.newAuthenticator("sub")
 	checkToken(t, a, "old key", p.signToken(p.Keypair, nil), accepted)
 	answered, released := make(chan struct{}), make(chan struct{})
-	a.provider.client.Transport = observedTransport(sync.OnceFunc(func() {
+	a.providers[0].client.Transport = observedTransport(sync.OnceFunc(func() {
 		close(answered)
 		<-released
 	}))
-	a.provider.startFetch(a.provider.cache.Load())
+	a.providers[0].startFetch(a.providers[0].cache.Load())
 	<-answered
 	p.runLocked(func() { p.Keypair = newKeys })
 	token := p.signToken(newKeys, nil)

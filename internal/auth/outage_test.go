@@ -18,9 +18,9 @@ func TestDocumentWithoutAKeyListKeepsTheCachedKeys(t *testing.T) {
 		p := startProvider(t)
 		authenticator, token := p.newAuthenticator("sub"), p.signToken(p.Keypair, nil)
 		checkToken(t, authenticator, "before the outage", token, accepted)
-		authenticator.provider.client.Transport = keyDocumentTransport(document)
+		authenticator.providers[0].client.Transport = keyDocumentTransport(document)
 		p.clock.elapsed.Add(int64(maxKeyAge))
-		<-authenticator.provider.startFetch(authenticator.provider.cache.Load())
+		<-authenticator.providers[0].startFetch(authenticator.providers[0].cache.Load())
 		expected := unauthenticated
 		if isOutage {
 			expected = accepted
@@ -47,7 +47,7 @@ func TestKeysSurviveARestartDuringAnOutage(t *testing.T) {
 		settings := config.OIDC{Issuer: issuer, Audience: p.ClientID, UserClaim: "sub", SameUsersAs: p.Issuer()}
 		authenticator := p.newCheckedAuthenticator(settings, dataDirectory)
 		checkToken(t, authenticator, name, token, expected)
-		authenticator.MonitorProvider(ended)
+		authenticator.MonitorProviders(ended)
 	}
 	oldToken, newKeys := p.signToken(p.Keypair, nil), generateKeys(t)
 	checkRun("first run", p.Issuer(), oldToken, accepted)

@@ -31,7 +31,7 @@ const (
 	// maxRefreshWait is how long a token that verifies under an old key waits for that fetch. It is
 	// far below limits.ResumeGrace, so a provider that hangs costs no device its membership.
 	maxRefreshWait = 500 * time.Millisecond
-	// MonitorProvider waits monitorInterval after a fetch that succeeded, and monitorRetryInterval after one that
+	// MonitorProviders waits monitorInterval after a fetch that succeeded, and monitorRetryInterval after one that
 	// failed.
 	monitorInterval      = 30 * time.Second
 	monitorRetryInterval = 5 * time.Second
@@ -39,7 +39,7 @@ const (
 	maxDocumentSize      = 1 << 20
 )
 
-// provider caches the signing keys of the OIDC provider. While it is down, the last keys stay in use.
+// provider caches the signing keys of one OIDC provider. While it is down, the last keys stay in use.
 type provider struct {
 	settings config.OIDC
 	clock    clock.Clock
@@ -51,14 +51,8 @@ type provider struct {
 	cache   atomic.Pointer[keyCache]
 	// fetchCount counts the fetches that have begun to send requests.
 	fetchCount atomic.Uint64
-	// unsaved has a value if cache or owners may have changed since saveKeys last read them.
-	unsaved chan struct{}
-
-	// savedOwners is from the file of saved keys.
-	savedOwners []*pb.AccountOwner
-	// owners is set, and then ownersChecked is closed, when CheckAccountOwners first accepts the provider.
-	owners        atomic.Pointer[[]*pb.AccountOwner]
-	ownersChecked chan struct{}
+	// requestSave follows each fetch that succeeds.
+	requestSave func()
 }
 
 // keyCache is the provider's keys and the outcome of the last fetch. It is immutable.
@@ -73,8 +67,8 @@ type keyCache struct {
 	failure     error
 }
 
-func newProvider(settings config.OIDC, clock clock.Clock, logger *slog.Logger) *provider {
-	p := &provider{settings: settings, clock: clock, logger: logger, unsaved: make(chan struct{}, 1), ownersChecked: make(chan struct{}), client: &http.Client{
+func newProvider(settings config.OIDC, clock clock.Clock, logger *slog.Logger, requestSave func()) *provider {
+	p := &provider{settings: settings, clock: clock, logger: logger, requestSave: requestSave, client: &http.Client{
 		// Fetches are 30 s apart, so an idle connection would only hold goroutines.
 		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: tcp.Dial, ForceAttemptHTTP2: true, DisableKeepAlives: true, TLSHandshakeTimeout: fetchTimeout},
 		CheckRedirect: func(request *http.Request, previous []*http.Request) error {
@@ -162,7 +156,7 @@ func (p *provider) fetchKeys(ctx context.Context) ([]json.RawMessage, error) {
 		return nil, fmt.Errorf("discovery: %w", err)
 	}
 	if discovery.Issuer != p.settings.Issuer {
-		return nil, fmt.Errorf("discovery: the provider's issuer is %.200q, and oidc.issuer must equal it", discovery.Issuer)
+		return nil, fmt.Errorf("discovery: the provider's issuer is %.200q, and %s.issuer must equal it", discovery.Issuer, p.settings.GetTable())
 	}
 	var keySet struct {
 		Keys []json.RawMessage `json:"keys"`

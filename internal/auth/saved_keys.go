@@ -22,13 +22,15 @@ func getKeyFile(dataDirectory string) string { return filepath.Join(dataDirector
 
 // savedKeys is the content of the file of getKeyFile.
 type savedKeys struct {
-	Issuer string            `json:"issuer"`
-	Keys   []jose.JSONWebKey `json:"keys"`
+	// Issuer and Keys are those of the first provider, as in release 0.3. OtherKeys has the others' by issuer.
+	Issuer    string                       `json:"issuer"`
+	Keys      []jose.JSONWebKey            `json:"keys"`
+	OtherKeys map[string][]jose.JSONWebKey `json:"other_keys,omitempty"`
 	// Owners counts only while the server's log lists none.
 	Owners []*pb.AccountOwner `json:"account_owners"`
 }
 
-// readKeys returns the zero value for a missing file.
+// readKeys returns the zero value for a missing file. settings is the first provider.
 func readKeys(path string, settings config.OIDC) (saved savedKeys, _ error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -44,38 +46,48 @@ func readKeys(path string, settings config.OIDC) (saved savedKeys, _ error) {
 	return saved, nil
 }
 
-// loadKeys fills the cache from path, unless that has the keys of another issuer.
-func (p *provider) loadKeys(path string) {
-	saved, err := readKeys(path, p.settings)
+// loadKeys fills the cache of each provider whose issuer the file has.
+func (a *Authenticator) loadKeys() {
+	saved, err := readKeys(a.keyFile, a.providers[0].settings)
 	if err != nil {
-		p.logger.Warn("cannot read the saved keys of the OIDC provider", "file", path, "error", err)
+		a.logger.Warn("cannot read the saved keys of the OIDC provider", "file", a.keyFile, "error", err)
 	}
-	p.savedOwners = saved.Owners
-	if saved.Issuer == p.settings.Issuer {
-		// The provider may have withdrawn one since, so they count as old.
-		p.cache.Store(&keyCache{keys: saved.Keys, fetchedAt: p.clock.Now().Add(-maxKeyAge)})
+	a.savedOwners = saved.Owners
+	for _, p := range a.providers {
+		keys := saved.OtherKeys[p.settings.Issuer]
+		if saved.Issuer == p.settings.Issuer {
+			keys = saved.Keys
+		}
+		if keys != nil {
+			// The provider may have withdrawn one since, so they count as old.
+			p.cache.Store(&keyCache{keys: keys, fetchedAt: a.clock.Now().Add(-maxKeyAge)})
+		}
 	}
 }
 
-func (p *provider) requestSave() {
+func (a *Authenticator) requestSave() {
 	select {
-	case p.unsaved <- struct{}{}:
+	case a.unsaved <- struct{}{}:
 	default:
 	}
 }
 
-// saveKeys writes the fetched keys to path whenever they change, until ctx ends. No token waits for the disk. It leaves
-// the file of the previous provider until CheckAccountOwners has accepted this one.
-func (p *provider) saveKeys(ctx context.Context, path string) {
-	for ctx.Err() == nil || len(p.unsaved) > 0 {
+// saveKeys writes the fetched keys whenever they change, until ctx ends. No token waits for the disk. It leaves
+// the file of the previous providers until CheckAccountOwners has accepted these.
+func (a *Authenticator) saveKeys(ctx context.Context) {
+	for ctx.Err() == nil || len(a.unsaved) > 0 {
 		select {
-		case <-p.unsaved:
-			owners, cache := p.owners.Load(), p.cache.Load()
-			if owners == nil || cache.fetchedAt == 0 {
+		case <-a.unsaved:
+			owners, first := a.owners.Load(), a.providers[0]
+			if owners == nil || !slices.ContainsFunc(a.providers, func(p *provider) bool { return p.cache.Load().fetchedAt != 0 }) {
 				continue
 			}
-			if err := writeKeys(path, savedKeys{p.settings.Issuer, cache.keys, *owners}); err != nil {
-				p.logger.Warn("cannot save the keys of the OIDC provider; the next fetch tries again", "error", err)
+			saved := savedKeys{Issuer: first.settings.Issuer, Keys: first.cache.Load().keys, OtherKeys: map[string][]jose.JSONWebKey{}, Owners: *owners}
+			for _, p := range a.providers[1:] {
+				saved.OtherKeys[p.settings.Issuer] = p.cache.Load().keys
+			}
+			if err := writeKeys(a.keyFile, saved); err != nil {
+				a.logger.Warn("cannot save the keys of the OIDC provider; the next fetch tries again", "error", err)
 			}
 		case <-ctx.Done():
 		}

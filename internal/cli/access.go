@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -16,6 +18,8 @@ type tokenCommand struct {
 	configFlag
 	User     string        `arg:"" optional:"" help:"A user of this server: alice or @alice:server."`
 	Lifetime time.Duration `default:"24h" help:"How long the user's token is valid."`
+	Name     string        `help:"The user's trusted name."`
+	Kind     string        `enum:"person,guest,recorder,captioner" default:"person" help:"person, guest, recorder or captioner."`
 	Admin    bool          `xor:"scope" help:"Print the admin token instead."`
 	Metrics  bool          `xor:"scope" help:"Print the token that only reads /metrics."`
 	Roster   bool          `xor:"scope" help:"Print the token that only watches rosters, for an SFU."`
@@ -40,6 +44,12 @@ func (c *tokenCommand) Validate() error {
 	if (c.getScope() == "") == (c.User == "") {
 		return errors.New("expected either a user or --admin, --metrics or --roster")
 	}
+	if c.User == "" && (c.Name != "" || c.Kind != "person") {
+		return errors.New("--name and --kind need a user")
+	}
+	if shown := event.SanitizeName(c.Name); shown != c.Name {
+		return fmt.Errorf("--name must be at most %d bytes of visible characters, such as %q", limits.MaxNameSize, shown)
+	}
 	if c.Lifetime <= 0 {
 		return fmt.Errorf("--lifetime must be positive, not %s", c.Lifetime)
 	}
@@ -54,7 +64,8 @@ func (c *tokenCommand) Run(console *Console) error {
 		}
 		return err
 	}
-	token, err := c.issueToken(c.User, c.Lifetime)
+	kind, _ := event.ParseKind(c.Kind) // The flag is an enum.
+	token, err := c.issueToken(c.User, event.Profile{Name: c.Name, Kind: kind}, c.Lifetime)
 	if err == nil {
 		console.printLine("%s", token)
 	}

@@ -28,6 +28,9 @@ type attendanceRow struct {
 	DurationSeconds *float64  `json:"duration_s,omitempty"`
 	LeaveReason     string    `json:"leave_reason,omitempty"`
 	MembershipID    string    `json:"membership_id"`
+	// Name and Kind are the home server's statement. Kind is empty if the history lacks the join.
+	Name string `json:"name"`
+	Kind string `json:"kind"`
 	// hasJoined is false if the membership has only a hang-up, which is how a device cancels a join that was not admitted.
 	hasJoined bool
 }
@@ -72,7 +75,8 @@ func (r *attendanceRecord) addEvent(signed *pb.SignedEvent) error {
 	if entry := verified.Body.GetCallEntry(); entry != nil {
 		row.DeviceID = entry.DeviceId
 		if entry.Revision == 0 && (row.JoinedAt.IsZero() || createdAt.Before(row.JoinedAt)) {
-			row.JoinedAt = createdAt
+			profile := event.ReadProfile(entry)
+			row.JoinedAt, row.Name, row.Kind = createdAt, profile.Name, event.FormatKind(profile.Kind)
 		}
 	} else if leave := verified.Body.GetCallLeave(); row.LeftAt.IsZero() || createdAt.Before(row.LeftAt) {
 		// A server that was restored from an old disk may sign a second leave.
@@ -141,10 +145,15 @@ func (r attendanceRow) formatCells() []string {
 	}
 }
 
+// profileColumns are the last, so that the columns of release 0.3 keep their indexes.
+var profileColumns = []string{"name", "kind"}
+
+func (r attendanceRow) formatProfileCells() []string { return []string{escapeFormula(r.Name), r.Kind} }
+
 func writeAttendanceCSV(output io.Writer, rows []attendanceRow) error {
-	records := [][]string{attendanceColumns}
+	records := [][]string{slices.Concat(attendanceColumns, profileColumns)}
 	for _, row := range rows {
-		records = append(records, row.formatCells())
+		records = append(records, slices.Concat(row.formatCells(), row.formatProfileCells()))
 	}
 	return csv.NewWriter(output).WriteAll(records)
 }
@@ -154,7 +163,7 @@ func writeAttendanceCSV(output io.Writer, rows []attendanceRow) error {
 func escapeFormula(text string) string {
 	parts := strings.Split(text, ";")
 	for index, part := range parts {
-		if strings.IndexAny(part, "=+-@'\"\t\r\n＝＋－＠") == 0 {
+		if strings.IndexAny(strings.TrimLeft(part, " "), "=+-@'\"\t\r\n＝＋－＠") == 0 {
 			parts[index] = "'" + part
 		}
 	}

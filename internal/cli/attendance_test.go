@@ -64,9 +64,9 @@ func buildRecord(t rapid.TB, events ...*event.Event) *attendanceRecord {
 
 func TestAttendanceIsIndependentOfEventOrder(t *testing.T) {
 	stream := signStream(t, `=SUM(1,"2")`)
-	expected := "user_id,device_id,server,joined_at,left_at,duration_s,leave_reason,membership_id\n" +
-		`'@zoë:a.test,"'=SUM(1,""2"")",a.test,1970-01-01T00:00:01.500Z,1970-01-01T00:00:04.500Z,3.000,hang_up,` + stream[0].MembershipID.String() + "\n" +
-		`'@zoë:a.test,second,a.test,1970-01-01T00:00:06.000Z,,,,` + stream[3].MembershipID.String() + "\n"
+	expected := "user_id,device_id,server,joined_at,left_at,duration_s,leave_reason,membership_id,name,kind\n" +
+		`'@zoë:a.test,"'=SUM(1,""2"")",a.test,1970-01-01T00:00:01.500Z,1970-01-01T00:00:04.500Z,3.000,hang_up,` + stream[0].MembershipID.String() + ",,unknown\n" +
+		`'@zoë:a.test,second,a.test,1970-01-01T00:00:06.000Z,,,,` + stream[3].MembershipID.String() + ",,unknown\n"
 	rapid.Check(t, func(t *rapid.T) {
 		record := buildRecord(t, rapid.Permutation(stream).Draw(t, "events")...)
 		var output strings.Builder

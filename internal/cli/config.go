@@ -26,7 +26,7 @@ type configCheckCommand struct {
 }
 
 func (c *configCheckCommand) Run(console *Console, loaded config.Config, secrets *config.Secrets) error {
-	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices), auth.CheckSavedOwners(loaded.DataDirectory, loaded.OIDC)); err != nil {
+	if err := errors.Join(checkDirectoryEntry(loaded, secrets), checkCertificate(console, loaded.Devices), auth.CheckSavedOwners(loaded.DataDirectory, loaded.ListProviders())); err != nil {
 		return err
 	}
 	if entries, err := os.ReadDir(loaded.DataDirectory); errors.Is(err, os.ErrPermission) {

@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/textfile"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -126,7 +127,7 @@ func (f userFlags) resolveUserEndpoint(prefersLocalSocket bool) (client.Options,
 		}
 		return f.resolveEndpoint(f.Token, prefersLocalSocket)
 	}
-	token, err := f.issueToken(f.As, localTokenLifetime)
+	token, err := f.issueToken(f.As, event.Profile{}, localTokenLifetime)
 	if err != nil {
 		return client.Options{}, suggestServerFlags(err)
 	}
@@ -151,7 +152,7 @@ func (f *userFlags) newRoomClient() (roomClient, error) {
 }
 
 // issueToken accepts a user ID, or its part before the colon with or without the "@".
-func (f configFlag) issueToken(user string, lifetime time.Duration) (string, error) {
+func (f configFlag) issueToken(user string, profile event.Profile, lifetime time.Duration) (string, error) {
 	loaded, secrets, err := f.loadServerFiles()
 	if err != nil {
 		return "", err
@@ -161,7 +162,7 @@ func (f configFlag) issueToken(user string, lifetime time.Duration) (string, err
 	if serverName != loaded.ServerName {
 		return "", fmt.Errorf("user %q belongs to server %q, but %s configures server %q", user, serverName, f.Config, loaded.ServerName)
 	}
-	return auth.IssueToken(secrets, "@"+localpart+":"+serverName, time.Now().Add(lifetime))
+	return auth.IssueNamedToken(secrets, "@"+localpart+":"+serverName, profile, time.Now().Add(lifetime))
 }
 
 // adminFlags selects a server and its admin token.

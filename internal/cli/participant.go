@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/media"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
@@ -145,6 +147,12 @@ func reportMissedLeaves(printed map[client.MembershipID]client.Member, roster []
 
 func describeMember(member client.Member) string {
 	description := fmt.Sprintf("%s (%s)", member.UserID, member.DeviceID)
+	// The home server's statement is in brackets, and precedes the device's own.
+	if member.Name != "" {
+		description += fmt.Sprintf(" [%s %q]", event.FormatKind(member.Kind), member.Name)
+	} else if member.Kind > pb.MemberKind_MEMBER_KIND_PERSON {
+		description += fmt.Sprintf(" [%s]", event.FormatKind(member.Kind))
+	}
 	if len(member.ApplicationData) > 0 {
 		description += fmt.Sprintf(" %q", member.ApplicationData)
 	}

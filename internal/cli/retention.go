@@ -127,9 +127,9 @@ func (c *userExportCommand) writeRows(console *Console, rows []stayRow) error {
 	if c.Format == "json" {
 		return writeJSON(console.Stdout, rows)
 	}
-	records := [][]string{slices.Concat([]string{"room_id"}, attendanceColumns, []string{"application_data"})}
+	records := [][]string{slices.Concat([]string{"room_id"}, attendanceColumns, []string{"application_data"}, profileColumns)}
 	for _, row := range rows {
-		records = append(records, slices.Concat([]string{row.RoomID}, row.formatCells(), []string{escapeFormula(terminal.Escape(strings.Join(row.ApplicationData, " | ")))}))
+		records = append(records, slices.Concat([]string{row.RoomID}, row.formatCells(), []string{escapeFormula(terminal.Escape(strings.Join(row.ApplicationData, " | ")))}, row.formatProfileCells()))
 	}
 	return csv.NewWriter(console.Stdout).WriteAll(records)
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -33,13 +34,13 @@ func (c *rosterCommand) Run(ctx context.Context, console *Console, rooms roomCli
 	slices.SortFunc(roster.Entries, func(a, b *pb.RosterEntry) int {
 		return cmp.Or(cmp.Compare(a.UserId, b.UserId), cmp.Compare(a.DeviceId, b.DeviceId))
 	})
-	table := terminal.NewTable(console.Stdout, "USER", "DEVICE", "ROLE", "MEMBERSHIP")
+	table := terminal.NewTable(console.Stdout, "USER", "DEVICE", "ROLE", "MEMBERSHIP", "KIND", "NAME")
 	for _, entry := range roster.Entries {
 		role := "listener"
 		if entry.IsSender {
 			role = "sender"
 		}
-		table.AddRow(entry.UserId, entry.DeviceId, role, fmt.Sprintf("%.8x", entry.MembershipId))
+		table.AddRow(entry.UserId, entry.DeviceId, role, fmt.Sprintf("%.8x", entry.MembershipId), event.FormatKind(entry.Kind), entry.Name)
 	}
 	return table.Flush()
 }

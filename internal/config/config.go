@@ -30,10 +30,12 @@ type Config struct {
 	Federation Federation `toml:"federation" comment:"Links to other servers. They use the signing keys in key_file and need no certificate."`
 	Nodes      Nodes      `toml:"nodes,omitempty" comment:"Makes this process one node of a server that has several. All nodes need the same key_file."`
 	OIDC       OIDC       `toml:"oidc" comment:"Optional OpenID Connect provider. Tokens from 'rollcall token' work with or without it."`
-	Retention  Retention  `toml:"retention,omitempty"`
-	Limits     Limits     `toml:"limits" comment:"No limit delays a keep-alive or ends a running membership."`
-	Log        Log        `toml:"log"`
-	Debug      Debug      `toml:"debug" comment:"For profiling and fault injection. Leave these unset in production."`
+	// OIDCNamespaces has further providers, by the namespace of their accounts. Use ListProviders.
+	OIDCNamespaces map[string]*OIDC `toml:"oidc_namespaces,omitempty"`
+	Retention      Retention        `toml:"retention,omitempty"`
+	Limits         Limits           `toml:"limits" comment:"No limit delays a keep-alive or ends a running membership."`
+	Log            Log              `toml:"log"`
+	Debug          Debug            `toml:"debug" comment:"For profiling and fault injection. Leave these unset in production."`
 }
 
 // GetDirectoryLocation returns where the server keeps its directory.
@@ -81,16 +83,6 @@ type Nodes struct {
 	DeviceURL         string            `toml:"device_url" comment:"The URL at which devices reach this node. They learn those of all nodes, and turn to another when one fails.\nLeave it empty behind a load balancer."`
 	ListenAddress     string            `toml:"listen_address" comment:"host:port, if it differs from address."`
 	AddressOverrides  map[string]string `toml:"address_overrides,inline" comment:"Addresses to dial instead of those of other nodes."`
-}
-
-// OIDC configures the identity provider. An empty Issuer disables it.
-type OIDC struct {
-	Issuer    string `toml:"issuer" comment:"The issuer URL, exactly as in the 'iss' claim of its tokens."`
-	Audience  string `toml:"audience" comment:"The value that the 'aud' claim must contain, usually the client ID."`
-	UserClaim string `toml:"user_claim" comment:"The claim that becomes the user ID. It must be unique, and users must not be able to edit it."`
-	// Both are omitted when empty, so that the previous release reads a new file.
-	Namespace   string `toml:"namespace,omitempty" comment:"Gives this provider's users accounts of their own: @namespace=/claim:server_name."`
-	SameUsersAs string `toml:"same_users_as,omitempty" comment:"The previous issuer, if its users are the same people and keep their accounts."`
 }
 
 // Retention says when the server deletes attendance. Its zero value deletes nothing.

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -74,9 +76,15 @@ func listSettings(prefix string, table reflect.Value) []setting {
 	var settings []setting
 	for field, value := range table.Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
-		if value.Kind() == reflect.Struct {
+		switch providers, isProviderTable := value.Interface().(map[string]*OIDC); {
+		case name == "-":
+		case isProviderTable:
+			for _, namespace := range slices.Sorted(maps.Keys(providers)) {
+				settings = append(settings, listSettings(prefix+name+"."+namespace+".", reflect.ValueOf(providers[namespace]).Elem())...)
+			}
+		case value.Kind() == reflect.Struct:
 			settings = append(settings, listSettings(prefix+name+".", value)...)
-		} else {
+		default:
 			settings = append(settings, setting{prefix + name, value})
 		}
 	}
@@ -109,7 +117,7 @@ func (s setting) describeType() string {
 var serviceVariable = regexp.MustCompile(`^\w+_(SERVICE_HOST=|SERVICE_PORT(_\w+)?=|PORT=\w+://|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?=)`)
 
 func formatVariableName(key string) string {
-	return environmentPrefix + strings.ToUpper(strings.ReplaceAll(key, ".", "_"))
+	return environmentPrefix + strings.ToUpper(strings.NewReplacer(".", "_", "-", "_").Replace(key))
 }
 
 // applyEnvironment returns the variable that set each key. It refuses an unknown variable only

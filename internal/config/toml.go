@@ -18,17 +18,20 @@ import (
 // table to repeat, which happens when an operator appends a block from the docs to the file that `rollcall init`
 // wrote. The later block may replace only default values.
 func decodeTOML(path string, text []byte, target any) error {
-	settings := listSettings("", reflect.ValueOf(target).Elem())
-	formatValues := func() (values []string) {
+	var settings []setting
+	// A part can add the settings of an OIDC namespace, whose defaults are empty.
+	formatValues := func() map[string]string {
+		settings = listSettings("", reflect.ValueOf(target).Elem())
+		values := map[string]string{}
 		for _, s := range settings {
-			values = append(values, fmt.Sprint(s.value))
+			values[s.key] = fmt.Sprint(s.value)
 		}
 		return values
 	}
 	defaults, previousLineNumbers := formatValues(), map[string]int{}
 	for _, part := range splitAtRepeatedTables(text) {
 		previous := formatValues()
-		if err := decodePart(path, part, target, settings); err != nil {
+		if err := decodePart(path, part, target); err != nil {
 			return err
 		}
 		lineNumbers := map[string]int{}
@@ -38,9 +41,10 @@ func decodeTOML(path string, text []byte, target any) error {
 			}
 			lineNumbers[next.key] = next.lineNumber
 		}
-		for index, value := range formatValues() {
-			key := settings[index].key
-			if previous[index] != defaults[index] && previous[index] != value {
+		values := formatValues()
+		for _, s := range settings {
+			key := s.key
+			if previous[key] != defaults[key] && previous[key] != values[key] {
 				return fmt.Errorf("%s:%d: %s: line %d sets another value", path, lineNumbers[key], key, previousLineNumbers[key])
 			}
 			previousLineNumbers[key] = max(previousLineNumbers[key], lineNumbers[key])
@@ -77,8 +81,9 @@ const maxPartCount = 32
 var settingKeyPattern = regexp.MustCompile(`^[a-z_]{1,19}$`)
 
 // decodePart refuses unknown keys. Its errors name the line without quoting it, since that may hold a secret.
-func decodePart(path string, text []byte, target any, settings []setting) error {
+func decodePart(path string, text []byte, target any) error {
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	settings := listSettings("", reflect.ValueOf(target).Elem())
 	_, isKeyFile := target.(*keyFile)
 	describe := func(at *toml.DecodeError, cause string) error {
 		lineNumber, _ := at.Position()

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,8 +17,6 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/redact"
 )
-
-var namespacePattern = regexp.MustCompile(`^[a-z0-9-]{0,32}$`)
 
 // problem is an invalid setting.
 type problem struct {
@@ -64,15 +61,7 @@ func (c Config) findProblems() []problem {
 		add("devices.certificate_file", checkPresent(c.Devices.CertificateFile))
 		add("devices.private_key_file", checkPresent(c.Devices.PrivateKeyFile))
 	}
-	if c.OIDC.Issuer != "" || c.OIDC.Audience != "" {
-		add("oidc.issuer", CheckSecureURL(c.OIDC.Issuer))
-		add("oidc.audience", checkPresent(c.OIDC.Audience))
-		add("oidc.user_claim", checkPresent(c.OIDC.UserClaim))
-		if !namespacePattern.MatchString(c.OIDC.Namespace) {
-			add("oidc.namespace", fmt.Errorf("expected at most 32 lower-case letters, digits and hyphens, not %q", c.OIDC.Namespace))
-		}
-	}
-	problems = slices.Concat(problems, c.Nodes.findProblems(), c.findSharedPorts())
+	problems = slices.Concat(problems, c.findProviderProblems(), c.Nodes.findProblems(), c.findSharedPorts())
 	if c.Log.Format != "text" && c.Log.Format != "json" {
 		add("log.format", fmt.Errorf(`expected "text" or "json", not %q`, c.Log.Format))
 	}

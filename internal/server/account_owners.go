@@ -15,7 +15,7 @@ const ownerPollInterval = time.Second
 // accounts of any provider.
 func (s *server) checkInitialOwners(opened *store.Store) error {
 	needsRestore, err := opened.NeedsRestore()
-	if err == nil && needsRestore && s.Config.OIDC.Issuer != "" {
+	if err == nil && needsRestore && s.health.authenticator.HasProviders() {
 		err = s.health.authenticator.MarkOwnerUnknown()
 	}
 	if err != nil {
@@ -27,7 +27,7 @@ func (s *server) checkInitialOwners(opened *store.Store) error {
 // checkAccountOwners returns a permanent startError if the accounts in opened belong to another OIDC provider. While
 // opened waits for a restore, or a follower for its leader's list, it only accepts a provider that is listed already.
 func (s *server) checkAccountOwners(opened *store.Store, isLeader bool) error {
-	if s.Config.OIDC.Issuer == "" || s.health.isOwnerLogged.Load() {
+	if !s.health.authenticator.HasProviders() || s.health.isOwnerLogged.Load() {
 		return nil
 	}
 	needsRestore, err := opened.NeedsRestore()
@@ -48,7 +48,7 @@ func (s *server) checkAccountOwners(opened *store.Store, isLeader bool) error {
 
 // watchAccountOwners repeats checkAccountOwners until its answer is final or ctx ends. A follower verifies tokens itself, and may get its store later.
 func (s *server) watchAccountOwners(ctx context.Context, opened *store.Store) (err error) {
-	for s.Config.OIDC.Issuer != "" && !s.health.isOwnerLogged.Load() && err == nil && s.Clock.Sleep(ctx, ownerPollInterval) == nil {
+	for s.health.authenticator.HasProviders() && !s.health.isOwnerLogged.Load() && err == nil && s.Clock.Sleep(ctx, ownerPollInterval) == nil {
 		err = s.checkAccountOwners(opened, false)
 	}
 	return err

@@ -67,7 +67,7 @@ func (s deviceNode) followServer(ctx context.Context) error {
 	group.Go(func() error { s.watchSigningKey(ctx); return nil })
 	group.Go(func() error { s.exchangeKeepAlives(ctx); return nil })
 	group.Go(func() (err error) {
-		for isListed := s.Config.OIDC.Issuer == ""; !isListed && err == nil && s.Clock.Sleep(ctx, nodePollInterval) == nil; {
+		for isListed := !s.health.authenticator.HasProviders(); !isListed && err == nil && s.Clock.Sleep(ctx, nodePollInterval) == nil; {
 			owners := observer.ListAccountOwners()
 			isListed, err = s.health.authenticator.CheckAccountOwners(owners, len(owners) > 0)
 		}

@@ -29,7 +29,7 @@ const (
 // healthState is what the checks cannot read from a component.
 type healthState struct {
 	authenticator *auth.Authenticator
-	// isOwnerLogged is set once the log lists the configured OIDC provider as an owner of accounts.
+	// isOwnerLogged is set once the log lists the configured OIDC providers as owners of accounts.
 	isOwnerLogged atomic.Bool
 	// addresses is nil unless the server uses the operating system's network.
 	addresses *addressFile
@@ -49,8 +49,8 @@ func (s *server) runHealthChecks(current *run) []*pb.HealthCheck {
 	if s.nodes != nil {
 		checks = append(checks, checkNodes(s.getNodeStatus()))
 	}
-	if s.Config.OIDC.Issuer != "" {
-		checks = append(checks, checkProvider(s.health.authenticator.GetProviderStatus()))
+	for _, status := range s.health.authenticator.ListProviderStatuses() {
+		checks = append(checks, checkProvider(status))
 	}
 	if current != nil {
 		checks = append(checks,
@@ -80,7 +80,8 @@ func checkProvider(status auth.ProviderStatus) *pb.HealthCheck {
 	} else if status.KeyCount == 0 {
 		failure = errors.New("the OIDC provider has not served a usable signing key, so its users cannot connect")
 	}
-	check := newHealthCheck("identity_provider", failure, fmt.Sprintf("%d signing keys", status.KeyCount))
+	name := "identity_provider" + strings.TrimPrefix(status.Table, "oidc_namespaces")
+	check := newHealthCheck(name, failure, fmt.Sprintf("%d signing keys", status.KeyCount))
 	for _, refusal := range status.Refusals {
 		check.Level, check.Detail = max(check.Level, pb.HealthLevel_HEALTH_LEVEL_WARNING), check.Detail+"; refused "+refusal
 	}
@@ -148,7 +149,7 @@ func (s *server) stopIfDuplicate(ctx context.Context, runError error) bool {
 func (s *server) monitorHealth(ctx context.Context) {
 	var providerMonitor sync.WaitGroup
 	defer providerMonitor.Wait()
-	providerMonitor.Go(func() { s.health.authenticator.MonitorProvider(ctx) })
+	providerMonitor.Go(func() { s.health.authenticator.MonitorProviders(ctx) })
 	logLevels := map[pb.HealthLevel]slog.Level{pb.HealthLevel_HEALTH_LEVEL_WARNING: slog.LevelWarn, pb.HealthLevel_HEALTH_LEVEL_FAILED: slog.LevelError}
 	loggedLevels, reportedDropCount := map[string]slog.Level{}, uint64(0)
 	for s.Clock.Sleep(ctx, healthInterval) == nil {

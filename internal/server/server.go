@@ -157,7 +157,7 @@ func (s *server) serve(ctx context.Context) error {
 	s.keys = newKeyRoutes(s, registry)
 	s.edge = edge.New(edge.Options{ServerName: s.Config.ServerName, HasOtherEdges: s.nodes != nil, KeyRouter: s.keys.router, DigestSalt: deriveDigestSalt(s.Secrets), Budget: packets, Clock: s.Clock, Logger: s.Logger, Registerer: registry})
 	authenticator := auth.New(auth.Options{
-		ServerName: s.Config.ServerName, Secrets: s.Secrets, OIDC: s.Config.OIDC, DataDirectory: s.Config.DataDirectory, Clock: s.Clock, Logger: s.Logger,
+		ServerName: s.Config.ServerName, Secrets: s.Secrets, Providers: s.Config.ListProviders(), DataDirectory: s.Config.DataDirectory, Clock: s.Clock, Logger: s.Logger,
 	})
 	s.health.authenticator = authenticator
 	s.gateway, err = gateway.New(gateway.Options{

@@ -81,11 +81,11 @@ func TestProviderKeysArriveBehindADeadNameServer(t *testing.T) {
 	t.Setenv("SSL_CERT_FILE", rootsPath)
 	t.Setenv("NO_PROXY", "*")
 	issuer := fmt.Sprint("https://example.com:", provider.Listener.Addr().(*net.TCPAddr).Port)
-	authenticator := auth.New(auth.Options{ServerName: "a.test", Secrets: config.GenerateSecrets(), OIDC: config.OIDC{Issuer: issuer}})
-	go authenticator.MonitorProvider(t.Context())
-	for deadline := time.Now().Add(20 * time.Second); authenticator.GetProviderStatus().KeyCount == 0; time.Sleep(100 * time.Millisecond) {
+	authenticator := auth.New(auth.Options{ServerName: "a.test", Secrets: config.GenerateSecrets(), Providers: []config.OIDC{{Issuer: issuer}}})
+	go authenticator.MonitorProviders(t.Context())
+	for deadline := time.Now().Add(20 * time.Second); authenticator.ListProviderStatuses()[0].KeyCount == 0; time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("no key after 20 s: %v", authenticator.GetProviderStatus().Failure)
+			t.Fatalf("no key after 20 s: %v", authenticator.ListProviderStatuses()[0].Failure)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/platform/atomicfile"
 	"github.com/rollcall/rollcall/internal/platform/certificate"
 	"github.com/rollcall/rollcall/internal/store"
@@ -160,6 +161,11 @@ func (s *Server) WriteConfig() error {
 
 // FormatUserID returns the ID of the user localpart on this server.
 func (s *Server) FormatUserID(localpart string) string { return "@" + localpart + ":" + s.Name }
+
+// IssueNamedToken is IssueToken with a trusted name and a kind.
+func (s *Server) IssueNamedToken(localpart string, profile event.Profile) (string, error) {
+	return auth.IssueNamedToken(s.Secrets, s.FormatUserID(localpart), profile, time.Now().Add(tokenLifetime))
+}
 
 // IssueToken returns a token for the user localpart. It also works for a remote server.
 func (s *Server) IssueToken(localpart string) (string, error) {
