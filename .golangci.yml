@@ -43,7 +43,7 @@ linters:
             - pkg: github.com/rollcall/rollcall/internal/config
             - pkg: github.com/rollcall/rollcall/internal/pages
         federation:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web,sfu}/**", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/federation
             - pkg: github.com/rollcall/rollcall/internal/node

@@ -19,28 +19,34 @@ LIVEKIT_SERVER     := $(TOOLS)/v1.13.11/livekit-server
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
+	$(GO) -C livekit build -ldflags '$(LDFLAGS)' -o ../bin/ ./cmd/...
 
 # RAPID_SEED=0 draws a new seed for the property tests.
 test:
 	RAPID_SEED=$${RAPID_SEED:-1} $(GO) test -short ./...
+	RAPID_SEED=$${RAPID_SEED:-1} $(GO) -C livekit test -short ./...
 
 # On two cores, the simulation needs more than the default timeout of 10 minutes.
 test-all:
 	RAPID_SEED=$${RAPID_SEED:-1} $(GO) test -timeout 40m ./...
+	RAPID_SEED=$${RAPID_SEED:-1} $(GO) -C livekit test ./...
 
 # With several processors, the race detector crashes in the timers of testing/synctest.
 test-race:
 	go test -race -short -cpu 1 -timeout 0 ./...
+	go -C livekit test -race -short -cpu 1 ./...
 
 lint: $(GOLANGCI_LINT)
 	go vet -tags knownissues ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners
+	cd livekit && $(GOLANGCI_LINT) run --allow-parallel-runners --disable depguard
 
 generate: $(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT)
 	PATH="$(dir $(PROTOC_GEN_GO)):$(dir $(PROTOC_GEN_CONNECT)):$$PATH" $(BUF) generate
 
 check-generated: generate
 	go mod tidy -diff
+	go -C livekit mod tidy -diff
 	@changes="$$(git status --porcelain -- proto)"; \
 	test -z "$$changes" || { echo "proto/ differs from the commit after make generate:"; echo "$$changes"; exit 1; }
 
@@ -57,6 +63,8 @@ dist:
 	for architecture in amd64 arm64; do \
 		GOOS=linux GOARCH=$$architecture $(GO) build -ldflags '-s -w $(LDFLAGS)' \
 			-o dist/rollcall-linux-$$architecture ./cmd/rollcall || exit 1; \
+		GOOS=linux GOARCH=$$architecture $(GO) -C livekit build -ldflags '-s -w $(LDFLAGS)' \
+			-o ../dist/rollcall-livekit-linux-$$architecture ./cmd/rollcall-livekit || exit 1; \
 	done
 	cp -R LICENSE deploy/rollcall.service deploy/nginx.conf deploy/haproxy.cfg deploy/prometheus/alerts.yml deploy/grafana/dashboard.json dist/
 	cd dist && { sha256sum rollcall-* 2>/dev/null || shasum -a 256 rollcall-*; } > SHA256SUMS

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,7 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/config"
 	"github.com/rollcall/rollcall/internal/event"
-	"github.com/rollcall/rollcall/internal/platform/textfile"
+	"github.com/rollcall/rollcall/internal/platform/tlsroots"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
@@ -95,22 +94,11 @@ func suggestServerFlags(err error) error {
 }
 
 func (f serverFlags) loadTLSConfig() (*tls.Config, error) {
-	if f.CAFile == "" {
-		return &tls.Config{}, nil
-	}
-	content, err := textfile.Read(f.CAFile)
+	loaded, err := tlsroots.LoadConfig(f.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("--ca-file: %w", err)
 	}
-	roots, err := x509.SystemCertPool()
-	if err != nil {
-		return nil, fmt.Errorf("load the system's certificates: %w", err)
-	}
-	hasCertificate := roots.AppendCertsFromPEM(content)
-	if !hasCertificate {
-		return nil, fmt.Errorf("--ca-file: %s has no PEM certificate", f.CAFile)
-	}
-	return &tls.Config{RootCAs: roots}, nil
+	return loaded, nil
 }
 
 // userFlags selects a server and a user of it.

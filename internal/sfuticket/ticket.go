@@ -40,6 +40,8 @@ type Ticket struct {
 	RoomID           string
 	MembershipID     event.MembershipID
 	UserID, DeviceID string
+	// Name may be empty. Kind is "person", "guest", "recorder", "captioner" or a value of a later release.
+	Name, Kind string
 	// MaySend is the right to send when the ticket was issued.
 	MaySend bool
 	// Audience is a result of NormalizeURL.
@@ -52,6 +54,8 @@ type claims struct {
 	Room       string `json:"room"`
 	Membership string `json:"membership"`
 	Device     string `json:"device"`
+	Name       string `json:"name,omitempty"`
+	Kind       string `json:"kind"`
 	MaySend    bool   `json:"may_send"`
 }
 
@@ -62,7 +66,8 @@ func Sign(ticket Ticket, key ed25519.PrivateKey, now time.Time) (string, error) 
 			Issuer: event.GetServerName(ticket.UserID), Subject: ticket.UserID, Audience: jwt.ClaimStrings{ticket.Audience},
 			IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(Lifetime)),
 		},
-		Room: ticket.RoomID, Membership: ticket.MembershipID.String(), Device: ticket.DeviceID, MaySend: ticket.MaySend,
+		Room: ticket.RoomID, Membership: ticket.MembershipID.String(), Device: ticket.DeviceID,
+		Name: ticket.Name, Kind: ticket.Kind, MaySend: ticket.MaySend,
 	})
 	token.Header["typ"] = Type
 	return token.SignedString(key)
@@ -113,7 +118,7 @@ func verifyClaims(text, audience string, findKey func(serverName string) (ed2551
 	}
 	return Ticket{
 		RoomID: content.Room, MembershipID: membershipID, UserID: content.Subject, DeviceID: content.Device,
-		MaySend: content.MaySend, Audience: audience, ExpiresAt: content.ExpiresAt.Time,
+		Name: event.SanitizeName(content.Name), Kind: content.Kind, MaySend: content.MaySend, Audience: audience, ExpiresAt: content.ExpiresAt.Time,
 	}, nil
 }
 

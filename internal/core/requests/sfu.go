@@ -37,7 +37,8 @@ func (q SFURequests) BuildTicket(ctx context.Context, userID string, request *pb
 		if entry == nil || entry.UserID != userID || r.GetExclusion(entry) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "user %s has no membership %s in the call of room %s", userID, ticket.MembershipID, r.ID)
 		}
-		ticket.DeviceID, ticket.MaySend = entry.Content.DeviceId, r.maySend(entry)
+		profile := event.ReadProfile(entry.Content)
+		ticket.DeviceID, ticket.Name, ticket.Kind, ticket.MaySend = entry.Content.DeviceId, profile.Name, event.FormatKind(profile.Kind), r.maySend(entry)
 		if ticket.Audience = cmp.Or(ticket.Audience, r.GetSettings().GetValue(roomgraph.SFUURL)); ticket.Audience == "" {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "neither the request nor room %s has an sfu_url; that setting needs room version %d, and the room has version %d",
 				r.ID, event.RoomVersion4, r.GetState().GetVersion())
