@@ -7,8 +7,11 @@ inputs:
       - ../proto/rollcall/v1/common.proto
       - ../proto/rollcall/v1/device.proto
       - ../proto/rollcall/v1/event.proto
+      - ../proto/rollcall/v1/event_service.proto
       - ../proto/rollcall/v1/guest_service.proto
       - ../proto/rollcall/v1/knock.proto
+      - ../proto/rollcall/v1/my_rooms_service.proto
+      - ../proto/rollcall/v1/notice.proto
       - ../proto/rollcall/v1/room_service.proto
       - ../proto/rollcall/v1/sfu_service.proto
       - ../proto/rollcall/v1/stage_service.proto

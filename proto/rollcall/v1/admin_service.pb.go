@@ -1684,8 +1684,10 @@ type ListUserEventsResponse struct {
 	DeletedMembershipIds [][]byte `protobuf:"bytes,4,rep,name=deleted_membership_ids,json=deletedMembershipIds,proto3" json:"deleted_membership_ids,omitempty"`
 	// On the first page: the stored decisions on the user's knocks.
 	KnockDecisions []*DecisionRecord `protobuf:"bytes,50,rep,name=knock_decisions,json=knockDecisions,proto3" json:"knock_decisions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On the first page: the stored invitations and rings for the user.
+	Notices       []*Notice `protobuf:"bytes,60,rep,name=notices,proto3" json:"notices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListUserEventsResponse) Reset() {
@@ -1749,6 +1751,13 @@ func (x *ListUserEventsResponse) GetDeletedMembershipIds() [][]byte {
 func (x *ListUserEventsResponse) GetKnockDecisions() []*DecisionRecord {
 	if x != nil {
 		return x.KnockDecisions
+	}
+	return nil
+}
+
+func (x *ListUserEventsResponse) GetNotices() []*Notice {
+	if x != nil {
+		return x.Notices
 	}
 	return nil
 }
@@ -2930,7 +2939,7 @@ var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1frollcall/v1/admin_service.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x17rollcall/v1/knock.proto\x1a\x1erollcall/v1/room_service.proto\"\x12\n" +
+	"\x1frollcall/v1/admin_service.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x17rollcall/v1/knock.proto\x1a\x18rollcall/v1/notice.proto\x1a\x1erollcall/v1/room_service.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\x8d\x04\n" +
 	"\x11GetStatusResponse\x12\x1f\n" +
 	"\vserver_name\x18\x01 \x01(\tR\n" +
@@ -3049,13 +3058,14 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x15ListUserEventsRequest\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\x96\x02\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\"\xc5\x02\n" +
 	"\x16ListUserEventsResponse\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.rollcall.v1.SignedEventR\x06events\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\x12&\n" +
 	"\x0fsimilar_user_id\x18\x03 \x01(\tR\rsimilarUserId\x124\n" +
 	"\x16deleted_membership_ids\x18\x04 \x03(\fR\x14deletedMembershipIds\x12D\n" +
-	"\x0fknock_decisions\x182 \x03(\v2\x1b.rollcall.v1.DecisionRecordR\x0eknockDecisions\"+\n" +
+	"\x0fknock_decisions\x182 \x03(\v2\x1b.rollcall.v1.DecisionRecordR\x0eknockDecisions\x12-\n" +
+	"\anotices\x18< \x03(\v2\x13.rollcall.v1.NoticeR\anotices\"+\n" +
 	"\x10EraseUserRequest\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\"b\n" +
 	"\x11EraseUserResponse\x12.\n" +
@@ -3233,10 +3243,11 @@ var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(*Receipt)(nil),                     // 53: rollcall.v1.Receipt
 	(*SignedEvent)(nil),                 // 54: rollcall.v1.SignedEvent
 	(*DecisionRecord)(nil),              // 55: rollcall.v1.DecisionRecord
-	(*ListEventsRequest)(nil),           // 56: rollcall.v1.ListEventsRequest
-	(*GetRosterRequest)(nil),            // 57: rollcall.v1.GetRosterRequest
-	(*ListEventsResponse)(nil),          // 58: rollcall.v1.ListEventsResponse
-	(*GetRosterResponse)(nil),           // 59: rollcall.v1.GetRosterResponse
+	(*Notice)(nil),                      // 56: rollcall.v1.Notice
+	(*ListEventsRequest)(nil),           // 57: rollcall.v1.ListEventsRequest
+	(*GetRosterRequest)(nil),            // 58: rollcall.v1.GetRosterRequest
+	(*ListEventsResponse)(nil),          // 59: rollcall.v1.ListEventsResponse
+	(*GetRosterResponse)(nil),           // 60: rollcall.v1.GetRosterResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	6,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
@@ -3257,57 +3268,58 @@ var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
 	24, // 15: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
 	54, // 16: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
 	55, // 17: rollcall.v1.ListUserEventsResponse.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	53, // 18: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 19: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
-	2,  // 20: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
-	46, // 21: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	3,  // 22: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	8,  // 23: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	11, // 24: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	14, // 25: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
-	56, // 26: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	57, // 27: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
-	17, // 28: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	19, // 29: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	22, // 30: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
-	25, // 31: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
-	27, // 32: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
-	29, // 33: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
-	31, // 34: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	33, // 35: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	35, // 36: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	38, // 37: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	40, // 38: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
-	42, // 39: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
-	44, // 40: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
-	47, // 41: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	49, // 42: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	4,  // 43: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	9,  // 44: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	12, // 45: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	15, // 46: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
-	58, // 47: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	59, // 48: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
-	18, // 49: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	20, // 50: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	23, // 51: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	26, // 52: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	28, // 53: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	30, // 54: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	32, // 55: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	34, // 56: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	36, // 57: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	39, // 58: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	41, // 59: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
-	43, // 60: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
-	45, // 61: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
-	48, // 62: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	50, // 63: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	43, // [43:64] is the sub-list for method output_type
-	22, // [22:43] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	56, // 18: rollcall.v1.ListUserEventsResponse.notices:type_name -> rollcall.v1.Notice
+	53, // 19: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	37, // 20: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	2,  // 21: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
+	46, // 22: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	3,  // 23: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	8,  // 24: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	11, // 25: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	14, // 26: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
+	57, // 27: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	58, // 28: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
+	17, // 29: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	19, // 30: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	22, // 31: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	25, // 32: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	27, // 33: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	29, // 34: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	31, // 35: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	33, // 36: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	35, // 37: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	38, // 38: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	40, // 39: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	42, // 40: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
+	44, // 41: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
+	47, // 42: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	49, // 43: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	4,  // 44: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	9,  // 45: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	12, // 46: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	15, // 47: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
+	59, // 48: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	60, // 49: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
+	18, // 50: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	20, // 51: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	23, // 52: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	26, // 53: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	28, // 54: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	30, // 55: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	32, // 56: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	34, // 57: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	36, // 58: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	39, // 59: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	41, // 60: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	43, // 61: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
+	45, // 62: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
+	48, // 63: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	50, // 64: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	44, // [44:65] is the sub-list for method output_type
+	23, // [23:44] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -3318,6 +3330,7 @@ func file_rollcall_v1_admin_service_proto_init() {
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_event_proto_init()
 	file_rollcall_v1_knock_proto_init()
+	file_rollcall_v1_notice_proto_init()
 	file_rollcall_v1_room_service_proto_init()
 	file_rollcall_v1_admin_service_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}

@@ -104,6 +104,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_Introduction
 	//	*ReplicationMessage_ErasureRequest
 	//	*ReplicationMessage_ErasureConfirmation
+	//	*ReplicationMessage_Notices
 	//	*ReplicationMessage_Knocks
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
@@ -363,6 +364,15 @@ func (x *ReplicationMessage) GetErasureConfirmation() *Erasure {
 	return nil
 }
 
+func (x *ReplicationMessage) GetNotices() *NoticeMessage {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_Notices); ok {
+			return x.Notices
+		}
+	}
+	return nil
+}
+
 func (x *ReplicationMessage) GetKnocks() *KnockMessage {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicationMessage_Knocks); ok {
@@ -487,6 +497,10 @@ type ReplicationMessage_ErasureConfirmation struct {
 	ErasureConfirmation *Erasure `protobuf:"bytes,31,opt,name=erasure_confirmation,json=erasureConfirmation,proto3,oneof"`
 }
 
+type ReplicationMessage_Notices struct {
+	Notices *NoticeMessage `protobuf:"bytes,60,opt,name=notices,proto3,oneof"`
+}
+
 type ReplicationMessage_Knocks struct {
 	// Release 0.3 ignores it.
 	Knocks *KnockMessage `protobuf:"bytes,50,opt,name=knocks,proto3,oneof"`
@@ -537,6 +551,8 @@ func (*ReplicationMessage_Introduction) isReplicationMessage_Body() {}
 func (*ReplicationMessage_ErasureRequest) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_ErasureConfirmation) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_Notices) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Knocks) isReplicationMessage_Body() {}
 
@@ -3186,11 +3202,11 @@ var File_rollcall_v1_replication_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x17rollcall/v1/knock.proto\"\x96\x01\n" +
+	"\x1drollcall/v1/replication.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\x1a\x17rollcall/v1/knock.proto\x1a\x18rollcall/v1/notice.proto\"\x96\x01\n" +
 	"\x10ReplicationFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
 	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
-	"\x12_elapsed_offset_us\"\xf4\v\n" +
+	"\x12_elapsed_offset_us\"\xac\f\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -3217,7 +3233,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0fsummary_changes\x18\x16 \x01(\v2\x1b.rollcall.v1.SummaryChangesH\x00R\x0esummaryChanges\x12?\n" +
 	"\fintroduction\x18\x1d \x01(\v2\x19.rollcall.v1.IntroductionH\x00R\fintroduction\x12?\n" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
-	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x123\n" +
+	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x126\n" +
+	"\anotices\x18< \x01(\v2\x1a.rollcall.v1.NoticeMessageH\x00R\anotices\x123\n" +
 	"\x06knocks\x182 \x01(\v2\x19.rollcall.v1.KnockMessageH\x00R\x06knocks\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"g\n" +
@@ -3496,11 +3513,12 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*AccessRule)(nil),         // 34: rollcall.v1.AccessRule
 	(*AccessDecision)(nil),     // 35: rollcall.v1.AccessDecision
 	(*Error)(nil),              // 36: rollcall.v1.Error
-	(*KnockMessage)(nil),       // 37: rollcall.v1.KnockMessage
-	(*SignedEvent)(nil),        // 38: rollcall.v1.SignedEvent
-	(*GuestLinkRecord)(nil),    // 39: rollcall.v1.GuestLinkRecord
-	(*DecisionRecord)(nil),     // 40: rollcall.v1.DecisionRecord
-	(LeaveReason)(0),           // 41: rollcall.v1.LeaveReason
+	(*NoticeMessage)(nil),      // 37: rollcall.v1.NoticeMessage
+	(*KnockMessage)(nil),       // 38: rollcall.v1.KnockMessage
+	(*SignedEvent)(nil),        // 39: rollcall.v1.SignedEvent
+	(*GuestLinkRecord)(nil),    // 40: rollcall.v1.GuestLinkRecord
+	(*DecisionRecord)(nil),     // 41: rollcall.v1.DecisionRecord
+	(LeaveReason)(0),           // 42: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
@@ -3524,55 +3542,56 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	2,  // 18: rollcall.v1.ReplicationMessage.introduction:type_name -> rollcall.v1.Introduction
 	5,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	5,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	37, // 21: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
-	6,  // 22: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
-	38, // 23: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
-	6,  // 24: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
-	4,  // 25: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
-	6,  // 26: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
-	6,  // 27: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
-	6,  // 28: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
-	12, // 29: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
-	10, // 30: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
-	25, // 31: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	6,  // 32: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
-	25, // 33: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	11, // 34: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	11, // 35: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	16, // 36: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
-	6,  // 37: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
-	21, // 38: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	38, // 39: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	38, // 40: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	34, // 41: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
-	27, // 42: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
-	28, // 43: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	30, // 44: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
-	4,  // 45: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
-	5,  // 46: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
-	25, // 47: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
-	24, // 48: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
-	26, // 49: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
-	39, // 50: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
-	40, // 51: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	6,  // 52: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
-	6,  // 53: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	41, // 54: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
-	29, // 55: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	30, // 56: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	28, // 57: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	29, // 58: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	31, // 59: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	41, // 60: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	24, // 61: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	32, // 62: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	32, // 63: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	35, // 64: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	37, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
+	38, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
+	6,  // 23: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
+	39, // 24: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	6,  // 25: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
+	4,  // 26: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
+	6,  // 27: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
+	6,  // 28: rollcall.v1.StreamDeletion.anchor:type_name -> rollcall.v1.StreamMark
+	6,  // 29: rollcall.v1.RoomSummary.marks:type_name -> rollcall.v1.StreamMark
+	12, // 30: rollcall.v1.RoomSummary.forwarded_renewals:type_name -> rollcall.v1.ForwardedRenewal
+	10, // 31: rollcall.v1.RoomSummary.absences:type_name -> rollcall.v1.Absences
+	25, // 32: rollcall.v1.RoomSummary.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	6,  // 33: rollcall.v1.SummaryChanges.marks:type_name -> rollcall.v1.StreamMark
+	25, // 34: rollcall.v1.SummaryChanges.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	11, // 35: rollcall.v1.Renewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	11, // 36: rollcall.v1.ForwardedRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	16, // 37: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
+	6,  // 38: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
+	21, // 39: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
+	39, // 40: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	39, // 41: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	34, // 42: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	27, // 43: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
+	28, // 44: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
+	30, // 45: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	4,  // 46: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
+	5,  // 47: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
+	25, // 48: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
+	24, // 49: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
+	26, // 50: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
+	40, // 51: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
+	41, // 52: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	6,  // 53: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
+	6,  // 54: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
+	42, // 55: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	29, // 56: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
+	30, // 57: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	28, // 58: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	29, // 59: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	31, // 60: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	42, // 61: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	24, // 62: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	32, // 63: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	32, // 64: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	35, // 65: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3583,6 +3602,7 @@ func file_rollcall_v1_replication_proto_init() {
 	file_rollcall_v1_common_proto_init()
 	file_rollcall_v1_event_proto_init()
 	file_rollcall_v1_knock_proto_init()
+	file_rollcall_v1_notice_proto_init()
 	file_rollcall_v1_replication_proto_msgTypes[0].OneofWrappers = []any{}
 	file_rollcall_v1_replication_proto_msgTypes[1].OneofWrappers = []any{
 		(*ReplicationMessage_Events)(nil),
@@ -3608,6 +3628,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_Introduction)(nil),
 		(*ReplicationMessage_ErasureRequest)(nil),
 		(*ReplicationMessage_ErasureConfirmation)(nil),
+		(*ReplicationMessage_Notices)(nil),
 		(*ReplicationMessage_Knocks)(nil),
 	}
 	file_rollcall_v1_replication_proto_msgTypes[34].OneofWrappers = []any{}

@@ -366,9 +366,11 @@ func (x *LeaveRoomResponse) GetReceipt() *Receipt {
 }
 
 type InviteUserRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
-	UserId        string                 `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	UserId string                 `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	// Also rings the user, as MyRoomsService.RingUser does, for at most 2 minutes. Only the inviter's server compares it with a clock.
+	RingUntil     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=ring_until,json=ringUntil,proto3" json:"ring_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,11 +419,20 @@ func (x *InviteUserRequest) GetUserId() string {
 	return ""
 }
 
+func (x *InviteUserRequest) GetRingUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.RingUntil
+	}
+	return nil
+}
+
 type InviteUserResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With `ring_until`: RingUserResponse.is_delivered. A server of release 0.3 rings nobody, and never sets it.
+	IsRingDelivered bool `protobuf:"varint,2,opt,name=is_ring_delivered,json=isRingDelivered,proto3" json:"is_ring_delivered,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InviteUserResponse) Reset() {
@@ -459,6 +470,13 @@ func (x *InviteUserResponse) GetReceipt() *Receipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *InviteUserResponse) GetIsRingDelivered() bool {
+	if x != nil {
+		return x.IsRingDelivered
+	}
+	return false
 }
 
 type KickUserRequest struct {
@@ -2268,12 +2286,15 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\x10LeaveRoomRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"C\n" +
 	"\x11LeaveRoomResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"E\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"\x80\x01\n" +
 	"\x11InviteUserRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
-	"\auser_id\x18\x02 \x01(\tR\x06userId\"D\n" +
+	"\auser_id\x18\x02 \x01(\tR\x06userId\x129\n" +
+	"\n" +
+	"ring_until\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tringUntil\"p\n" +
 	"\x12InviteUserResponse\x12.\n" +
-	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"\x83\x01\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\x12*\n" +
+	"\x11is_ring_delivered\x18\x02 \x01(\bR\x0fisRingDelivered\"\x83\x01\n" +
 	"\x0fKickUserRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x16\n" +
@@ -2481,9 +2502,9 @@ var file_rollcall_v1_room_service_proto_goTypes = []any{
 	nil,                            // 40: rollcall.v1.GetRoomResponse.SettingsEntry
 	(JoinRule)(0),                  // 41: rollcall.v1.JoinRule
 	(*Receipt)(nil),                // 42: rollcall.v1.Receipt
-	(*PowerLevels)(nil),            // 43: rollcall.v1.PowerLevels
-	(*RoomMember)(nil),             // 44: rollcall.v1.RoomMember
-	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
+	(*timestamppb.Timestamp)(nil),  // 43: google.protobuf.Timestamp
+	(*PowerLevels)(nil),            // 44: rollcall.v1.PowerLevels
+	(*RoomMember)(nil),             // 45: rollcall.v1.RoomMember
 	(MemberKind)(0),                // 46: rollcall.v1.MemberKind
 	(StageRole)(0),                 // 47: rollcall.v1.StageRole
 	(*SignedEvent)(nil),            // 48: rollcall.v1.SignedEvent
@@ -2494,73 +2515,74 @@ var file_rollcall_v1_room_service_proto_depIdxs = []int32{
 	42, // 1: rollcall.v1.CreateRoomResponse.receipt:type_name -> rollcall.v1.Receipt
 	42, // 2: rollcall.v1.JoinRoomResponse.receipt:type_name -> rollcall.v1.Receipt
 	42, // 3: rollcall.v1.LeaveRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 4: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 5: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 6: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 7: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 8: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
-	41, // 9: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
-	42, // 10: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 11: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 12: rollcall.v1.SetRoomSettingResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 13: rollcall.v1.UpgradeRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 14: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 15: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	0,  // 16: rollcall.v1.GetRoomRequest.view:type_name -> rollcall.v1.RoomView
-	41, // 17: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
-	43, // 18: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
-	44, // 19: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
-	31, // 20: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
-	40, // 21: rollcall.v1.GetRoomResponse.settings:type_name -> rollcall.v1.GetRoomResponse.SettingsEntry
-	45, // 22: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
-	46, // 23: rollcall.v1.RosterEntry.kind:type_name -> rollcall.v1.MemberKind
-	47, // 24: rollcall.v1.RosterEntry.stage_role:type_name -> rollcall.v1.StageRole
-	31, // 25: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
-	36, // 26: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
-	39, // 27: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
-	48, // 28: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
-	49, // 29: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
-	1,  // 30: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
-	3,  // 31: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
-	5,  // 32: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
-	7,  // 33: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
-	9,  // 34: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
-	11, // 35: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
-	13, // 36: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
-	15, // 37: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
-	17, // 38: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
-	19, // 39: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
-	21, // 40: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
-	23, // 41: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
-	25, // 42: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
-	27, // 43: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
-	29, // 44: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
-	32, // 45: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
-	34, // 46: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
-	37, // 47: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
-	2,  // 48: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
-	4,  // 49: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
-	6,  // 50: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
-	8,  // 51: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
-	10, // 52: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
-	12, // 53: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
-	14, // 54: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
-	16, // 55: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
-	18, // 56: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
-	20, // 57: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
-	22, // 58: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
-	24, // 59: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
-	26, // 60: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
-	28, // 61: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
-	30, // 62: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
-	33, // 63: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
-	35, // 64: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
-	38, // 65: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
-	48, // [48:66] is the sub-list for method output_type
-	30, // [30:48] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	43, // 4: rollcall.v1.InviteUserRequest.ring_until:type_name -> google.protobuf.Timestamp
+	42, // 5: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 6: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 7: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 8: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 9: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
+	41, // 10: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
+	42, // 11: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 12: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 13: rollcall.v1.SetRoomSettingResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 14: rollcall.v1.UpgradeRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 15: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	42, // 16: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	0,  // 17: rollcall.v1.GetRoomRequest.view:type_name -> rollcall.v1.RoomView
+	41, // 18: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
+	44, // 19: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
+	45, // 20: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
+	31, // 21: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
+	40, // 22: rollcall.v1.GetRoomResponse.settings:type_name -> rollcall.v1.GetRoomResponse.SettingsEntry
+	43, // 23: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
+	46, // 24: rollcall.v1.RosterEntry.kind:type_name -> rollcall.v1.MemberKind
+	47, // 25: rollcall.v1.RosterEntry.stage_role:type_name -> rollcall.v1.StageRole
+	31, // 26: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
+	36, // 27: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
+	39, // 28: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
+	48, // 29: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
+	49, // 30: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
+	1,  // 31: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
+	3,  // 32: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
+	5,  // 33: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
+	7,  // 34: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
+	9,  // 35: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
+	11, // 36: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
+	13, // 37: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
+	15, // 38: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
+	17, // 39: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
+	19, // 40: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
+	21, // 41: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
+	23, // 42: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
+	25, // 43: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
+	27, // 44: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
+	29, // 45: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
+	32, // 46: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
+	34, // 47: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
+	37, // 48: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
+	2,  // 49: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
+	4,  // 50: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
+	6,  // 51: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
+	8,  // 52: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
+	10, // 53: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
+	12, // 54: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
+	14, // 55: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
+	16, // 56: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
+	18, // 57: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
+	20, // 58: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
+	22, // 59: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
+	24, // 60: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
+	26, // 61: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
+	28, // 62: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
+	30, // 63: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
+	33, // 64: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
+	35, // 65: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
+	38, // 66: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
+	49, // [49:67] is the sub-list for method output_type
+	31, // [31:49] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_room_service_proto_init() }
