@@ -106,7 +106,7 @@ three joins in four follow a lobby of up to 4 s, half of the rooms show names to
 | 4c2fa476 | majority 21, restarts 21 | The checker's. It expects a change for a silent device in `absent_members`, but a fault ended each stream within 7 s, [during the grace period](watch-reports-expiries-and-absences.md). |
 | 8a791474 | Seed 25 of disks2, disks5, recovery-crashes, upgrade, upgrade-faults, beside-old | Pass |
 | 8a791474 | node-disks 25 | Finding 6 |
-| 8a791474 | double-loss 25 | A [stated limit](../test/known-issues/rollback-past-a-join): a device rejoined whose unacknowledged join preceded the crash and rollback by 11 ms. |
+| 8a791474 | double-loss 25 | A limit, [since removed](lost-joins.md): a device rejoined whose unacknowledged join preceded the crash and rollback by 11 ms. |
 | 157a156a | node-disks 21 and 25 | Findings 7 and 6, so both are older than these changes |
 | With the fix of finding 5 | * hall 24, failovers 26 and edges 26, with 60 reads a second instead of 6 | Pass |
 | 4bbb3383 | node-disks 25, failovers 27 | Pass |
@@ -115,7 +115,7 @@ three joins in four follow a lobby of up to 4 s, half of the rooms show names to
    Fixed: each listing of an adopted room waits for that finalisation (`TestGetRosterOfADeferredRoomListsEveryMember`).
 6. **Three nodes that were rolled back without a reboot served after a read quorum,** although their markers showed the loss. With one mirror paused, four acknowledged joins ended and a kicked member was listed for 5 s.
    A node's marker could only prove its log, not show it to be old. Fixed: a log that ends before the marker gets the mark of a copy (`TestNodesThatWereRolledBackWithoutARebootWaitForEveryMirror`).
-7. **Open: after a reboot onto snapshots, four devices rejoined** whose acknowledged joins could only be on the mirror that was down for 10 s (P6). Nothing shows that loss, so the start needs only a read quorum.
+7. **[Since fixed](lost-joins.md): after a reboot onto snapshots, four devices rejoined** whose acknowledged joins could only be on the mirror that was down for 10 s (P6). Nothing shows that loss, so the start needs only a read quorum.
    Devices also saw updates undone, for 0.1 s in the one case that was traced. In the same run a kicked member was listed for 6 s, and two writes without an answer returned with the mirror. The kick had `is_mirrored` false, so that is
    a [stated limit](../test/known-issues/snapshot-revives-a-membership).
 

@@ -17,7 +17,7 @@ The first version still failed 10 of 400 seeds. Another server admitted the join
 for 1 s after its admission too. Against its own server's it must not: a late replay dates a lost ban at its restart, and `TestLostBranchSchedules` then lost a member in 4 of 12 seeds. Behind a cut, a removal still ends no membership that was admitted earlier and that it does not name.
 
 `TestLostBranchSchedules`, seed 940000, still loses a member, also when a join is dated by its upper bound. By reasoning from its log, a ban that returns after an unmeasured reboot is dated late, and falls into that join's
-delay: [an open issue](../test/known-issues/lost-removal-ends-a-later-join), as [a review](takeover-review.md) confirmed. The seed passed before the receipts' delay, which moves that ban's date. The other 39 seeds of that run pass.
+delay: an issue [since fixed](returned-record-dates.md), as [a review](takeover-review.md) confirmed. The seed passed before the receipts' delay, which moves that ban's date. The other 39 seeds of that run pass.
 
 **Cost.** The receipt of a kick, a removal, an end of the call, an exit from a room and an unban takes 1 s longer, so a program should send many of them concurrently. That of a ban does not.
 A program that sees a removal and joins on a new connection within about two round trips, before the receipt exists, is refused once.

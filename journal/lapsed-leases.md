@@ -14,4 +14,10 @@ Each node omits such a member from its own devices' rosters, and reports it to e
 | Let the next core's roster replace the edge's omission | That core lists the member for the 500 ms in which it awaits keep-alives, so devices would add it again. The edge keeps the entry aside until a core states a running lease, or its end. |
 | One node reports for all | That needs an election. Three reports for each peer cost three handshakes, and only in this case. |
 
-**What remains.** The report needs a direct path, and release 0.3 refuses it. Such a server hides the member 35 s after the last renewal, as before.
+**Relays.** The report first needed a direct path, and a peer behind a relay listed the member for 33 s in the same test. A node without a leader has no link on which to search for a relay, so after 0.5 s without
+an answer it tries each third server, spread over 1 s. An unreachable peer thus costs one handshake with each server, at most every 15 s if the dials time out, and only while a member has lapsed.
+
+## Why release 0.3 is a limit
+
+That release refuses the report. Before an entry's expiry it removes a member only for a signed leave, or for a renewal or checkpoint that follows all of the origin's events. A node without a commit may
+sign no leave, since the next leader could continue that membership or reuse the sequence number. Nor can it state where the log ends. So such a peer hides the member 35 s after the last renewal, as it does beside an origin of its own release.

@@ -1,5 +1,7 @@
 # Two lost memberships, and one return, that stay
 
+Partly superseded by [lost joins](lost-joins.md): a rollback past a join now keeps the membership.
+
 Model testers showed the first two on real servers. Both stay open. A model reviewer who had not written the arguments tried to refute them.
 
 ## A rollback past a join

@@ -36,12 +36,12 @@ Of the faster election, only the follower's side was read: it forgets its leader
 
 It is no regression. The returning ban's date is an upper bound, and fell 30 ms into the 40 ms for which a later join was pending. Before this release's changes it fell 0.3 to 0.5 s earlier.
 With the ban delayed by 285 or 385 ms, that older code lost the member in 6 of 8 runs. It is no case of the reboot's limit either, since the server could know that the record precedes the election. It is now
-[an open issue](../test/known-issues/lost-removal-ends-a-later-join).
+[fixed](returned-record-dates.md).
 
 ## The device that cannot receive is no limit
 
 The argument assumed that a device's first packet proves no identity. That is a property of this protocol, since an authenticated datagram would. And the issue's trigger is one loss, for which a prototype passed the test.
-Cost is no argument for a limit, so [it](../test/known-issues/blocked-device-loses-its-node) is an open issue again.
+Cost is no argument for a limit, so [it](../test/known-issues/blocked-device-loses-its-node) is an open issue again. Its README has since answered both points.
 
 ## Changed tests
 

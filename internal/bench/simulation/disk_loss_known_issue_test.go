@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -41,17 +42,20 @@ func TestSnapshotFromBeforeACutRevivesNoMembership(t *testing.T) {
 	})
 }
 
-// P6: no other copy has the join.
-func TestRollbackPastAJoinEndsNoMembership(t *testing.T) {
+// Only a stopped server has the update, and the rebooted one must list the member before its device resumes.
+func TestSnapshotUndoesNoUpdate(t *testing.T) {
 	simulateRoom(t, 3, func(f *fixture) {
-		f.join(serverA, "a")
-		f.requireNoError(f.Servers[serverA].CopyData(0))
-		f.cutServer(serverA)
-		joiner := f.join(serverA, "joiner")
-		f.restartServer(serverA, restoreFirstCopy)
-		f.Network.HealAll()
-		time.Sleep(limits.LeaseDelay)
-		f.requireSameMembership(joiner)
+		a, updater := f.join(serverA, "a"), f.join(serverA, "updater")
+		f.leaveOnlyCopyOnServerB(func() {
+			_, err := updater.Update(f.Context(), true, []byte("new"))
+			f.requireNoError(err)
+			time.Sleep(time.Second)
+			updater.disconnect()
+		})
+		time.Sleep(limits.ResumeGrace)
+		if count := a.countChanges(client.MemberUpdated, "updater"); count != 1 {
+			f.Errorf("the member has had %d updates, expected 1", count)
+		}
 	})
 }
 

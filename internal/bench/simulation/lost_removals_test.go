@@ -54,23 +54,26 @@ func TestLostRemovalThatADeviceSawPreventsTheRejoin(t *testing.T) {
 
 // P6: only the SDK's rejoin context shows that the kick preceded the lost join.
 func TestEarlierKickPreventsNoRejoinOfALostJoin(t *testing.T) {
-	simulateRoom(t, 2, func(f *fixture) {
-		f.join(serverB, "other")
-		f.join(serverB, "a").hangUp()
-		_, err := f.newRoomClient(serverA, creatorName).KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "a")})
-		f.requireNoError(err)
-		time.Sleep(2 * time.Second)
-		f.cutServer(serverB)
-		f.requireNoError(f.Servers[serverB].CopyData(0))
-		a := f.startSecondTab()
-		lostID := a.GetMembershipID()
-		f.restartServer(serverB, restoreFirstCopy)
-		f.Network.HealAll()
-		f.waitUntil(30*time.Second, func() error {
-			if state := a.GetState(); a.GetMembershipID() == lostID || state.Phase != client.Joined {
-				return fmt.Errorf("the device has the state %+v, expected a new membership", state)
-			}
-			return nil
+	t.Parallel()
+	for _, outage := range []time.Duration{0, limits.LeaseDelay} {
+		t.Run(outage.String(), func(t *testing.T) {
+			simulateRoom(t, 2, func(f *fixture) {
+				f.join(serverB, "other")
+				f.join(serverB, "a").hangUp()
+				_, err := f.newRoomClient(serverA, creatorName).KickUser(f.Context(), &pb.KickUserRequest{RoomId: f.roomID, UserId: f.formatUserID(serverB, "a")})
+				f.requireNoError(err)
+				time.Sleep(2 * time.Second)
+				f.cutServer(serverB)
+				f.requireNoError(f.Servers[serverB].CopyData(0))
+				a := f.startSecondTab()
+				lostID := a.GetMembershipID()
+				f.restartServer(serverB, func(s *Server) error { time.Sleep(outage); return restoreFirstCopy(s) })
+				f.Network.HealAll()
+				time.Sleep(30 * time.Second)
+				if state, isKept := a.GetState(), a.GetMembershipID() == lostID; isKept != (outage == 0) || state.Phase != client.Joined {
+					f.Errorf("after an outage of %v the device has the state %+v and isKept is %t, expected a new membership only after a long one", outage, state, isKept)
+				}
+			})
 		})
-	})
+	}
 }

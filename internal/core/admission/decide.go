@@ -106,7 +106,7 @@ func (c check) decideEnd() Decision {
 		return mustRejoin
 	case leave == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED, leave == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && c.hasOwnExpiry() && c.Room.Members.MayJoin(c.UserID),
 		// The join of this resume was lost with a disk.
-		leave == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && c.Message.IsResume:
+		leave == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED && c.Message.IsResume && !c.IsRestoration:
 		return cmp.Or(c.decideSeries(c.ID, c.Stored.Own), mustRejoin)
 	case leave != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || c.Stored.Own.Local != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
 		return endMembership(HasEnded, cmp.Or(leave, c.Stored.Own.Local))

@@ -27,6 +27,8 @@ type Request struct {
 	// ID is the requested membership. PreviousID is the one that a rejoin continues, and otherwise zero.
 	ID, PreviousID event.MembershipID
 	Time           RequestTime
+	// IsRestoration is set for a resume whose join is lost and whose lease cannot have fired. It is a rejoin whose PreviousID is ID.
+	IsRestoration bool
 }
 
 // NewRequest returns a Request without its Time.

@@ -146,7 +146,8 @@ func (m *Machine) findReportedRemoval(r *Room, expiry *pb.Expiry) pb.LeaveReason
 // ExpireDepartures stops accepting reported departures once the recovery after a start is over. In a finalisation it must
 // be called after EndExcludedMemberships.
 func (m *Machine) ExpireDepartures() {
-	if m.recovery.HasDecidedMemberships() && !m.recovery.MayRecoverLostEvents(m.now) {
+	if m.reportedDepartures != nil && m.recovery.HasDecidedMemberships() && !m.recovery.MayRecoverLostEvents(m.now) && m.now >= m.recovery.GetGraceEndTime() {
+		applyDeparturesToParkedJoins(m)
 		m.reportedDepartures = nil
 	}
 }

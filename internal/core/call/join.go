@@ -36,6 +36,8 @@ type Join struct {
 	// confirmedAt is a lower bound of when the device got its last confirmation. leaseStartedAt is a lower bound
 	// of the last keep-alive that the server had applied.
 	confirmedAt, leaseStartedAt clock.Time
+	// hasProvenLease is the result of provesLostLease, until a device reports the membership's leave.
+	hasProvenLease bool
 }
 
 // isFromEdge reports whether j is an edge's resume at a new core, which no device has sent.
@@ -92,6 +94,7 @@ func (m *Machine) handleJoin(j *Join, writtenAt, arrivedAt clock.Time) error {
 		// The last applied keep-alive precedes the last confirmation by at most one keep-alive interval.
 		j.leaseStartedAt = j.confirmedAt.Add(-limits.KeepAliveInterval)
 	}
+	j.hasProvenLease = provesLostLease(m, j)
 	if s.membership != nil && s.membership.room.ID != message.RoomId {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "the connection is in the call of room %s; leave it, or open another connection", s.membership.room.ID)
 	}
@@ -142,6 +145,7 @@ func (m *Machine) startJoin(j *Join) {
 		m.parkJoin(j)
 		return
 	}
+	restoreLostJoin(m, known, j)
 	if m.shedIfBacklogged(known, j) || !m.decideJoin(known, j, m.readFacts(known, j)) {
 		return
 	}

@@ -72,6 +72,7 @@ type Recovery interface {
 	HasDecidedMemberships() bool
 	MayRecoverLostEvents(now clock.Time) bool
 	IsLeaseProven(keepAliveAt clock.Time) bool
+	MayLackJoin(keepAliveAt, now clock.Time) bool
 	HasEntryExpired(now clock.Time, absence roster.Absence) bool
 	GetGraceStartTime() clock.Time
 	GetGraceEndTime() clock.Time

@@ -67,6 +67,7 @@ func (s *transcript) IsServing() bool                               { return s.r
 func (*transcript) HasLostEvents() bool                             { return false }
 func (*transcript) HasDecidedMemberships() bool                     { return true }
 func (*transcript) MayRecoverLostEvents(clock.Time) bool            { return false }
+func (*transcript) MayLackJoin(_, _ clock.Time) bool                { return false }
 func (*transcript) IsLeaseProven(clock.Time) bool                   { return true }
 func (*transcript) HasEntryExpired(clock.Time, roster.Absence) bool { return false }
 func (*transcript) GetGraceStartTime() clock.Time                   { return 0 }

@@ -49,6 +49,12 @@ func (m *Machine) IsLeaseProven(keepAliveAt clock.Time) bool {
 	return m.startedAt.Sub(keepAliveAt) < limits.LeaseDelay
 }
 
+// MayLackJoin reports whether the start may have lost the join of a membership whose lease was extended at keepAliveAt and is proven.
+// A failover loses nothing, so it only continues that period.
+func (m *Machine) MayLackJoin(keepAliveAt, now clock.Time) bool {
+	return m.IsLeaseProven(keepAliveAt) && keepAliveAt <= m.startedAt && (!m.isInherited || now.Sub(m.startedAt) < limits.LeaseDelay)
+}
+
 // RecordLostEvent precedes the storing of an own event that the disk lacked. That destroys the evidence of the loss, so
 // with mustRecordLoss the caller marks the disk, until HasDecidedMemberships.
 func (m *Machine) RecordLostEvent() (mustRecordLoss bool) {
