@@ -151,6 +151,9 @@ func (r *receiver) handleSummary(summary *pb.RoomSummary) error {
 	if summary.EnteringUserId != "" && (event.ValidateUserID(summary.EnteringUserId) != nil || event.GetServerName(summary.EnteringUserId) != r.PeerName) {
 		return fmt.Errorf("entering_user_id %.80q is not a user of server %s", summary.EnteringUserId, r.PeerName)
 	}
+	if r.ReceivedAt.Sub(r.current.Dating.WrittenAt) > replication.MaxForwardingAge {
+		summary.ForwardedRenewals = nil // They would not apply, and verifying them would lengthen the backlog.
+	}
 	// A forwarder does not check what an origin gave it first-hand, so a bad signature is not its fault.
 	isRepeated := make(map[string]bool)
 	summary.ForwardedRenewals = slices.DeleteFunc(summary.ForwardedRenewals, func(forwarded *pb.ForwardedRenewal) bool {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -14,11 +15,15 @@ import (
 // may bring up the origin's link one redial later, with a leave that the forwarder has not seen.
 const forwardingDelay = 2 * limits.RedialInterval
 
-// forwardedRenewal is an origin's renewal that a third server has passed on. It applies from dueAt on, once this
+// MaxForwardingAge is the greatest age of a summary whose forwarded renewals apply. P3: the forwarder has a leave within 1 s. A server
+// that reads its links later than this lacks renewals through its own backlog, in which that leave may be waiting.
+const MaxForwardingAge = limits.RosterFreshness - time.Second
+
+// forwardedRenewal is an origin's renewal that a third server has passed on. It applies between dueAt and expiresAt, once this
 // server has the origin's events up to watermarks.
 type forwardedRenewal struct {
-	forwarder *Origin
-	dueAt     clock.Time
+	forwarder        *Origin
+	dueAt, expiresAt clock.Time
 	// latestAt is the greatest of the times below.
 	latestAt clock.Time
 	// renewedAt and entryRenewedAt are the arguments of roster.Origin.ApplyForwarded.
@@ -120,6 +125,7 @@ func (m *Machine) handleForwardedRenewal(forwarder *Origin, renewal *pb.Forwarde
 		forwarder:      forwarder,
 		latestAt:       creditedAt,
 		dueAt:          forwarder.Peer.linkedAt.Add(forwardingDelay),
+		expiresAt:      dating.WrittenAt.Add(MaxForwardingAge),
 		renewedAt:      min(dating.ConvertTime(clock.Time(renewal.ConfirmedAtUs)), creditedAt),
 		entryRenewedAt: make(map[uint64]clock.Time, len(renewal.MembershipPrefixes)),
 		watermarks:     watermarks[name],
@@ -147,6 +153,9 @@ func (m *Machine) advanceForwardedRenewals(r *Room) (isWaiting bool) {
 }
 
 func (m *Machine) applyForwardedRenewal(o *Origin) {
+	if o.forwarded != nil && m.now > o.forwarded.expiresAt {
+		o.forwarded = nil // The forwarder repeats it every comparisonInterval.
+	}
 	forwarded := o.forwarded
 	if forwarded == nil || m.now < forwarded.dueAt || !o.Streams.HasApplied(forwarded.watermarks) {
 		return
@@ -166,7 +175,7 @@ func (m *Machine) applyForwardedRenewal(o *Origin) {
 // omitExcludedEntries keeps forwarded from returning an entry that the room's state has excluded, if the forwarder may lack
 // its leave (P3). Control events arrive before call events, so the entry's user can be joined again before that leave is here.
 func (o *Origin) omitExcludedEntries(forwarded *forwardedRenewal) {
-	if !o.Room.hasBacklogOf(o.Peer.Name) && !o.hasControlEventsBeyond(forwarded.watermarks) {
+	if !o.Entries.HasExcludedEntry() || !o.hasControlEventsBeyond(forwarded.watermarks) && !o.Room.newBacklogFilter()(o) {
 		return
 	}
 	for entry := range o.Entries.ListEntries() {

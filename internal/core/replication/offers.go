@@ -16,8 +16,11 @@ func (r *Room) IsFetchingControlEvents() bool {
 func (r *Room) IsFetchingEventsOf(serverName string) bool {
 	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
 		return !remote.isNonMember() && slices.ContainsFunc(remote.offers, func(offer historyOffer) bool {
+			if offer.stream.Origin != serverName {
+				return false
+			}
 			_, isUnmet := r.getCursor(offer)
-			return isUnmet && offer.stream.Origin == serverName
+			return isUnmet
 		})
 	})
 }

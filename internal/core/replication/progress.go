@@ -75,11 +75,12 @@ func (r *Room) GetEventProgress(isAwaited func(*Peer) bool) roomsync.Progress {
 // GetEntryProgress is incomplete while the roster may omit a participant's members, because that server has yet to renew
 // them, or because it is unreachable and its entries are being fetched from another.
 func (r *Room) GetEntryProgress(isAwaited func(*Peer) bool) roomsync.Progress {
+	hasBacklogOf := r.newBacklogFilter()
 	return r.computeProgress(isAwaited, func(remote *Origin) roomsync.Progress {
 		switch {
 		case !r.Own.IsParticipant || !remote.awaitsRenewal():
 			return roomsync.Complete
-		case remote.lacksStatedEvents() || !remote.hasStated && r.hasBacklogOf(remote.Peer.Name):
+		case remote.lacksStatedEvents() || !remote.hasStated && hasBacklogOf(remote):
 			return roomsync.Fetching
 		}
 		return roomsync.Unanswered
@@ -89,10 +90,11 @@ func (r *Room) GetEntryProgress(isAwaited func(*Peer) bool) roomsync.Progress {
 // GetOutageProgress is incomplete while a participant's own events from before endedAt are being fetched. It is Missing
 // if they, or those that a third server has named, may have the leave of a shown entry, which expires after limits.EntryTTL.
 func (r *Room) GetOutageProgress(endedAt clock.Time) roomsync.Progress {
+	hasBacklogOf := r.newBacklogFilter()
 	return r.computeProgress(nil, func(remote *Origin) roomsync.Progress {
 		switch {
 		case !r.Own.IsParticipant || !remote.IsParticipant || remote.Entries.GetLatestRenewalTime() >= endedAt:
-		case remote.Entries.CountShown() > 0 && (remote.lacksStatedEvents() || r.hasBacklogOf(remote.Peer.Name)):
+		case remote.Entries.CountShown() > 0 && (remote.lacksStatedEvents() || hasBacklogOf(remote)):
 			return roomsync.Missing
 		case remote.lacksStatedEvents():
 			return roomsync.Fetching
@@ -126,8 +128,11 @@ func (r *Room) GetReportedMemberCount() (count int) {
 
 // isUnmetBacklog reports whether offer has events that no push will bring, and that have yet to be fetched.
 func (r *Room) isUnmetBacklog(offer historyOffer) bool {
+	if !offer.isBacklog {
+		return false
+	}
 	_, isUnmet := r.getCursor(offer)
-	return offer.isBacklog && isUnmet
+	return isUnmet
 }
 
 // hasBacklog reports whether any events are being fetched from the peer. Nothing waits for a non-member server, since any
@@ -139,11 +144,28 @@ func (o *Origin) hasBacklog() bool {
 // IsExchanged reports whether the peer has sent a summary on its present link, and this server has the backlog that it names.
 func (o *Origin) IsExchanged() bool { return o.hasSummary && !o.hasBacklog() }
 
-// hasBacklogOf reports whether events that the server originName signed may be being fetched from any peer.
-func (r *Room) hasBacklogOf(originName string) bool {
-	return slices.ContainsFunc(r.ListRemoteOrigins(), func(remote *Origin) bool {
-		return remote.hasBacklog() && (remote.hasOmittedOffers || slices.ContainsFunc(remote.offers, func(offer historyOffer) bool { return offer.stream.Origin == originName && r.isUnmetBacklog(offer) }))
-	})
+// newBacklogFilter returns a function that reports whether events that an origin signed may be being fetched from any peer. It
+// reads the offers once, at its first call, since a room of n servers can have 2n² of them.
+func (r *Room) newBacklogFilter() func(*Origin) bool {
+	var originNames map[string]bool
+	hasOmittedOffers := false
+	return func(checked *Origin) bool {
+		if originNames == nil {
+			originNames = make(map[string]bool)
+			for _, remote := range r.ListRemoteOrigins() {
+				if !remote.hasBacklog() {
+					continue
+				}
+				hasOmittedOffers = hasOmittedOffers || remote.hasOmittedOffers
+				for _, offer := range remote.offers {
+					if !originNames[offer.stream.Origin] && r.isUnmetBacklog(offer) {
+						originNames[offer.stream.Origin] = true
+					}
+				}
+			}
+		}
+		return hasOmittedOffers || originNames[checked.Peer.Name]
+	}
 }
 
 // CheckHistory returns a retryable error if a peer is known to have events of r that the store lacks. It resumes

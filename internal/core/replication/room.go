@@ -10,6 +10,8 @@ import (
 	"github.com/rollcall/rollcall/internal/stream"
 )
 
+const maxScannedOriginCount = 8
+
 // Room is the replication of one loaded room. Its exported fields, and those of Origin, are read-only outside this package.
 type Room struct {
 	ID     string
@@ -17,6 +19,8 @@ type Room struct {
 	// Origins has each server that wrote to the room or asked about it. Own is the first.
 	Origins []*Origin
 	Own     *Origin
+	// originsByName is nil up to maxScannedOriginCount, where a scan is faster and needs no memory.
+	originsByName map[string]*Origin
 	// Outgoing is the events to push at the next finalisation.
 	Outgoing []*event.Event
 
@@ -207,6 +211,9 @@ func (r *Room) isRefused(checked event.Stream) bool {
 
 // FindOrigin returns nil for a server that has no part in the room.
 func (r *Room) FindOrigin(serverName string) *Origin {
+	if r.originsByName != nil {
+		return r.originsByName[serverName]
+	}
 	for _, candidate := range r.Origins {
 		if candidate.Peer.Name == serverName {
 			return candidate
@@ -237,6 +244,12 @@ func (m *Machine) EnsureOrigin(r *Room, serverName string) *Origin {
 		found = &Origin{Room: r, Peer: p, Entries: r.Roster.AddOrigin(&p.Source)}
 		r.Origins = append(r.Origins, found)
 		p.origins[found] = struct{}{}
+		if len(r.Origins) == maxScannedOriginCount+1 {
+			r.originsByName = make(map[string]*Origin)
+		}
+		for index := len(r.originsByName); r.originsByName != nil && index < len(r.Origins); index++ {
+			r.originsByName[r.Origins[index].Peer.Name] = r.Origins[index]
+		}
 	}
 	return found
 }
