@@ -216,7 +216,7 @@ func (a *authorizedClient) sendRequest(pool *http.Transport, request *http.Reque
 	var response *http.Response
 	if request.URL.Path != rollcallv1connect.AdminServiceWatchRostersProcedure {
 		response, err = a.sendWithProbes(pool, copied, serverURL)
-	} else if response, err = a.openWatch(pool, copied); err == nil {
+	} else if response, err = a.openWatch(pool, copied, serverURL); err == nil {
 		response, err = prepareBody(ctx, response)
 	}
 	return response, isConnected.Load(), err

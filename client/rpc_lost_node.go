@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptrace"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -30,6 +32,18 @@ func sendProbe(ctx context.Context, pool *http.Transport, serverURL string) (sta
 		return 0, err
 	}
 	return response.StatusCode, response.Body.Close()
+}
+
+// sendUntilNodeLoss is RoundTrip. Unless request is an upload, it calls cancel, that of its context, with errLostNode if awaitNodeLoss finds one.
+func (a *authorizedClient) sendUntilNodeLoss(pool *http.Transport, request *http.Request, serverURL string, cancel context.CancelCauseFunc) (*http.Response, error) {
+	raceContext, endRace := context.WithCancel(context.Background())
+	defer endRace()
+	startRace := sync.OnceFunc(func() {
+		if getUploadDuration(request) == 0 && a.awaitNodeLoss(raceContext, pool, serverURL) {
+			cancel(errLostNode)
+		}
+	})
+	return pool.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { go startRace() }})))
 }
 
 // awaitNodeLoss runs beside a request that has a connection of pool and no response. It returns true once a new connection has

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"sync"
 	"time"
 
@@ -74,14 +73,7 @@ func (a *authorizedClient) sendWithProbes(pool *http.Transport, request *http.Re
 		handleProgress, stopProbes = a.startProbes(cancel, pool, serverURL, getUploadDuration(request))
 		defer stopProbes()
 	}
-	raceContext, endRace := context.WithCancel(context.Background())
-	startRace := sync.OnceFunc(func() {
-		if getUploadDuration(request) == 0 && a.awaitNodeLoss(raceContext, pool, serverURL) {
-			cancel(errLostNode)
-		}
-	})
-	response, err := pool.RoundTrip(request.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { go startRace() }})))
-	endRace()
+	response, err := a.sendUntilNodeLoss(pool, request.WithContext(ctx), serverURL, cancel)
 	if err == nil {
 		if !isStream(response) {
 			// The answer to a probe can wait behind this body, on the same connection or link.

@@ -21,17 +21,20 @@ const (
 
 var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters stream, not even the keep-alive of release 0.3 and later")
 
-// openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent.
-func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request) (*http.Response, error) {
+// openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent. It can also end with errLostNode.
+func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	timer := startSilenceTimer(watchFailoverTimeout, func() { cancel(errSilentWatch) })
 	if len(a.options.FallbackURLs) == 0 {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { timer.Reset(watchStartTimeout) }})
 	}
-	response, err := pool.RoundTrip(request.WithContext(ctx))
+	response, err := a.sendUntilNodeLoss(pool, request.WithContext(ctx), serverURL, cancel)
 	timer.Stop()
 	if err != nil {
 		defer cancel(nil)
+		if errors.Is(context.Cause(ctx), errLostNode) {
+			return nil, errLostNode
+		}
 		return nil, convertSilence(ctx, err)
 	}
 	response.Body = guardedBody{ReadCloser: response.Body, ctx: ctx, startTimer: func() (stopTimer func()) {

@@ -3,6 +3,7 @@ package core
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -205,6 +206,7 @@ func TestBanAppliesDuringItsOwnResolution(t *testing.T) {
 		f.muteServer("b")
 		base := b.listHeads(roomID)
 		must(0, f.injectEvents("m", "b", roomID, f.servers["m"].newForger(roomID).signInviteChain(1000, base...)...))
+		synctest.Wait() // The ban must not wait behind the job that attaches the invites.
 		slow.step.Store(int64(50 * time.Millisecond))
 		ban := f.servers["a"].newForger(roomID).signEvent(newBan("@owner:a", "@target:b"), base...)
 		must(0, f.injectEvents("a", "b", roomID, ban))

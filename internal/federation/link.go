@@ -60,6 +60,20 @@ func AcknowledgesKeys(link Link) bool {
 	return hasHandshake && s.acknowledgesKeys()
 }
 
+// TakeKeyLoss reports, once, that the LaneKeys of link has dropped messages and now has none queued.
+func TakeKeyLoss(link Link) bool {
+	s, hasHandshake := link.(*session)
+	if !hasHandshake {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := &s.outbound[LaneKeys]
+	isDue := queue.hasDropped && queue.getLength() == 0
+	queue.hasDropped = queue.hasDropped && !isDue
+	return isDue
+}
+
 // Message is the payload of one Send, and when that was called.
 type Message struct {
 	Payload []byte

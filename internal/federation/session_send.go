@@ -33,6 +33,8 @@ type outboundLane struct {
 	queuedCost int64
 	// begunCost-consumedCost is an upper bound of what waits for the peer's Handler.
 	begunCost, consumedCost int64
+	// hasDropped is set by the drop of a message from the open link, until TakeKeyLoss.
+	hasDropped bool
 }
 
 func (l *outboundLane) getLength() int { return len(l.messages) - l.headIndex }
@@ -83,6 +85,7 @@ func (s *session) enqueueMessage(lane Lane, message outboundMessage) (_ dropReas
 	case len(message.payload) > MaxMessageSize:
 		return dropTooLarge, false
 	case queue.queuedCost+cost > maxQueueSize:
+		queue.hasDropped = true
 		return dropQueueFull, false
 	}
 	queue.messages = append(queue.messages, message)
@@ -196,6 +199,7 @@ func (s *session) appendLane(batch []byte, lane Lane, sizeLimit int, now clock.T
 		if lane == LaneKeys && !queue.hasBegun && now.Sub(message.queuedAt) > maxKeyQueueAge {
 			s.peer.counters.dropCounts[lane][dropExpired].Add(1)
 			queue.removeHead()
+			queue.hasDropped = true
 			continue
 		}
 		if len(batch) >= sizeLimit || !queue.hasBegun && queue.begunCost-queue.consumedCost >= laneCredit {

@@ -82,6 +82,8 @@ type PeerLink struct {
 	// inlet and outlet are nil for a PlainLink.
 	inlet  *inlet
 	outlet *outlet
+	// takeLoss is nil, or the argument of SetLossSource.
+	takeLoss func() bool
 }
 
 // AddPeerLink starts to use a link. send queues a message on its key lane without blocking.
@@ -104,6 +106,14 @@ func (r *Router) AddPeerLink(serverName string, kind LinkKind, send func(message
 	p.mutex.Unlock()
 	p.retryPayloads()
 	return added
+}
+
+// SetLossSource lets a PlainLink, which has no acknowledgements, tell of dropped payloads. takeLoss must not block, and reports
+// once that the link has dropped some and has none queued.
+func (l *PeerLink) SetLossSource(takeLoss func() bool) {
+	l.peer.mutex.Lock()
+	defer l.peer.mutex.Unlock()
+	l.takeLoss = takeLoss
 }
 
 // HandleMessage routes a message of the key lane. An error means that the peer broke the protocol.
@@ -158,10 +168,7 @@ func (p *peer) sendPayload(sent *outboundPayload) bool {
 	}
 	route := p.selectRoute(sent)
 	if route == nil && !sent.isRetained || p.outboundSize+len(sent.payload) > maxOutboundSize {
-		// A resend would only lengthen the queue of a working route.
-		if route == nil {
-			p.recordGap(sent)
-		}
+		p.recordGap(sent)
 		sent.forwarded.release()
 		return false
 	}
@@ -234,6 +241,11 @@ func (p *peer) finishPayload(sent *outboundPayload) {
 	}
 }
 
+// hasBacklog reports whether the route is behind with its acknowledgements.
+func (p *peer) hasBacklog(now clock.Time) bool {
+	return p.outboundSize > maxOutboundSize/2 || slices.ContainsFunc(p.outbound, func(sent *outboundPayload) bool { return now.Sub(sent.sentAt) >= routeChangeDelay })
+}
+
 // retryPayloads gives up the payloads that are too old, and sends those again whose route has closed or been superseded.
 func (p *peer) retryPayloads() {
 	now := p.router.options.Clock.Now()
@@ -244,9 +256,7 @@ func (p *peer) retryPayloads() {
 		}
 		switch route := p.selectRoute(sent); {
 		case now.Sub(sent.createdAt) >= retentionTimeout:
-			if sent.route == nil {
-				p.recordGap(sent)
-			}
+			p.recordGap(sent)
 			p.finishPayload(sent)
 		case p.core != nil && p.core.outlet == nil:
 			p.core.send(sent.payload)
@@ -258,8 +268,11 @@ func (p *peer) retryPayloads() {
 	if p.outbound = slices.DeleteFunc(p.outbound, func(sent *outboundPayload) bool { return sent.payload == nil }); len(p.outbound) == 0 {
 		p.outbound = nil
 	}
-	// The senders' repeated keys need a route.
-	isGapDue := p.hasUnreportedGap && (p.core != nil || p.selectRoute(&outboundPayload{}) != nil)
+	if p.core != nil && p.core.takeLoss != nil && p.core.takeLoss() {
+		p.hasUnreportedGap = true
+	}
+	// The senders' repeated keys need a route, and would only lengthen its backlog.
+	isGapDue := p.hasUnreportedGap && (p.core != nil || p.selectRoute(&outboundPayload{}) != nil) && !p.hasBacklog(now)
 	p.hasUnreportedGap = p.hasUnreportedGap && !isGapDue
 	p.mutex.Unlock()
 	if isGapDue {

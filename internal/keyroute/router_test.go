@@ -424,6 +424,24 @@ func TestEdgeLearnsOnlyOfPayloadsThatWereGivenUp(t *testing.T) {
 	}
 }
 
+// The link stays open, and drops what it is given.
+func TestEdgeLearnsOfALossOnAnOpenRouteOnceItsBacklogHasEnded(t *testing.T) {
+	runRouters(t, func(f *routerFixture) {
+		f.keyLink.cut()
+		for range 2 {
+			f.sendBundle(1)
+			time.Sleep(retentionTimeout / 2)
+		}
+		for expectedCount := range 2 {
+			time.Sleep(time.Second)
+			if f.peer.takeMessages(); f.peer.lossCount != expectedCount {
+				f.Errorf("there are %d losses after %d of 2 payloads were given up, expected %d", f.peer.lossCount, expectedCount+1, expectedCount)
+			}
+			time.Sleep(retentionTimeout / 2)
+		}
+	})
+}
+
 // Connections break with messages in transit, and the node that ends the key link is lost. Each key must reach its member's node.
 func TestNoKeyIsLostWithAConnection(t *testing.T) {
 	rapid.Check(t, func(random *rapid.T) {

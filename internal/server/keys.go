@@ -108,9 +108,11 @@ func (k *keyRoutes) isAccepting() bool {
 
 // addCoreLink lets the router use the key lane of a run's link.
 func (k *keyRoutes) addCoreLink(link federation.Link) *keyroute.PeerLink {
-	kind := keyroute.PlainLink
+	send := func(message []byte) bool { return link.Send(federation.LaneKeys, message) }
 	if federation.AcknowledgesKeys(link) {
-		kind = keyroute.CoreLink
+		return k.router.AddPeerLink(link.GetPeerName(), keyroute.CoreLink, send)
 	}
-	return k.router.AddPeerLink(link.GetPeerName(), kind, func(message []byte) bool { return link.Send(federation.LaneKeys, message) })
+	added := k.router.AddPeerLink(link.GetPeerName(), keyroute.PlainLink, send)
+	added.SetLossSource(func() bool { return federation.TakeKeyLoss(link) })
+	return added
 }

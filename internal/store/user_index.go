@@ -75,6 +75,9 @@ func OpenUserIndex(s *Store, users ...UserHash) (UserIndex, error) {
 	return UserIndex{store: s, users: users, hasAll: isUnfinished}, err
 }
 
+// IsComplete reports whether ContinueMigration had finished when x was opened.
+func (x UserIndex) IsComplete() bool { return !x.hasAll }
+
 // ContinueMigration runs one batch of the index's migration, and reports whether none remains. Calls must be serial.
 func ContinueMigration(s *Store) (isFinished bool, _ error) {
 	start, err := s.getRow([]byte(migrationPrefix + userIndexStep.name))

@@ -69,9 +69,16 @@ func lacksMajority(faults []NodeFault, server int, at time.Duration) bool {
 }
 
 // listMajorityLosses returns the times at which a server may lack a majority of voting nodes, as faults of whole servers. No other
-// loss of a node changes the timeline, since it begins no allowance.
-func listMajorityLosses(faults []NodeFault) (losses []Fault) {
+// loss of a node changes the timeline, since it begins no allowance. A wiped node has no leader to copy from during the stops among serverFaults either.
+func listMajorityLosses(faults []NodeFault, serverFaults ...Fault) (losses []Fault) {
 	faults = listVoterFaults(faults)
+	for _, stop := range serverFaults {
+		for index, wipe := range faults {
+			if wipe.Kind == Wipe && stop.stopsServer() && slices.Contains(stop.Servers, wipe.Server) && stop.Start <= wipe.End && wipe.End < stop.End {
+				faults[index].majorityReturnAt = max(wipe.majorityReturnAt, stop.End)
+			}
+		}
+	}
 	for _, last := range faults {
 		var ends []time.Duration
 		latestEnd := last.End

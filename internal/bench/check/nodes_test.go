@@ -41,6 +41,15 @@ func TestServerIsDownOnlyWithoutAMajority(t *testing.T) {
 	}
 }
 
+func TestWipedNodeHasNoLeaderWhileItsServerIsPaused(t *testing.T) {
+	pause := Fault{Kind: Pause, Start: toDuration(5), End: toDuration(40), Servers: []int{2}}
+	for secondFaultAt, expectedCount := range map[float64]int{49: 1, 51: 0} {
+		if losses := listMajorityLosses([]NodeFault{newNodeFault(Wipe, 10, 15), newNodeFault(Pause, secondFaultAt, 60)}, pause); len(losses) != expectedCount {
+			t.Errorf("a second fault at %v s gives the losses %+v, expected %d", secondFaultAt, losses, expectedCount)
+		}
+	}
+}
+
 func TestCrashOfNodesExcusesNoWaitForMirrors(t *testing.T) {
 	crash, secondCrash, reboot := newNodeFault(Kill, 19, 21), newNodeFault(Kill, 20, 21), newNodeFault(Kill, 19, 21)
 	reboot.IsPowerLoss = true

@@ -113,7 +113,7 @@ func NewTimeline(options TimelineOptions) (*Timeline, error) {
 	}
 	count := options.ServerCount
 	options.NodeFaults = slices.SortedStableFunc(slices.Values(options.NodeFaults), func(a, b NodeFault) int { return cmp.Compare(a.Start, b.Start) })
-	options.Faults = slices.Concat(options.Faults, listMajorityLosses(options.NodeFaults))
+	options.Faults = slices.Concat(options.Faults, listMajorityLosses(options.NodeFaults, options.Faults...))
 	for index, fault := range options.Faults {
 		// A process that restarts at once has still lost its connections and its memory.
 		if fault.stopsServer() && fault.Kind != Pause {

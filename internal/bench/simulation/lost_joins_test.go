@@ -116,3 +116,23 @@ func TestLostJoinOfABannedUserIsNotRestored(t *testing.T) {
 		}
 	})
 }
+
+// P3, P4: only the witness has the leave, which forbids no rejoin.
+func TestLostJoinWhoseLeaveADeviceSawIsNotRestored(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		witness := f.join(serverA, "witness")
+		var replaced *device
+		f.leaveOnlyCopyOnServerB(func() {
+			replaced = f.join(serverA, "replaced")
+			time.Sleep(time.Second)
+			replaced.disconnect()
+			f.startDevice(deviceOptions{id: "replaced", hostName: "second-tab"}).waitJoined().hangUp()
+		})
+		endedID := replaced.GetMembershipID()
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		if f.requireSameMembership(witness); len(replaced.getObservations().endReasons) == 0 {
+			f.Errorf("membership %v has continued after its leave", endedID)
+		}
+	})
+}

@@ -59,7 +59,7 @@ func (m *Machine) readTombstones(r *Room, id event.MembershipID) admission.Tombs
 
 func (m *Machine) measureUsage(r *Room, s *session) *admission.Usage {
 	return &admission.Usage{
-		Limits: m.options.Limits, DeviceCount: m.CountMemberships(), UserDeviceCount: len(m.membershipsOf[s.userID]),
+		Limits: m.options.Limits, DeviceCount: m.CountMemberships(), UserDeviceCount: len(m.membershipsOf[s.userID]) + m.options.Deferred.CountUserEntries(s.userID),
 		CallSize:    max(r.roster.Len()-r.own.CountShown(), r.state.GetExpectedRemoteCount()) + r.own.CountEntries(),
 		KeepAliveAt: m.host.GetElapsedTime(s.keepAliveAt),
 	}

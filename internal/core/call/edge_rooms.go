@@ -29,6 +29,8 @@ type DeferredRooms interface {
 	Adopt(roomID string)
 	// FindEntry returns the event of a live membership, if the room is preloaded.
 	FindEntry(roomID string, id event.MembershipID) (eventID event.ID, isFound bool)
+	// CountUserEntries returns the live entries of a local user in the active rooms for which AddRoom is still to come.
+	CountUserEntries(userID string) int
 	// Classify returns the status of any unpublished room, for an edge that has the batch at position, which may be nil.
 	Classify(roomID string, position *pb.BatchPosition) RoomStatus
 }

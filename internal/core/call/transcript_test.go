@@ -253,5 +253,6 @@ type noDeferredRooms struct{ DeferredRooms }
 
 func (noDeferredRooms) Has(string) bool { return false }
 
+func (noDeferredRooms) CountUserEntries(string) int                   { return 0 }
 func (noDeferredRooms) Count() int                                    { return 0 }
 func (noDeferredRooms) Classify(string, *pb.BatchPosition) RoomStatus { return RoomUnloaded }

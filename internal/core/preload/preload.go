@@ -37,8 +37,9 @@ type Room struct {
 type Rooms struct {
 	// Pool is nil, or has the graphs of ByID. The run must take it over or close it.
 	Pool *graph.Pool
-	// ByID has every active room. It is nil if they are unknown.
+	// ByID has every active room. It is nil if they are unknown. ByHash has the same rooms.
 	ByID        map[string]*Room
+	ByHash      map[store.RoomHash]*Room
 	JoinRecords store.JoinRecords
 	// oldest is store.RoomChanges.Oldest.
 	oldest store.BatchPosition
@@ -53,9 +54,10 @@ func ListRooms(source *store.Store) (Rooms, error) {
 	if err := cmp.Or(listErr, readErr); err != nil {
 		return Rooms{}, err
 	}
-	rooms := Rooms{ByID: make(map[string]*Room, len(roomIDs)), JoinRecords: records}
+	rooms := Rooms{ByID: make(map[string]*Room, len(roomIDs)), ByHash: make(map[store.RoomHash]*Room, len(roomIDs)), JoinRecords: records}
 	for _, roomID := range roomIDs {
-		rooms.ByID[roomID] = &Room{ID: roomID, Hash: store.HashRoomID(roomID)}
+		room := &Room{ID: roomID, Hash: store.HashRoomID(roomID)}
+		rooms.ByID[roomID], rooms.ByHash[room.Hash] = room, room
 	}
 	return rooms, nil
 }
@@ -96,8 +98,7 @@ type Loader struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 
-	rooms  Rooms
-	byHash map[store.RoomHash]*Room
+	rooms Rooms
 	// loadTimes has the rooms that are due for a load.
 	loadTimes map[*Room]clock.Time
 }
@@ -142,12 +143,12 @@ func (l *Loader) applyChanges() {
 		case !isActive && room != nil:
 			room.discardGraph()
 			delete(l.rooms.ByID, roomID)
-			delete(l.byHash, room.Hash)
+			delete(l.rooms.ByHash, room.Hash)
 			delete(l.loadTimes, room)
 		}
 	}
 	for hash, change := range changes.Rooms {
-		if room := l.byHash[hash]; room != nil {
+		if room := l.rooms.ByHash[hash]; room != nil {
 			if room.changedIn != changes.Latest {
 				room.changedIn = change.Position
 			}
@@ -171,14 +172,14 @@ func (l *Loader) restart(now clock.Time) {
 	}
 	listed, _ := ListRooms(l.store)
 	listed.Pool = l.rooms.Pool
-	l.rooms, l.byHash, l.loadTimes = listed, map[store.RoomHash]*Room{}, map[*Room]clock.Time{}
+	l.rooms, l.loadTimes = listed, map[*Room]clock.Time{}
 	for _, room := range listed.ByID {
 		l.addRoom(room, now)
 	}
 }
 
 func (l *Loader) addRoom(room *Room, loadAt clock.Time) {
-	l.rooms.ByID[room.ID], l.byHash[room.Hash], l.loadTimes[room] = room, room, loadAt
+	l.rooms.ByID[room.ID], l.rooms.ByHash[room.Hash], l.loadTimes[room] = room, room, loadAt
 }
 
 func (r *Room) applyChange(change *store.RoomChange) {

@@ -21,6 +21,8 @@ const allRooms = ""
 type DeferredRooms struct {
 	table *Table
 	rooms preload.Rooms
+	// unregistered has the deferred rooms, and those whose adoption has started a load that still runs.
+	unregistered map[store.RoomHash]*preload.Room
 	// hasUnpublishedRoom is set from an adoption until the next finalisation.
 	hasUnpublishedRoom bool
 	// awaitedRoomIDs has the rooms whose queues the next finalisation resumes.
@@ -28,7 +30,7 @@ type DeferredRooms struct {
 }
 
 // SetRooms takes ownership of the maps of rooms.
-func (d *DeferredRooms) SetRooms(rooms preload.Rooms) { d.rooms = rooms }
+func (d *DeferredRooms) SetRooms(rooms preload.Rooms) { d.rooms, d.unregistered = rooms, rooms.ByHash }
 
 // ListInOrder is that of preload.Rooms.
 func (d *DeferredRooms) ListInOrder() []preload.Room { return d.rooms.ListInOrder() }
@@ -177,6 +179,9 @@ func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored 
 		return
 	}
 	delete(d.rooms.ByID, roomID)
+	if !errors.Is(loadErr, graph.ErrNeedsJob) {
+		delete(d.unregistered, deferred.Hash)
+	}
 	d.hasUnpublishedRoom = true
 	switch {
 	case control != nil:
