@@ -1,0 +1,127 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/cluster"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func (s *site) banUser(serverIndex int, localpart string) {
+	s.Helper()
+	_, err := s.chair.BanUser(s.newStepContext(), &pb.BanUserRequest{RoomId: s.roomID, UserId: s.Servers[serverIndex].FormatUserID(localpart)})
+	s.requireNoError(err)
+}
+
+func (s *site) hangUp(call *client.Call) {
+	s.Helper()
+	_, err := call.Leave(s.newStepContext())
+	s.requireNoError(err)
+}
+
+func TestLeaversAreEvictedAndStayOut(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, make([]cluster.ServerOptions, 3)...)
+	aliceCall, bobCall, carolCall, daveCall := s.inviteAndJoin(0, "alice"), s.inviteAndJoin(1, "bob"), s.inviteAndJoin(2, "carol"), s.inviteAndJoin(2, "dave")
+	alice, bob, carol, dave := s.connect(aliceCall), s.connect(bobCall), s.connect(carolCall), s.connect(daveCall)
+	alice.waitForPermission(true)
+	oldTicket, oldToken := s.getTicket(bobCall, ""), bob.waitForRefreshedToken()
+	s.banUser(1, "bob")
+	bob.waitForEviction()
+	s.waitForMetric(`evictions_total{reason="removed_from_room"}`, 1)
+
+	t.Log("Neither his ticket nor LiveKit's refreshed token passes the gateway.")
+	_, err := s.exchangeTicket(oldTicket)
+	s.expectRefusal(err, "403", "has ended")
+	_, err = dialSignalling(t.Context(), formatEndpoint(s.gatewayURL), oldToken)
+	s.expectRefusal(err, "403", "has ended")
+
+	t.Log("At LiveKit's own port he is evicted again, also under a second identity.")
+	for _, parameters := range []string{"", "publish=second&"} {
+		bypassing, err := s.dialParticipant(s.newStepContext(), formatEndpoint(s.liveKitURL)+parameters, oldToken)
+		s.requireNoError(err)
+		bypassing.waitForEviction()
+	}
+
+	t.Log("A member leaves while the gateway is down.")
+	s.gateway.Kill()
+	s.hangUp(carolCall)
+	s.requireNoError(s.gateway.Restart(s.newStepContext()))
+	s.waitForMetric(`evictions_total{reason="hang_up"}`, 1)
+	carol.waitForEnd()
+
+	t.Log("A ban evicts the user of a server that is down.")
+	s.Servers[2].Kill()
+	s.banUser(2, "dave")
+	s.waitForMetric(`evictions_total{reason="removed_from_room"}`, 1)
+	dave.waitForEnd()
+	s.waitForMetric(`participants{status="listed"}`, 1)
+	alice.requireConnected()
+}
+
+func TestNobodyIsEvictedWhileTheRosterIsUnknown(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, make([]cluster.ServerOptions, 3)...)
+	stayerCall, leaverCall, lateCall := s.inviteAndJoin(1, "stayer"), s.inviteAndJoin(1, "leaver"), s.inviteAndJoin(1, "late")
+	stayer, leaver := s.connect(stayerCall), s.connect(leaverCall)
+	s.Servers[0].Kill()
+	s.waitForMetric(`participants{status="unknown"}`, 2)
+	s.waitForMetric("ready", 0)
+	s.requireNoError(checkPage(s.gatewayURL+"/readyz", "not ready"))
+	_, err := s.exchangeTicket(s.getTicket(lateCall, ""))
+	s.expectRefusal(err, "503", "the SFU's server")
+	s.hangUp(leaverCall)
+
+	t.Log("A participant that is in LiveKit's room can still reconnect.")
+	stayer.requireConnected()
+	stayer, err = s.dialParticipant(s.newStepContext(), formatEndpoint(s.gatewayURL), stayer.waitForRefreshedToken())
+	s.requireNoError(err)
+	leaver.requireConnected()
+	s.requireNoError(s.Servers[0].Restart(s.newStepContext()))
+	leaver.waitForEviction()
+	late := s.connect(lateCall)
+	s.waitForMetric(`participants{status="listed"}`, 2)
+
+	t.Log("The gateway's server leaves the room, and its roster becomes empty.")
+	_, err = s.chair.LeaveRoom(s.newStepContext(), &pb.LeaveRoomRequest{RoomId: s.roomID})
+	s.requireNoError(err)
+	s.waitForMetric(`participants{status="unknown"}`, 2)
+	_, err = s.exchangeTicket(s.getTicket(lateCall, ""))
+	s.expectRefusal(err, "503", "is not in room")
+	stayer.requireConnected()
+	late.requireConnected()
+}
+
+// describeLatencies returns the median and the maximum.
+func describeLatencies(latencies []time.Duration) string {
+	slices.Sort(latencies)
+	return fmt.Sprintf("median %v, maximum %v of %d", latencies[len(latencies)/2].Round(100*time.Microsecond), latencies[len(latencies)-1].Round(100*time.Microsecond), len(latencies))
+}
+
+// BenchmarkEviction measures from a request to the arrival of LiveKit's leave message. The leaver's home server is not the gateway's.
+func BenchmarkEviction(b *testing.B) {
+	s := startSite(b, make([]cluster.ServerOptions, 3)...)
+	s.connect(s.inviteAndJoin(0, "stayer"))
+	s.waitForMetric(`participants{status="listed"}`, 1)
+	var bans, hangUps, returns []time.Duration
+	for index := 0; b.Loop(); index++ {
+		bannedName := fmt.Sprint("banned", index)
+		leaverCall := s.inviteAndJoin(2, fmt.Sprint("leaver", index))
+		banned, leaver := s.connect(s.inviteAndJoin(1, bannedName)), s.connect(leaverCall)
+		oldToken, startedAt := banned.waitForRefreshedToken(), time.Now()
+		s.banUser(1, bannedName)
+		bans = append(bans, banned.waitForEviction().Sub(startedAt))
+		startedAt = time.Now()
+		s.hangUp(leaverCall)
+		hangUps = append(hangUps, leaver.waitForEviction().Sub(startedAt))
+		startedAt = time.Now()
+		bypassing, err := s.dialParticipant(s.newStepContext(), formatEndpoint(s.liveKitURL), oldToken)
+		s.requireNoError(err)
+		returns = append(returns, bypassing.waitForEviction().Sub(startedAt))
+	}
+	b.Logf("\nban: %s\nhang-up: %s\nold token at LiveKit's own port: %s", describeLatencies(bans), describeLatencies(hangUps), describeLatencies(returns))
+}
