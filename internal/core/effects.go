@@ -26,7 +26,12 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 		writeepoch.RecordJoin(effect.UserID, effect.WriteEpoch, e.accounts.RaiseWriteValue)
 		e.rooms.WithCurrentRoom(effect.RoomID, effect.UserID, func(r *rooms.Room, err error) { e.calls.HandleBootstrap(effect.Join, r.GetCall(), err) })
 	case call.JoinRoom:
-		e.calls.HandleRoomJoin(effect.Join, e.rooms.Loaded[effect.Room.ID].Attendees.AdmitToCall(effect.UserID, effect.Request))
+		r := e.rooms.Loaded[effect.Room.ID]
+		err := r.Attendees.AdmitToCall(effect.UserID, effect.Request)
+		if err == nil {
+			err = r.Stage.CheckJoin(effect.UserID, effect.EnforcesStage, effect.Request)
+		}
+		e.calls.HandleRoomJoin(effect.Join, err)
 	case *call.Commit:
 		committed, err := e.rooms.Loaded[effect.Room.ID].CommitEvent(effect.Body)
 		var eventID event.ID

@@ -30,7 +30,7 @@ func describeMember(described *member) *pb.Member {
 	return &pb.Member{
 		Handle: described.handle, Origin: originHandle, UserId: described.userID, DeviceId: content.DeviceId,
 		PublicKey: content.PublicKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData, AcceptsBuckets: content.AcceptsBuckets,
-		Name: described.profile.Name, Kind: described.profile.Kind,
+		StageRole: described.stageRole, Name: described.profile.Name, Kind: described.profile.Kind,
 	}
 }
 

@@ -48,6 +48,8 @@ type outbox struct {
 	needsAllConfirmations bool
 	// memberCount is the last count that was written with a summary.
 	memberCount int
+	// writtenStage is what the device knows of the queue of hands.
+	writtenStage stageState
 	// readsShortRecords is Join.accepts_buckets.
 	readsShortRecords bool
 
@@ -116,6 +118,9 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 	}
 	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
 	own.readsShortRecords = join.AcceptsBuckets
+	if own.writtenStage, r.hands.hasModerators = (stageState{}), false; join.IsResume {
+		own.writtenStage = unknownStageState
+	}
 	own.acceptsRoomState, own.needsRoomState = join.AcceptsRoomState, join.AcceptsRoomState
 	own.setClaim(pb.ClaimState_CLAIM_STATE_ATTACHED)
 	// The device repeats its unconfirmed keys on each connection.
@@ -283,6 +288,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 		r.appendDifference(frame, own, s.needsConfirmations || own.needsAllConfirmations)
 	}
 	own.version, own.isResuming, own.needsAllConfirmations, own.dueAt, own.class = r.version, false, false, never, budget.Update
+	own.appendStageState(frame)
 	own.appendReports(frame)
 	own.appendRequests(frame)
 

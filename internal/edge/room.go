@@ -40,6 +40,7 @@ type room struct {
 	described  describedState
 	summary    *summaryView
 	byName     nameIndex
+	hands      handQueue
 	// digestSum is the sum of the members' hashes.
 	digestSum uint64
 	// pendingSince is zero, or the last seal that the room has while it awaits a new core's first update.
@@ -99,12 +100,15 @@ func (o *origin) getConfirmedAt() clock.Time {
 type member struct {
 	// listing is that of the whole roster.
 	listing
-	origin   *origin
-	userID   string
-	profile  event.Profile
-	prefix   uint64
-	hash     uint64
-	isSender bool
+	origin    *origin
+	userID    string
+	profile   event.Profile
+	prefix    uint64
+	hash      uint64
+	isSender  bool
+	stageRole pb.StageRole
+	// handRaisedAtUs is the member's key in room.hands, or zero.
+	handRaisedAtUs int64
 	// isUnconfirmed gives the member unconfirmedOrigin.
 	isUnconfirmed bool
 	content       *pb.CallEntry
@@ -194,6 +198,9 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	}
 	r.trimChanges(now)
 	r.scheduleNews(summary, now)
+	if summary.hasHandChange {
+		r.hands.scheduleWrites(r, now)
+	}
 	for _, entry := range update.Entries {
 		r.releaseHeld(event.MembershipID(entry.MembershipId).GetPrefix(), now)
 	}
@@ -205,7 +212,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 		r.lapsedEntries[id] = entry
 		return
 	}
-	changed := r.byID[id]
+	changed, isShownChange := r.byID[id], true
 	switch {
 	case changed == nil:
 		r.lastHandle++
@@ -226,12 +233,15 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 	case changed.isUnconfirmed != entry.IsUnconfirmed:
 		changed.movedVersion = r.version
 		summary.hasRecipient = summary.hasRecipient || !entry.IsUnconfirmed
-	case changed.content.Revision == entry.Content.Revision && changed.isSender == entry.Content.IsSender && slices.Equal(changed.content.ApplicationData, entry.Content.ApplicationData):
+	case changed.stageRole == entry.StageRole && changed.isSender == entry.Content.IsSender && slices.Equal(changed.content.ApplicationData, entry.Content.ApplicationData):
+		isShownChange = false
+	}
+	changed.applyStage(r, entry, now, summary)
+	if r.setMemberHash(changed, wire.HashRosterEntry(r.edge.options.DigestSalt, entry)); !isShownChange {
 		return
 	}
 	isUnmute := entry.Content.IsSender && !changed.isSender
 	changed.content, changed.isSender, changed.isUnconfirmed = entry.Content, entry.Content.IsSender, entry.IsUnconfirmed
-	r.setMemberHash(changed, wire.HashRosterEntry(r.edge.options.DigestSalt, id[:], entry.Content, entry.IsUnconfirmed))
 	changed.encoded = wire.Encode(describeMember(changed))
 	if own := r.outboxesByPrefix[changed.prefix]; own != nil && own.id == id {
 		own.setSender(changed.isSender, now)
@@ -253,6 +263,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	}
 	delete(r.byID, id)
 	r.setMemberHash(removed, 0)
+	r.hands.moveHand(removed, 0, summary)
 	r.byHandle.removeMember(removed)
 	r.byName.removeMember(removed)
 	r.byPrefix.removeMember(removed)

@@ -87,6 +87,7 @@ type changeSummary struct {
 	isOverdue bool
 	// hasSummaryChange and isSummaryCritical are hasChange and isCritical for the members of room.summary.
 	hasSummaryChange, isSummaryCritical bool
+	hasHandChange                       bool
 }
 
 func (r *room) getRoundInterval() time.Duration {

@@ -110,8 +110,7 @@ func (v *summaryView) scheduleExpiry(listed *member) {
 
 // updateSummary follows a change of a member's entry, with isEntryChanged, or of the moderators.
 func (r *room) updateSummary(changed *member, isEntryChanged bool, now clock.Time, news *changeSummary) {
-	_, isModerator := slices.BinarySearch(r.moderators.GetUserIds(), changed.userID)
-	isListed := changed.isSender || isModerator || event.IsAutomated(changed.profile.Kind)
+	isListed := changed.isSender || changed.stageRole == pb.StageRole_STAGE_ROLE_FLOOR || r.isModerator(changed.userID) || event.IsAutomated(changed.profile.Kind)
 	startsExpiry := !isListed && changed.inSummaryUntil == never
 	if isListed {
 		changed.inSummaryUntil = never
@@ -141,7 +140,7 @@ func (r *room) setModerators(moderators *pb.Moderators, now clock.Time, news *ch
 	if moderators == nil || r.moderators != nil && slices.Equal(moderators.UserIds, r.moderators.UserIds) {
 		return
 	}
-	r.moderators = moderators
+	r.moderators, r.hands.hasModerators = moderators, false
 	for _, row := range r.byHandle {
 		r.updateSummary(row.member, false, now, news)
 	}

@@ -47,7 +47,7 @@ type Event struct {
 	// RoomID is also set for the create event, whose body has none.
 	RoomID string
 	Stream Stream
-	// MembershipID is set for ClassCall.
+	// MembershipID is set for ClassCall. That of a grant names no membership, and only a copy of the grant shares it.
 	MembershipID MembershipID
 	Body         *pb.Event
 	Signed       *pb.SignedEvent
@@ -135,6 +135,8 @@ func Decode(signed *pb.SignedEvent) (*Event, error) {
 		decoded.RoomID = FormatRoomID(decoded.ID, body.Origin)
 	case *pb.Event_CallEntry:
 		decoded.MembershipID = ComputeMembershipID(body.RoomId, body.Sender, content.CallEntry.DeviceId, content.CallEntry.PublicKey)
+	case *pb.Event_CallGrant:
+		decoded.MembershipID = ComputeMembershipID(body.RoomId, body.Sender, "", binary.BigEndian.AppendUint64(nil, uint64(content.CallGrant.StampUs)))
 	case *pb.Event_CallLeave:
 		decoded.MembershipID = ComputeMembershipID(body.RoomId, body.Sender, content.CallLeave.DeviceId, content.CallLeave.PublicKey)
 	}
@@ -143,7 +145,7 @@ func Decode(signed *pb.SignedEvent) (*Event, error) {
 
 // GetClass returns the class of the content of body.
 func GetClass(body *pb.Event) Class {
-	if body.GetCallEntry() != nil || body.GetCallLeave() != nil {
+	if body.GetCallEntry() != nil || body.GetCallLeave() != nil || body.GetCallGrant() != nil {
 		return ClassCall
 	}
 	return ClassControl

@@ -89,6 +89,8 @@ func ValidateContent(body *pb.Event) error {
 		return ValidateUserID(content.CallRemoval.UserId)
 	case *pb.Event_CallEntry:
 		return ValidateCallEntry(content.CallEntry)
+	case *pb.Event_CallGrant:
+		return validateGrant(content.CallGrant)
 	case *pb.Event_CallLeave:
 		return cmp.Or(
 			ValidateDeviceID(content.CallLeave.DeviceId),
@@ -108,6 +110,7 @@ func ValidateCallEntry(entry *pb.CallEntry) error {
 	}
 	return cmp.Or(
 		ValidateDeviceID(entry.DeviceId),
+		checkStamp("hand_raised_at_us", entry.HandRaisedAtUs),
 		checkSize("public_key", entry.PublicKey, PublicKeySize),
 		checkSize("identity_key", entry.IdentityKey, ed25519.PublicKeySize),
 		checkSize("identity_signature", entry.IdentitySignature, ed25519.SignatureSize),

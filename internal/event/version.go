@@ -28,7 +28,7 @@ const (
 // GetRequiredVersion returns the room version that a server must support to decode body. An older server closes the link on
 // which it gets body, or drops the fields that it does not know.
 func GetRequiredVersion(body *pb.Event) uint32 {
-	if body.GetRoomSetting() != nil || body.GetKeyRetirement() != nil || ListsAttendees(body) {
+	if body.GetRoomSetting() != nil || body.GetCallGrant() != nil || body.GetKeyRetirement() != nil || ListsAttendees(body) {
 		return RoomVersion4
 	}
 	return max(body.GetCreate().GetRoomVersion(), body.GetRoomUpgrade().GetRoomVersion(), RoomVersion)

@@ -34,6 +34,7 @@ type Options struct {
 	Backend       Backend
 	Rooms         rollcallv1connect.RoomServiceHandler
 	SFU           rollcallv1connect.SfuServiceHandler
+	Stage         rollcallv1connect.StageServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
 	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.

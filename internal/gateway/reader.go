@@ -286,7 +286,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	}
 	tcp.ForbidEviction(unwrapSocket(r.socket))
 
-	device := &pb.SessionOpen{UserId: identity.UserID, DeviceId: hello.GetDeviceId(), Name: identity.Name, Kind: identity.Kind}
+	device := &pb.SessionOpen{UserId: identity.UserID, DeviceId: hello.GetDeviceId(), Name: identity.Name, Kind: identity.Kind, EnforcesStage: hello.GetEnforcesStage()}
 	session, err := options.Backend.OpenSession(device, r.connection)
 	if err != nil {
 		r.beginClose(reasonRefused, err)
@@ -297,7 +297,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	r.handleWritable = session.HandleWritable
 	r.outputMutex.Unlock()
 
-	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true, HasLobbies: true}
+	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true, HasLobbies: true, HasStage: true}
 	hasHeartbeats := hello.GetAcceptsHeartbeats() && r.enableHeartbeats()
 	welcome.SendsFragments = (hello.GetAcceptsFragments() || hasHeartbeats && hello.GetAcceptsFragmentsWithHeartbeats()) && r.enableFragments()
 	if options.Nodes != nil {

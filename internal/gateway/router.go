@@ -52,6 +52,9 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	if g.options.SFU != nil {
 		addUserService(rollcallv1connect.NewSfuServiceHandler(g.options.SFU, g.newServiceOptions(maxRoomRequestSize)))
 	}
+	if g.options.Stage != nil {
+		addUserService(rollcallv1connect.NewStageServiceHandler(g.options.Stage, g.newServiceOptions(maxRoomRequestSize)))
+	}
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
 	admin = limitBody(g.forwardToLeader(announceKeepAlives(g.attachWriteEpoch(admin))), maxAdminRequestSize)
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))

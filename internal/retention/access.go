@@ -105,16 +105,16 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 		return page, err
 	}
 	err = scanRooms(source, index.FindNextRoom, pageToken, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
-		err := scanIndex(ctx, index, room, event.GetServerName(userIDs[0]), func(scanned *event.Event) error {
+		err := scanIndex(ctx, index, room, func(scanned *event.Event) error {
 			scannedCount++
-			switch sender := scanned.Body.Sender; {
-			case slices.Contains(userIDs, sender):
+			switch subject := event.GetSubject(scanned.Body); {
+			case slices.Contains(userIDs, subject):
 				page.Events = append(page.Events, scanned)
 				if stream.Set(positions).HasFinalDeletion(scanned) {
 					page.IsDeletedByOrigin[scanned.MembershipID] = true
 				}
-			case event.FoldUserID(sender) == foldedID:
-				page.SimilarUserID = sender
+			case event.FoldUserID(subject) == foldedID:
+				page.SimilarUserID = subject
 			}
 			return nil
 		})
@@ -134,14 +134,15 @@ func ListUserEvents(ctx context.Context, source *store.Store, userIDs []string, 
 func OmitErasedEvents(source *store.Store, events []*event.Event) ([]*event.Event, error) {
 	kept, erasures := events[:0], map[string]*pb.Erasure{}
 	for _, listed := range events {
-		erasure, isCached := erasures[listed.Body.Sender]
+		subject := event.GetSubject(listed.Body)
+		erasure, isCached := erasures[subject]
 		if !isCached {
-			userHash := HashUserID(listed.Body.Sender)
+			userHash := HashUserID(subject)
 			var err error
-			if erasure, err = source.FindErasure(listed.Stream.Origin, userHash[:]); err != nil {
+			if erasure, err = source.FindErasure(event.GetServerName(subject), userHash[:]); err != nil {
 				return nil, err
 			}
-			erasures[listed.Body.Sender] = erasure
+			erasures[subject] = erasure
 		}
 		if listed.Stream.Class != event.ClassCall || erasure.GetIsDone() || !IsCovered(listed, erasure) {
 			kept = append(kept, listed)

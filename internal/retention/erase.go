@@ -11,12 +11,12 @@ import (
 
 const pageLength = 1000
 
-// scanIndex visits the call events of origin that index has in room, in order.
-func scanIndex(ctx context.Context, index store.UserIndex, room store.RoomHash, origin string, visit func(*event.Event) error) error {
+// scanIndex visits the call events that index has in room, in order.
+func scanIndex(ctx context.Context, index store.UserIndex, room store.RoomHash, visit func(*event.Event) error) error {
 	for token := []byte{byte(event.ClassCall)}; token != nil; {
 		page, next, err := index.ListEvents(room, token, pageLength, pageSize)
 		for _, listed := range page {
-			if err == nil && listed.Stream.Origin == origin {
+			if err == nil {
 				err = visit(listed)
 			}
 		}
@@ -41,16 +41,22 @@ func (s *sweep) eraseUser(ctx context.Context, erasure *pb.Erasure) error {
 	single := &sweep{store: s.store, engine: s.engine, erasures: map[string]map[UserHash]*pb.Erasure{erasure.Origin: {user: erasure}}, unfinished: s.unfinished}
 	defer func() { s.deletedCount += single.deletedCount }()
 	return scanRooms(s.store, index.FindNextRoom, nil, func(room store.RoomHash, positions []*stream.Position) (bool, error) {
-		scan := func(visit func(*event.Event) bool) error {
-			var previous store.EventKey
-			return scanIndex(ctx, index, room, erasure.Origin, func(listed *event.Event) error {
-				if listed.Stream == previous.Stream && listed.Body.Sequence == previous.Sequence {
-					return nil
-				}
-				previous = store.GetEventKey(listed)
-				return s.store.ScanEventRange(room, listed.Stream, stream.Range{First: previous.Sequence, Last: previous.Sequence}, func(shared *event.Event) { visit(shared) })
-			})
+		// Any server can have signed a grant for the user.
+		for origin, streams := range groupCallStreams(positions) {
+			scan := func(visit func(*event.Event) bool) error {
+				var previous store.EventKey
+				return scanIndex(ctx, index, room, func(listed *event.Event) error {
+					if listed.Stream.Origin != origin || listed.Stream == previous.Stream && listed.Body.Sequence == previous.Sequence {
+						return nil
+					}
+					previous = store.GetEventKey(listed)
+					return s.store.ScanEventRange(room, listed.Stream, stream.Range{First: previous.Sequence, Last: previous.Sequence}, func(shared *event.Event) { visit(shared) })
+				})
+			}
+			if err := single.sweepOrigin(ctx, room, origin, streams, scan); err != nil {
+				return false, err
+			}
 		}
-		return true, single.sweepOrigin(ctx, room, erasure.Origin, groupCallStreams(positions)[erasure.Origin], scan)
+		return true, nil
 	})
 }

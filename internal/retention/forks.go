@@ -62,7 +62,7 @@ func (s *sweep) deleteForked(ctx context.Context, room store.RoomHash, streams [
 	if isDeletable {
 		return s.deleteBatch(ctx, batch)
 	}
-	s.recordKept(batch.Origin, batch.Records) // The next attempt finds the copies.
+	s.recordKept(batch.Records) // The next attempt finds the copies.
 	if len(originals) == 0 {
 		return nil
 	}
@@ -93,5 +93,5 @@ func listUncopied(events []*event.Event, isDisplaced map[store.EventKey]bool) (u
 // isCopy compares two events of one membership.
 func isCopy(a, b *event.Event) bool {
 	return a.Body.CreatedAtMs == b.Body.CreatedAtMs &&
-		proto.Equal(a.Body.GetCallEntry(), b.Body.GetCallEntry()) && proto.Equal(a.Body.GetCallLeave(), b.Body.GetCallLeave())
+		proto.Equal(a.Body.GetCallEntry(), b.Body.GetCallEntry()) && proto.Equal(a.Body.GetCallLeave(), b.Body.GetCallLeave()) && proto.Equal(a.Body.GetCallGrant(), b.Body.GetCallGrant())
 }

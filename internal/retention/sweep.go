@@ -33,6 +33,8 @@ type MembershipRecord struct {
 	Events           []store.EventKey
 	// HasJoin and HasLeave say what Events includes.
 	HasJoin, HasLeave bool
+	// IsGrant is set if Events has a grant for UserID and its copies, in place of a membership's events.
+	IsGrant bool
 	// WasLive is set if the membership had not ended before Events was read. If it has ended since, Events may
 	// lack its last events.
 	WasLive bool
@@ -58,7 +60,7 @@ type UserHash = store.UserHash
 // HashUserID returns the UserHash of userID.
 func HashUserID(userID string) UserHash { return store.HashUserID(userID) }
 
-// IsCovered reports whether erasure, which is that of the event's sender or nil, covers a call event.
+// IsCovered reports whether erasure, which is that of the event's subject or nil, covers a call event.
 func IsCovered(candidate *event.Event, erasure *pb.Erasure) bool {
 	return erasure != nil && max(candidate.Body.CreatedAtMs, candidate.Body.ErasedBeforeMs) < erasure.BeforeMs
 }
@@ -159,11 +161,12 @@ func (s *sweep) run(ctx context.Context) error {
 
 // findErasure returns the erasure that covers candidate, or nil.
 func (s *sweep) findErasure(candidate *event.Event) *pb.Erasure {
-	erasures := s.erasures[candidate.Stream.Origin]
+	subject := event.GetSubject(candidate.Body)
+	erasures := s.erasures[event.GetServerName(subject)]
 	if erasures == nil {
 		return nil
 	}
-	if erasure := erasures[HashUserID(candidate.Body.Sender)]; IsCovered(candidate, erasure) {
+	if erasure := erasures[HashUserID(subject)]; IsCovered(candidate, erasure) {
 		return erasure
 	}
 	return nil
@@ -212,7 +215,7 @@ func (s *sweep) sweepPart(ctx context.Context, room store.RoomHash, origin strin
 		hasRecentEvent[scanned.Stream] = hasRecentEvent[scanned.Stream] || !isExpired
 		if (isErased || isExpired) && recordsByID[scanned.MembershipID] == nil {
 			template.RoomID = scanned.RoomID
-			recordsByID[scanned.MembershipID] = &MembershipRecord{ID: scanned.MembershipID, UserID: scanned.Body.Sender, IsErased: isErased}
+			recordsByID[scanned.MembershipID] = &MembershipRecord{ID: scanned.MembershipID, UserID: event.GetSubject(scanned.Body), IsErased: isErased, IsGrant: scanned.Body.GetCallGrant() != nil}
 			template.Records = append(template.Records, recordsByID[scanned.MembershipID])
 		}
 		// An expired event may follow any other, because a clock can be set back, and a copy keeps its original's date.
@@ -281,7 +284,7 @@ func (s *sweep) collectEvents(room store.RoomHash, scan eventScan, recordsByID m
 		membership.Events, membership.isRecent = append(membership.Events, key), membership.isRecent || !membership.IsErased && !s.isExpired(scanned, false)
 		if leave := scanned.Body.GetCallLeave(); leave != nil {
 			membership.HasLeave, membership.DeviceID = true, leave.DeviceId
-		} else if scanned.Body.GetCallEntry().Revision == 0 {
+		} else if entry := scanned.Body.GetCallEntry(); entry != nil && entry.Revision == 0 {
 			membership.HasJoin = true
 		}
 		return true
@@ -299,15 +302,15 @@ func (s *sweep) deleteBatch(ctx context.Context, batch Batch) error {
 	kept, err := s.engine.DeleteRecords(ctx, batch)
 	if err == nil {
 		s.deletedCount += len(batch.Records) - len(kept)
-		s.recordKept(batch.Origin, kept)
+		s.recordKept(kept)
 	}
 	return err
 }
 
-func (s *sweep) recordKept(origin string, kept []*MembershipRecord) {
+func (s *sweep) recordKept(kept []*MembershipRecord) {
 	for _, membership := range kept {
 		if membership.IsErased {
-			s.unfinished[s.erasures[origin][HashUserID(membership.UserID)]] = true
+			s.unfinished[s.erasures[event.GetServerName(membership.UserID)][HashUserID(membership.UserID)]] = true
 		}
 	}
 }

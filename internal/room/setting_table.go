@@ -21,13 +21,22 @@ var (
 	LobbyNames = &Setting{Name: "lobby_shows_names", Kind: SettingChoice, Choices: []string{"true", "false"}, Default: 1}
 	// SFUURL is where the devices of the call find each other's media, and the default audience of their tickets.
 	SFUURL = &Setting{Name: "sfu_url", Kind: SettingText, NormalizeText: sfuticket.NormalizeURL}
+	// SendLevel is the power level that sending needs. Any value but LevelOff gives the room a stage.
+	SendLevel = &Setting{Name: "send_level", Kind: SettingLevel, Default: LevelOff, IsCritical: true}
+	// JoinCallLevel is the power level that a member of the call needs.
+	JoinCallLevel = &Setting{Name: "join_call_level", Kind: SettingLevel, Default: LevelOff, IsCritical: true}
 
 	settingTable = []*Setting{
 		InviteLevel,
 		LobbyNames,
+		SendLevel,
+		JoinCallLevel,
 		SFUURL,
 	}
 )
+
+// LevelOff is the default of a SettingLevel that requires nothing. It is the least power level, and is shown as levelOffText.
+const LevelOff, levelOffText = -maxLevel, "off"
 
 // SettingKind is the type of a setting's value.
 type SettingKind uint8
@@ -75,7 +84,7 @@ func listSettingNames() (names []string) {
 func (s *Setting) supportsValue(content *pb.RoomSetting) bool {
 	switch value := content.GetValue().(type) {
 	case *pb.RoomSetting_Level:
-		return s.Kind == SettingLevel && value.Level >= 0
+		return s.Kind == SettingLevel && (value.Level >= 0 || value.Level == s.Default)
 	case *pb.RoomSetting_Number:
 		return s.Kind == SettingChoice && value.Number >= 0 && value.Number < int64(len(s.Choices))
 	case *pb.RoomSetting_Text:
@@ -96,6 +105,9 @@ func (s *Setting) getNumber(content *pb.RoomSetting) int64 {
 func (s *Setting) formatValue(content *pb.RoomSetting) string {
 	switch s.Kind {
 	case SettingLevel:
+		if s.getNumber(content) == LevelOff {
+			return levelOffText
+		}
 		return strconv.FormatInt(s.getNumber(content), 10)
 	case SettingChoice:
 		return s.Choices[s.getNumber(content)]
@@ -121,7 +133,9 @@ func (s *Setting) parseValue(text string) (*pb.RoomSetting, error) {
 	switch s.Kind {
 	case SettingLevel:
 		level, err := strconv.ParseInt(text, 10, 64)
-		if err != nil || level < 0 || level > maxLevel {
+		if text == s.formatValue(nil) {
+			level = s.Default
+		} else if err != nil || level < 0 || level > maxLevel {
 			return nil, fmt.Errorf("%s is %.80q, expected a power level from 0 to %d", s.Name, text, int64(maxLevel))
 		}
 		content.Value = &pb.RoomSetting_Level{Level: level}

@@ -24,6 +24,8 @@ type Entry struct {
 	Content *pb.CallEntry
 	EventID event.ID
 	Origin  *Origin
+	// Stage is set by SetStage.
+	Stage Stage
 
 	isShown bool
 	// isPublished is set from the Change that added the entry to the Change that removed it.

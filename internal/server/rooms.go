@@ -138,7 +138,7 @@ func (s roomService) RemoveFromCall(ctx context.Context, request *pb.RemoveFromC
 
 func (s roomService) EndCall(ctx context.Context, request *pb.EndCallRequest) (*pb.EndCallResponse, error) {
 	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.EndCallResponse, error) {
-		receipt, err := e.RemoveFromCall(ctx, request.RoomId, userID, "", "")
+		receipt, err := requests.StageRequests{Service: e.Service}.EndCall(ctx, request.RoomId, userID, request.ClosesCall)
 		s.delayRemovalReceipt(ctx, err)
 		return &pb.EndCallResponse{Receipt: receipt}, err
 	})

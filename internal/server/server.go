@@ -166,6 +166,7 @@ func (s *server) serve(ctx context.Context) error {
 		Backend:        s,
 		Rooms:          roomService{s},
 		SFU:            sfuService{s},
+		Stage:          stageService{roomService{s}},
 		Admin:          adminService{s},
 		Authenticator:  authenticator,
 		MarkSecret:     s.Secrets.StorageSecret,

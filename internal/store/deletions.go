@@ -14,17 +14,17 @@ const needsCompactionKey = "v/log-needs-compaction"
 
 // EventKey locates a stored event in its room.
 type EventKey struct {
-	Stream   event.Stream
-	Sequence uint64
-	ID       event.ID
-	SenderID string
+	Stream    event.Stream
+	Sequence  uint64
+	ID        event.ID
+	SubjectID string
 	// HasArrival is set if the event may have a row of PutArrival.
 	HasArrival bool
 }
 
 // GetEventKey returns the EventKey of stored.
 func GetEventKey(stored *event.Event) EventKey {
-	return EventKey{Stream: stored.Stream, Sequence: stored.Body.Sequence, ID: stored.ID, SenderID: stored.Body.Sender, HasArrival: !stored.Body.IsDateConfirmed}
+	return EventKey{Stream: stored.Stream, Sequence: stored.Body.Sequence, ID: stored.ID, SubjectID: event.GetSubject(stored.Body), HasArrival: !stored.Body.IsDateConfirmed}
 }
 
 func encodeSequenceKey(room RoomHash, named event.Stream, sequence uint64) []byte {
@@ -40,7 +40,7 @@ func (b *Batch) DeleteEvent(room RoomHash, key EventKey) {
 	eventKey := key.encode(room)
 	b.deleteRow(eventKey)
 	b.purge.addKey(eventKey)
-	for _, userID := range listCallUsers(key.SenderID) {
+	for _, userID := range listCallUsers(key.SubjectID) {
 		indexKey := encodeUserEventKey(HashUserID(userID), eventKey[1:])
 		b.deleteRow(indexKey)
 		b.purge.addKey(indexKey)

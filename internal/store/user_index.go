@@ -28,7 +28,7 @@ func listIndexedUsers(stored *event.Event) []string {
 	body := stored.Body
 	switch {
 	case stored.Stream.Class == event.ClassCall:
-		return listCallUsers(body.Sender)
+		return listCallUsers(event.GetSubject(body))
 	case body.GetMember() != nil:
 		return slices.Compact([]string{body.Sender, body.GetMember().UserId})
 	case body.GetCallRemoval() != nil:

@@ -78,11 +78,19 @@ func (t *Erasures) EraseUser(userID string, untilMs int64) {
 
 // ExemptEvent keeps an earlier erasure from covering body, a new event of a local user.
 func (t *Erasures) ExemptEvent(body *pb.Event) {
-	if event.GetClass(body) == event.ClassCall && body.CreatedAtMs < t.latestBeforeMs[t.options.ServerName] {
-		if beforeMs := t.FindOwn(body.Sender).GetBeforeMs(); body.CreatedAtMs < beforeMs {
-			body.ErasedBeforeMs = beforeMs
-		}
+	if beforeMs := t.findErasure(body).GetBeforeMs(); body.CreatedAtMs < beforeMs {
+		body.ErasedBeforeMs = beforeMs
 	}
+}
+
+// findErasure returns the erasure of the subject of a call event, or nil if there is none that can cover it.
+func (t *Erasures) findErasure(body *pb.Event) *pb.Erasure {
+	subject := event.GetSubject(body)
+	origin := event.GetServerName(subject)
+	if event.GetClass(body) != event.ClassCall || body.CreatedAtMs >= t.latestBeforeMs[origin] {
+		return nil
+	}
+	return t.byKey[erasureKey{origin, retention.HashUserID(subject)}]
 }
 
 // ListUnasked returns the active servers that an erasure of this server has not been sent to, because they have
@@ -180,13 +188,9 @@ func (t *Erasures) ObserveEvent(stored *event.Event) {
 	if stored.Stream.Class == event.ClassCall && stored.Body.IsDateConfirmed && (t.oldestArrivalMs == nil || datedAtMs < *t.oldestArrivalMs) {
 		t.oldestArrivalMs = new(datedAtMs)
 	}
-	if stored.Stream.Class != event.ClassCall || stored.Body.CreatedAtMs >= t.latestBeforeMs[stored.Stream.Origin] {
-		return
-	}
-	key := erasureKey{stored.Stream.Origin, retention.HashUserID(stored.Body.Sender)}
-	if erasure := t.byKey[key]; retention.IsCovered(stored, erasure) {
+	if erasure := t.findErasure(stored.Body); retention.IsCovered(stored, erasure) {
 		erasure.IsDone = false
-		t.pending[key] = proto.CloneOf(erasure)
+		t.pending[getErasureKey(erasure)] = proto.CloneOf(erasure)
 		t.options.Pipeline.GetWrites().PutErasure(erasure)
 	}
 }
@@ -219,7 +223,7 @@ func (t *Erasures) confirmErasure(erasure *pb.Erasure) {
 	}
 }
 
-// HandleRequest applies the request to the events that p has signed, and to no others.
+// HandleRequest applies the request to the call events about a user of p, and to no others.
 func (t *Erasures) HandleRequest(p *replication.Peer, request *pb.Erasure) {
 	erasure := &pb.Erasure{Origin: p.Name, UserHash: request.UserHash, BeforeMs: request.BeforeMs}
 	if t.hasReplayed {

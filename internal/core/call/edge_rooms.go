@@ -87,7 +87,7 @@ func (c digestCache) computeSum(update *pb.RoomUpdate, salt uint64) uint64 {
 	sum, isKnown := c[digestKey{update, salt}]
 	if !isKnown {
 		for _, entry := range update.Entries {
-			sum += wire.HashRosterEntry(salt, entry.MembershipId, entry.Content, entry.IsUnconfirmed)
+			sum += wire.HashRosterEntry(salt, entry)
 		}
 		c[digestKey{update, salt}] = sum
 	}

@@ -26,6 +26,8 @@ type JoinRoom struct {
 	Room    *Room
 	UserID  string
 	Request roomsync.Request
+	// EnforcesStage is that of the device's Hello.
+	EnforcesStage bool
 }
 
 // Commit signs, applies and pushes a call event. The owner answers with HandleCommit.

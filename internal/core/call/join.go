@@ -59,6 +59,7 @@ func (j *Join) newEntry() *pb.CallEntry {
 		IsSender:          j.Message.IsSender,
 		ApplicationData:   j.Message.ApplicationData,
 		AcceptsBuckets:    j.Message.AcceptsBuckets,
+		EnforcesStage:     j.session.enforcesStage,
 		AcceptsMessages:   j.Message.AcceptsMessages,
 		Name:              []byte(j.session.profile.Name),
 		Kind:              j.session.profile.Kind,
@@ -175,7 +176,7 @@ func (m *Machine) admitJoin(j *Join) {
 	facts := m.readFacts(j.room, j)
 	if facts.Usage = m.measureUsage(j.room, j.session); m.decideJoin(j.room, j, facts) {
 		m.setState(j, joinCommitting)
-		m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.UserID, Request: j.arrival})
+		m.addEffect(JoinRoom{Join: j, Room: j.room, UserID: j.UserID, Request: j.arrival, EnforcesStage: j.session.enforcesStage})
 	}
 }
 

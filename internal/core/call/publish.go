@@ -55,7 +55,8 @@ func (r *Room) listModerators() *pb.Moderators {
 
 func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {
 	return &pb.RoomEntry{
-		MembershipId: entry.ID[:], UserId: entry.UserID, Content: entry.Content, ServerName: entry.Origin.Source.Name, IsUnconfirmed: entry.IsUnconfirmed(),
+		MembershipId: entry.ID[:], UserId: entry.UserID, Content: entry.GetShownContent(), ServerName: entry.Origin.Source.Name, IsUnconfirmed: entry.IsUnconfirmed(),
+		StageRole: entry.Stage.Role,
 	}
 }
 

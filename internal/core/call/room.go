@@ -63,6 +63,8 @@ type Room struct {
 	// own has this server's entries.
 	own   *roster.Origin
 	state RoomState
+	// ChangeHand returns the hand_raised_at_us of entry after change. The owner sets it.
+	ChangeHand func(entry *roster.Entry, change pb.HandChange) (raisedAtUs int64, err error)
 	// bound has the joins in the state joinBound, and some that have left it.
 	bound []*Join
 	// holdEndsAt is zero, or the time until which the call may wait for its absent members before a device that

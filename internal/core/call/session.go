@@ -44,6 +44,7 @@ type session struct {
 	edge             *Edge
 	edgeNumber       uint64
 	userID, deviceID string
+	enforcesStage    bool
 	profile          event.Profile
 	// number orders sessions by age, so that an old connection cannot take a membership back.
 	number uint64
@@ -88,6 +89,7 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 		m.sessionCount++
 		opened := &session{edge: edge, edgeNumber: input.Session, number: m.sessionCount, userID: body.Open.UserId, deviceID: body.Open.DeviceId}
 		opened.profile = event.Profile{Name: body.Open.Name, Kind: body.Open.Kind}
+		opened.enforcesStage = body.Open.EnforcesStage
 		edge.sessions[input.Session] = opened
 		m.sessionsOf[opened.userID] = append(m.sessionsOf[opened.userID], opened)
 	case *pb.SessionInput_Request:
@@ -203,12 +205,16 @@ func (m *Machine) handleUpdate(s *session, requestID uint32, update *pb.Update) 
 		return err
 	}
 	entry := s.membership.entry
-	if entry.Content.IsSender == update.IsSender && bytes.Equal(entry.Content.ApplicationData, update.ApplicationData) {
+	handUs, err := s.membership.room.ChangeHand(entry, update.Hand)
+	if err != nil {
+		return err
+	}
+	if entry.Content.IsSender == update.IsSender && entry.Content.HandRaisedAtUs == handUs && bytes.Equal(entry.Content.ApplicationData, update.ApplicationData) {
 		m.acknowledge(s, requestID, bytes.Clone(entry.EventID[:]), false)
 		return nil
 	}
 	content := proto.CloneOf(entry.Content)
-	content.IsSender, content.ApplicationData = update.IsSender, update.ApplicationData
+	content.IsSender, content.ApplicationData, content.HandRaisedAtUs = update.IsSender, update.ApplicationData, handUs
 	content.Revision++
 	m.addEffect(&Commit{Room: s.membership.room, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: content}}, session: s, requestID: requestID})
 	return nil

@@ -105,8 +105,8 @@ func (r *receiver) handleCheckpoint(events []*event.Event, encodedWatermarks []*
 	}
 	liveIDs := make(map[event.MembershipID]bool, len(events))
 	for _, live := range events {
-		if live.Stream.Origin != r.PeerName || live.Body.GetCallEntry() == nil {
-			return fmt.Errorf("checkpoint event %s is not a call entry of server %s", live.ID, r.PeerName)
+		if live.Stream.Origin != r.PeerName || live.Body.GetCallEntry() == nil && live.Body.GetCallGrant() == nil {
+			return fmt.Errorf("checkpoint event %s is not a call entry or a grant of server %s", live.ID, r.PeerName)
 		}
 		liveIDs[live.MembershipID] = true
 	}
@@ -195,11 +195,11 @@ func (r *receiver) verifyEvents(signed []*pb.SignedEvent) ([]*event.Event, error
 	return events, group.Wait()
 }
 
-// convertRemovalTime returns the time of a removal on this server's elapsed clock, or zero if the peer has not stated its age.
+// convertRemovalTime returns the time of a removal or a grant on this server's elapsed clock, or zero if the peer has not stated its age.
 func (r *receiver) convertRemovalTime(received *event.Event) elapsed.Time {
 	const maxAge = elapsed.Time(10 * 365 * 24 * time.Hour / time.Microsecond)
 	stated := elapsed.Time(received.Signed.RemovalElapsedUs)
-	if stated <= 0 || r.peerElapsedTime <= 0 || !admission.IsRemoval(received.Body) {
+	if stated <= 0 || r.peerElapsedTime <= 0 || !admission.IsRemoval(received.Body) && received.Body.GetCallGrant() == nil {
 		return 0
 	}
 	r.WaitForDowntime()

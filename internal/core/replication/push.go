@@ -235,6 +235,9 @@ func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermar
 	case missingCount <= uint64(2*r.Own.Entries.CountEntries()+CheckpointThreshold) && !slices.ContainsFunc(cursors, r.hasDeletionAfter):
 		batch.Events, batch.Checkpoint = m.readEvents(recipient, cursors, MaxAnswerSize), nil
 	default:
+		if r.ListOwnGrants != nil {
+			batch.Events = r.ListOwnGrants()
+		}
 		for entry := range r.Own.Entries.ListEntries() {
 			batch.Events = append(batch.Events, r.history.ReadLiveEntry(entry.ID))
 		}

@@ -8,14 +8,17 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/roster"
 	"github.com/rollcall/rollcall/internal/stream"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const maxScannedOriginCount = 8
 
 // Room is the replication of one loaded room. Its exported fields, and those of Origin, are read-only outside this package.
 type Room struct {
-	ID     string
-	Roster *roster.Roster
+	// ListOwnGrants is nil, or returns the grants that a checkpoint has besides the live entries.
+	ListOwnGrants func() []*pb.SignedEvent
+	ID            string
+	Roster        *roster.Roster
 	// Origins has each server that wrote to the room or asked about it. Own is the first.
 	Origins []*Origin
 	Own     *Origin

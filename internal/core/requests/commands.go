@@ -11,7 +11,6 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
-	"github.com/rollcall/rollcall/internal/roster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -278,12 +277,7 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 			return r.buildRemoval(userID, targetID, deviceID), nil
 		})
 	}
-	result := &pb.ModerationResult{}
-	receipt, err := s.commitControl(ctx, roomID, userID, func(r *Room) (*pb.Event, error) {
-		result.EndedMembershipCount = uint32(r.countAdmittedEntries(func(*roster.Entry) bool { return true }))
-		return r.buildRemoval(userID, "", ""), r.CheckRequest(roomsync.RemoveFromCall)
-	})
-	return attachResult(receipt, result), err
+	return StageRequests{s}.EndCall(ctx, roomID, userID, false)
 }
 
 // checkRemovalTarget accepts a member or an attendee without a matching entry, since a device whose lease has fired is in no roster

@@ -66,6 +66,8 @@ func isReadableByMember(body *pb.Event, userID string) bool {
 		return !event.ListsAttendees(body) // A hash confirms a guessed user ID.
 	case *pb.Event_Member:
 		return body.Sender == userID || content.Member.UserId == userID
+	case *pb.Event_CallGrant:
+		return content.CallGrant.UserId == userID
 	case *pb.Event_CallRemoval:
 		return body.Sender == userID || content.CallRemoval.UserId == userID
 	default:
@@ -151,7 +153,7 @@ func (s *Service) readEventPage(listEvents eventLister, request *pb.ListEventsRe
 	response.HasDeletedEvents = response.HasDeletedEvents || len(events) < storedCount
 	for _, listed := range events {
 		item := &pb.HistoryEvent{EventId: listed.ID[:], SignedEvent: listed.GetPublicForm(), Event: listed.Body}
-		if listed.Stream.Class == event.ClassCall {
+		if listed.Stream.Class == event.ClassCall && listed.Body.GetCallGrant() == nil {
 			item.MembershipId, item.IsDeletedByOrigin = listed.MembershipID[:], deletions.HasFinalDeletion(listed)
 		}
 		response.Events = append(response.Events, item)

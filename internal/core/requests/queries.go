@@ -122,24 +122,30 @@ func (s *Service) readRoster(ctx context.Context, findRoom func() (*Room, error)
 }
 
 func (s *Service) listEntries(r *Room, isListed func(*roster.Entry) bool) (entries []*pb.RosterEntry) {
+	r.Stage.Refresh()
 	wallTime := s.rooms.Clock.WallTime()
 	for _, o := range r.Origins {
 		for entry := range o.Entries.ListEntries() {
 			if isListed(entry) {
-				var expiresAt *timestamppb.Timestamp
-				if expiry := o.Entries.GetExpiryTime(entry); expiry != 0 {
-					expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.rooms.Now)).Truncate(time.Millisecond))
-				}
-				content, profile := entry.Content, event.ReadProfile(entry.Content)
-				entries = append(entries, &pb.RosterEntry{
-					MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: content.DeviceId, PublicKey: content.PublicKey,
-					IdentityKey: content.IdentityKey, IsSender: content.IsSender, ApplicationData: content.ApplicationData, ExpiresAt: expiresAt,
-					Name: profile.Name, Kind: profile.Kind,
-				})
+				entries = append(entries, s.describeEntry(entry, wallTime))
 			}
 		}
 	}
 	return entries
+}
+
+func (s *Service) describeEntry(entry *roster.Entry, wallTime time.Time) *pb.RosterEntry {
+	var expiresAt *timestamppb.Timestamp
+	if expiry := entry.Origin.GetExpiryTime(entry); expiry != 0 {
+		expiresAt = timestamppb.New(wallTime.Add(expiry.Sub(s.rooms.Now)).Truncate(time.Millisecond))
+	}
+	content, profile := entry.Content, event.ReadProfile(entry.Content)
+	return &pb.RosterEntry{
+		MembershipId: entry.ID[:], UserId: entry.UserID, DeviceId: content.DeviceId, PublicKey: content.PublicKey,
+		IdentityKey: content.IdentityKey, IsSender: entry.IsSender(), ApplicationData: content.ApplicationData, ExpiresAt: expiresAt,
+		Name: profile.Name, Kind: profile.Kind,
+		StageRole: entry.Stage.Role, HandRaisedAtUs: entry.Stage.HandRaisedAtUs,
+	}
 }
 
 func sortEntries(entries []*pb.RosterEntry) {

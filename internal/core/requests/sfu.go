@@ -38,7 +38,7 @@ func (q SFURequests) BuildTicket(ctx context.Context, userID string, request *pb
 			return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "user %s has no membership %s in the call of room %s", userID, ticket.MembershipID, r.ID)
 		}
 		profile := event.ReadProfile(entry.Content)
-		ticket.DeviceID, ticket.Name, ticket.Kind, ticket.MaySend = entry.Content.DeviceId, profile.Name, event.FormatKind(profile.Kind), r.maySend(entry)
+		ticket.DeviceID, ticket.Name, ticket.Kind, ticket.MaySend = entry.Content.DeviceId, profile.Name, event.FormatKind(profile.Kind), entry.MaySend()
 		if ticket.Audience = cmp.Or(ticket.Audience, r.GetSettings().GetValue(roomgraph.SFUURL)); ticket.Audience == "" {
 			return apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "neither the request nor room %s has an sfu_url; that setting needs room version %d, and the room has version %d",
 				r.ID, event.RoomVersion4, r.GetState().GetVersion())
@@ -91,12 +91,10 @@ func decodeMembershipID(encoded []byte) (id event.MembershipID, err error) {
 	return event.MembershipID(encoded), nil
 }
 
-func (r *Room) maySend(*roster.Entry) bool { return true }
-
 func (r *Room) describeMembership(id event.MembershipID, state *pb.MembershipState) {
 	for _, origin := range r.Origins {
 		if entry := origin.Entries.Find(id); entry != nil {
-			state.UserId, state.MaySend, state.IsListed = entry.UserID, r.maySend(entry), entry.IsListed()
+			state.UserId, state.MaySend, state.IsListed = entry.UserID, entry.MaySend(), entry.IsListed()
 			if !entry.IsShown() {
 				state.LeaveReason = r.findFinalExclusion(entry)
 			}

@@ -143,7 +143,7 @@ func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.
 // newListing returns the change that puts entry on the roster, or updates it.
 func (r *Room) newListing(s *Service, entry *roster.Entry) *pb.RosterChange {
 	change := s.newRosterChange(r.ID, entry, 0)
-	change.IsSender, change.MaySend, change.IdentityKey = entry.Content.IsSender, r.maySend(entry), entry.Content.IdentityKey
+	change.IsSender, change.MaySend, change.IdentityKey = entry.IsSender(), entry.MaySend(), entry.Content.IdentityKey
 	return change
 }
 

@@ -116,7 +116,7 @@ func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
 // quota, unless it is awaited, and reports whether the event was new.
 func (r *Room) ApplyEvent(applied *event.Event, source graph.Source) bool {
 	writer := r.EnsureOrigin(applied.Stream.Origin)
-	if source == graph.FromPeer && applied.Stream.Class == event.ClassControl && !r.SupportsEvents(applied) {
+	if source == graph.FromPeer && !r.SupportsEvents(applied) {
 		r.table.Metrics.RefusedEvents.WithLabelValues(writer.Peer.Name).Inc()
 		return false
 	}
@@ -182,6 +182,8 @@ func (r *Room) isWithinQuota(writer *replication.Origin, candidate *event.Event)
 		return false
 	case candidate.Stream.Class == event.ClassControl:
 		return control.HasCapacityFor(candidate)
+	case candidate.Body.GetCallGrant() != nil:
+		return r.Stage.loadGrants().Count(writer.Peer.Name) < limits.MaxGrantCount
 	default:
 		// Twice the call size, because entries from history are live until their leaves are fetched.
 		return candidate.Body.GetCallLeave() != nil || writer.Entries.CountEntries() < 2*limits.MaxCallSize
@@ -226,6 +228,8 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 		r.table.GetWrites().PutLeave(r.Hash, applied)
 		r.leaves.addLeave(applied.MembershipID)
 		r.table.Calls.RemoveMembership(applied.MembershipID, content.CallLeave.Reason)
+	case *pb.Event_CallGrant:
+		r.Stage.applyGrant(applied)
 	default:
 		r.table.Calls.ObserveControlEvent(r.Call, applied, r.dateRemoval(applied, source))
 		r.addControlEvent(applied, source)
@@ -243,6 +247,7 @@ func (r *Room) addControlEvent(added *event.Event, source graph.Source) {
 // applyEntry also gives each entry of this server a lease, however the entry got here.
 func (r *Room) applyEntry(writer *replication.Origin, applied *event.Event, isHistory bool) bool {
 	isCurrent := writer.Entries.ApplyEntry(applied, isHistory)
+	r.Stage.updateEntry(writer.Entries.Find(applied.MembershipID))
 	if writer == r.Own && !r.table.Calls.HasMembership(applied.MembershipID) {
 		r.table.Calls.AddMembership(r.Call, writer.Entries.Find(applied.MembershipID))
 	}

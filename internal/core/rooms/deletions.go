@@ -69,6 +69,10 @@ func (t *Table) deleteRecord(view originView, membership *retention.MembershipRe
 	isInOneStream, isInRanges := true, true
 	for _, key := range membership.Events {
 		t.GetWrites().DeleteEvent(room, key)
+		if membership.IsGrant {
+			t.GetWrites().SetGrantCurrent(room, key, false)
+			t.Loaded[view.roomID].removeGrant(key.ID)
+		}
 		position := view.streams.Find(key.Stream)
 		isInOneStream, isInRanges = isInOneStream && key.Stream == membership.Events[0].Stream, isInRanges && key.Sequence <= position.Complete
 		if key.Sequence <= position.Complete {

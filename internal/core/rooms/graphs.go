@@ -45,6 +45,7 @@ func (r *Room) ApplyGraphUpdate() {
 	}
 	update := r.Control.TakeUpdate()
 	r.SetVersion(r.GetState().GetVersion())
+	r.Stage.observeChanges(update.Changes, update.IsRebuilt)
 	for _, write := range update.Writes {
 		write(r.table.GetWrites())
 	}
@@ -111,7 +112,7 @@ func affectsEntries(change roomgraph.Change) bool {
 	if change.Type == roomgraph.TypeMember {
 		return change.Previous != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN && change.Current != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 	}
-	return change.Type == roomgraph.TypeJoinRules || change.Type == roomgraph.TypeSetting || change.Type == roomgraph.TypeVersion4
+	return change.Type != roomgraph.TypeName
 }
 
 // admitEligible shows the entries that the present renewal covers and only the room's state hid.

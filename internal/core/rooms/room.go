@@ -29,6 +29,7 @@ type Room struct {
 	sync      roomsync.State
 	Backlog   Backlog
 	Attendees Attendees
+	Stage     Stage
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
@@ -75,6 +76,8 @@ func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
 		return pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
 	case entry.Origin == r.Own.Entries && r.GetSettings().HasUnsupportedSetting():
 		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names the setting.
+	default:
+		return r.Stage.getExclusion(entry)
 	}
 	return reason
 }
@@ -91,6 +94,7 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 	// removal from a room that was never published.
 	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay() && (!r.lacksInheritedRoster || !r.sync.IsPending(roomsync.PeerEvents))) {
 		r.IsPublished = true
+		r.Stage.Refresh()
 		changes := r.Roster.TakeChanges()
 		notifyWatchers(r.ID, changes)
 		r.table.Calls.PublishRoom(r.Call, changes, r.TakeOriginChanges())

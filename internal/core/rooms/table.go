@@ -143,7 +143,7 @@ func (r *Room) runTimers() bool {
 		r.ApplyGraphUpdate()
 	}
 	isSyncing := r.advanceSync()
-	return r.Backlog.advanceEntryMarker() || isSyncing || isBehind
+	return r.Backlog.advanceEntryMarker() || r.Stage.runTimer() || isSyncing || isBehind
 }
 
 // AddRoom registers a room that was loaded or is new.
@@ -158,6 +158,7 @@ func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) 
 	r.Room = t.Replication.AddRoom(roomID, r.Hash[:], roster.New(r.GetExclusion), roomHistory{r}, stored.Positions)
 	r.Roster.IsSuspect = r.isSuspect
 	r.Call = t.Calls.AddRoom(roomID, r.Roster, r.Own.Entries, roomState{r})
+	r.Stage.room, r.Call.ChangeHand, r.ListOwnGrants = r, r.Stage.changeHand, r.Stage.listOwnGrants
 	t.Loaded[roomID] = r
 	control.Open()
 	r.resetParticipants()

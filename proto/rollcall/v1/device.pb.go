@@ -2399,7 +2399,7 @@ func (x *Member) GetStageRole() StageRole {
 	return StageRole_STAGE_ROLE_UNSPECIFIED
 }
 
-// StageState describes the queue of hands, which rosters omit. It is sent on each connection unless it is all zeros, and after
+// StageState describes the queue of hands, which rosters omit. It is all zeros for a new membership, and is sent after a resume and
 // each change: at once for the device's own hand, to moderators and in small calls, and otherwise with the next write.
 type StageState struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`

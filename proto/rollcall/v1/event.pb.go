@@ -255,8 +255,9 @@ const (
 	GrantKind_GRANT_KIND_NEXT    GrantKind = 2
 	GrantKind_GRANT_KIND_SILENCE GrantKind = 3
 	// Only revoked: that lowers the hands that were raised before.
-	GrantKind_GRANT_KIND_HAND      GrantKind = 4
-	GrantKind_GRANT_KIND_ADMISSION GrantKind = 5
+	GrantKind_GRANT_KIND_HAND GrantKind = 4
+	// Keeps a guest out of the call.
+	GrantKind_GRANT_KIND_GUEST_BAN GrantKind = 5
 )
 
 // Enum value maps for GrantKind.
@@ -267,7 +268,7 @@ var (
 		2: "GRANT_KIND_NEXT",
 		3: "GRANT_KIND_SILENCE",
 		4: "GRANT_KIND_HAND",
-		5: "GRANT_KIND_ADMISSION",
+		5: "GRANT_KIND_GUEST_BAN",
 	}
 	GrantKind_value = map[string]int32{
 		"GRANT_KIND_UNSPECIFIED": 0,
@@ -275,7 +276,7 @@ var (
 		"GRANT_KIND_NEXT":        2,
 		"GRANT_KIND_SILENCE":     3,
 		"GRANT_KIND_HAND":        4,
-		"GRANT_KIND_ADMISSION":   5,
+		"GRANT_KIND_GUEST_BAN":   5,
 	}
 )
 
@@ -1586,7 +1587,7 @@ type CallEntry struct {
 	AcceptsMessages bool `protobuf:"varint,13,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
 	// Zero unless the device has raised its hand: a stamp of its home server, as in CallGrant. A grant can lower the hand.
 	HandRaisedAtUs int64 `protobuf:"varint,45,opt,name=hand_raised_at_us,json=handRaisedAtUs,proto3" json:"hand_raised_at_us,omitempty"`
-	// Hello.enforces_stage, from room version 4 on.
+	// Hello.enforces_stage.
 	EnforcesStage bool `protobuf:"varint,46,opt,name=enforces_stage,json=enforcesStage,proto3" json:"enforces_stage,omitempty"`
 	// From room version 4 on. A guest needs one, and so does an attendee behind a lock that does not keep it.
 	Admission     *Admission `protobuf:"bytes,50,opt,name=admission,proto3" json:"admission,omitempty"`
@@ -1822,10 +1823,13 @@ type CallGrant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The origin's wall clock in Unix time, raised above every stamp that it has seen in the room. It decides no expiry.
 	StampUs int64 `protobuf:"varint,1,opt,name=stamp_us,json=stampUs,proto3" json:"stamp_us,omitempty"`
-	// From 1 to 12 hours' worth. Each server counts it from `SignedEvent.removal_elapsed_us`.
+	// At most 12 hours. Each server counts it from `SignedEvent.removal_elapsed_us`.
 	DurationMs uint32 `protobuf:"varint,2,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
-	// At most one for each kind.
-	Changes       []*GrantChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Empty for all users. Retention, export and erasure treat the event as this user's.
+	UserId string `protobuf:"bytes,3,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	// Each kind occurs at most once in these two. `granted_kinds` needs a `user_id`.
+	GrantedKinds  []GrantKind `protobuf:"varint,4,rep,packed,name=granted_kinds,json=grantedKinds,proto3,enum=rollcall.v1.GrantKind" json:"granted_kinds,omitempty"`
+	RevokedKinds  []GrantKind `protobuf:"varint,5,rep,packed,name=revoked_kinds,json=revokedKinds,proto3,enum=rollcall.v1.GrantKind" json:"revoked_kinds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1874,82 +1878,25 @@ func (x *CallGrant) GetDurationMs() uint32 {
 	return 0
 }
 
-func (x *CallGrant) GetChanges() []*GrantChange {
+func (x *CallGrant) GetUserId() string {
 	if x != nil {
-		return x.Changes
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *CallGrant) GetGrantedKinds() []GrantKind {
+	if x != nil {
+		return x.GrantedKinds
 	}
 	return nil
 }
 
-type GrantChange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  GrantKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=rollcall.v1.GrantKind" json:"kind,omitempty"`
-	// The first 8 bytes, big-endian, of the SHA-256 of "rollcall.v1 grant", the room ID, a zero byte and the user ID.
-	UserHashes []uint64 `protobuf:"fixed64,2,rep,packed,name=user_hashes,json=userHashes,proto3" json:"user_hashes,omitempty"`
-	// The listed users lose the grant. Otherwise they get it.
-	IsRevocation bool `protobuf:"varint,3,opt,name=is_revocation,json=isRevocation,proto3" json:"is_revocation,omitempty"`
-	// Every user who is not listed loses it.
-	RevokesOthers bool `protobuf:"varint,4,opt,name=revokes_others,json=revokesOthers,proto3" json:"revokes_others,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GrantChange) Reset() {
-	*x = GrantChange{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GrantChange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GrantChange) ProtoMessage() {}
-
-func (x *GrantChange) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[15]
+func (x *CallGrant) GetRevokedKinds() []GrantKind {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GrantChange.ProtoReflect.Descriptor instead.
-func (*GrantChange) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *GrantChange) GetKind() GrantKind {
-	if x != nil {
-		return x.Kind
-	}
-	return GrantKind_GRANT_KIND_UNSPECIFIED
-}
-
-func (x *GrantChange) GetUserHashes() []uint64 {
-	if x != nil {
-		return x.UserHashes
+		return x.RevokedKinds
 	}
 	return nil
-}
-
-func (x *GrantChange) GetIsRevocation() bool {
-	if x != nil {
-		return x.IsRevocation
-	}
-	return false
-}
-
-func (x *GrantChange) GetRevokesOthers() bool {
-	if x != nil {
-		return x.RevokesOthers
-	}
-	return false
 }
 
 // CallLeave is an m.rtc.member leave. It is final for the membership. It repeats the inputs of the
@@ -1965,7 +1912,7 @@ type CallLeave struct {
 
 func (x *CallLeave) Reset() {
 	*x = CallLeave{}
-	mi := &file_rollcall_v1_event_proto_msgTypes[16]
+	mi := &file_rollcall_v1_event_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +1924,7 @@ func (x *CallLeave) String() string {
 func (*CallLeave) ProtoMessage() {}
 
 func (x *CallLeave) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_event_proto_msgTypes[16]
+	mi := &file_rollcall_v1_event_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +1937,7 @@ func (x *CallLeave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallLeave.ProtoReflect.Descriptor instead.
 func (*CallLeave) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_event_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CallLeave) GetDeviceId() string {
@@ -2144,18 +2091,14 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x06key_id\x18\x04 \x01(\aR\x05keyId\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignatureB\n" +
 	"\n" +
-	"\b_lock_id\"{\n" +
+	"\b_lock_id\"\xda\x01\n" +
 	"\tCallGrant\x12\x19\n" +
 	"\bstamp_us\x18\x01 \x01(\x03R\astampUs\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\rR\n" +
-	"durationMs\x122\n" +
-	"\achanges\x18\x03 \x03(\v2\x18.rollcall.v1.GrantChangeR\achanges\"\xa6\x01\n" +
-	"\vGrantChange\x12*\n" +
-	"\x04kind\x18\x01 \x01(\x0e2\x16.rollcall.v1.GrantKindR\x04kind\x12\x1f\n" +
-	"\vuser_hashes\x18\x02 \x03(\x06R\n" +
-	"userHashes\x12#\n" +
-	"\ris_revocation\x18\x03 \x01(\bR\fisRevocation\x12%\n" +
-	"\x0erevokes_others\x18\x04 \x01(\bR\rrevokesOthers\"y\n" +
+	"durationMs\x12\x17\n" +
+	"\auser_id\x18\x03 \x01(\tR\x06userId\x12;\n" +
+	"\rgranted_kinds\x18\x04 \x03(\x0e2\x16.rollcall.v1.GrantKindR\fgrantedKinds\x12;\n" +
+	"\rrevoked_kinds\x18\x05 \x03(\x0e2\x16.rollcall.v1.GrantKindR\frevokedKinds\"y\n" +
 	"\tCallLeave\x12\x1b\n" +
 	"\tdevice_id\x18\x01 \x01(\tR\bdeviceId\x12\x1d\n" +
 	"\n" +
@@ -2190,7 +2133,7 @@ const file_rollcall_v1_event_proto_rawDesc = "" +
 	"\x0fGRANT_KIND_NEXT\x10\x02\x12\x16\n" +
 	"\x12GRANT_KIND_SILENCE\x10\x03\x12\x13\n" +
 	"\x0fGRANT_KIND_HAND\x10\x04\x12\x18\n" +
-	"\x14GRANT_KIND_ADMISSION\x10\x05*\x84\x01\n" +
+	"\x14GRANT_KIND_GUEST_BAN\x10\x05*\x84\x01\n" +
 	"\tStageRole\x12\x1a\n" +
 	"\x16STAGE_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10STAGE_ROLE_FLOOR\x10\x01\x12\x13\n" +
@@ -2224,7 +2167,7 @@ func file_rollcall_v1_event_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_event_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_rollcall_v1_event_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_rollcall_v1_event_proto_goTypes = []any{
 	(Intent)(0),           // 0: rollcall.v1.Intent
 	(JoinRule)(0),         // 1: rollcall.v1.JoinRule
@@ -2248,10 +2191,9 @@ var file_rollcall_v1_event_proto_goTypes = []any{
 	(*CallEntry)(nil),     // 19: rollcall.v1.CallEntry
 	(*Admission)(nil),     // 20: rollcall.v1.Admission
 	(*CallGrant)(nil),     // 21: rollcall.v1.CallGrant
-	(*GrantChange)(nil),   // 22: rollcall.v1.GrantChange
-	(*CallLeave)(nil),     // 23: rollcall.v1.CallLeave
-	nil,                   // 24: rollcall.v1.PowerLevels.UsersEntry
-	nil,                   // 25: rollcall.v1.PowerLevels.EventsEntry
+	(*CallLeave)(nil),     // 22: rollcall.v1.CallLeave
+	nil,                   // 23: rollcall.v1.PowerLevels.UsersEntry
+	nil,                   // 24: rollcall.v1.PowerLevels.EventsEntry
 }
 var file_rollcall_v1_event_proto_depIdxs = []int32{
 	0,  // 0: rollcall.v1.Event.intent:type_name -> rollcall.v1.Intent
@@ -2262,20 +2204,20 @@ var file_rollcall_v1_event_proto_depIdxs = []int32{
 	17, // 5: rollcall.v1.Event.name:type_name -> rollcall.v1.RoomName
 	18, // 6: rollcall.v1.Event.call_removal:type_name -> rollcall.v1.CallRemoval
 	19, // 7: rollcall.v1.Event.call_entry:type_name -> rollcall.v1.CallEntry
-	23, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
+	22, // 8: rollcall.v1.Event.call_leave:type_name -> rollcall.v1.CallLeave
 	10, // 9: rollcall.v1.Event.room_upgrade:type_name -> rollcall.v1.RoomUpgrade
 	11, // 10: rollcall.v1.Event.room_setting:type_name -> rollcall.v1.RoomSetting
 	12, // 11: rollcall.v1.Event.key_retirement:type_name -> rollcall.v1.KeyRetirement
 	21, // 12: rollcall.v1.Event.call_grant:type_name -> rollcall.v1.CallGrant
-	24, // 13: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
-	25, // 14: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
+	23, // 13: rollcall.v1.PowerLevels.users:type_name -> rollcall.v1.PowerLevels.UsersEntry
+	24, // 14: rollcall.v1.PowerLevels.events:type_name -> rollcall.v1.PowerLevels.EventsEntry
 	1,  // 15: rollcall.v1.JoinRules.join_rule:type_name -> rollcall.v1.JoinRule
 	15, // 16: rollcall.v1.JoinRules.kept_attendees:type_name -> rollcall.v1.KeptAttendees
 	2,  // 17: rollcall.v1.RoomMember.membership:type_name -> rollcall.v1.RoomMembership
 	3,  // 18: rollcall.v1.CallEntry.kind:type_name -> rollcall.v1.MemberKind
 	20, // 19: rollcall.v1.CallEntry.admission:type_name -> rollcall.v1.Admission
-	22, // 20: rollcall.v1.CallGrant.changes:type_name -> rollcall.v1.GrantChange
-	4,  // 21: rollcall.v1.GrantChange.kind:type_name -> rollcall.v1.GrantKind
+	4,  // 20: rollcall.v1.CallGrant.granted_kinds:type_name -> rollcall.v1.GrantKind
+	4,  // 21: rollcall.v1.CallGrant.revoked_kinds:type_name -> rollcall.v1.GrantKind
 	6,  // 22: rollcall.v1.CallLeave.reason:type_name -> rollcall.v1.LeaveReason
 	23, // [23:23] is the sub-list for method output_type
 	23, // [23:23] is the sub-list for method input_type
@@ -2316,7 +2258,7 @@ func file_rollcall_v1_event_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_event_proto_rawDesc), len(file_rollcall_v1_event_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

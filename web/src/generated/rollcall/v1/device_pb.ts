@@ -1212,7 +1212,7 @@ export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 21);
 
 /**
- * StageState describes the queue of hands, which rosters omit. It is sent on each connection unless it is all zeros, and after
+ * StageState describes the queue of hands, which rosters omit. It is all zeros for a new membership, and is sent after a resume and
  * each change: at once for the device's own hand, to moderators and in small calls, and otherwise with the next write.
  *
  * @generated from message rollcall.v1.StageState

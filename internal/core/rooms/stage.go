@@ -1,0 +1,274 @@
+package rooms
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/core/roomsync"
+	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/grant"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/roster"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// Stage applies the settings send_level and join_call_level, and the room's grants, to every entry. Package grant has the rules.
+type Stage struct {
+	room *Room
+	// grants is nil until loadGrants, so a room without a stage or a hand reads none.
+	grants *grant.Table
+	// policy is nil after a change of the resolved state.
+	policy *stagePolicy
+	// isStale is set while roster.Entry.Stage may be out of date.
+	isStale bool
+	// nextExpiryAt is zero if no grant will expire.
+	nextExpiryAt elapsed.Time
+}
+
+type stagePolicy struct {
+	grant.Policy
+	joinLevel int64
+	// directory is the one that Moderators reflects.
+	directory *directory.Directory
+}
+
+// noStagePolicy is shared by the rooms without either setting.
+var noStagePolicy = &stagePolicy{joinLevel: roomgraph.LevelOff}
+
+func (s *Stage) getPolicy() *stagePolicy {
+	if s.policy != nil {
+		return s.policy
+	}
+	r := s.room
+	settings := r.GetSettings()
+	sendLevel, joinLevel := settings.GetNumber(roomgraph.SendLevel), settings.GetNumber(roomgraph.JoinCallLevel)
+	if s.policy = noStagePolicy; sendLevel == roomgraph.LevelOff && joinLevel == roomgraph.LevelOff {
+		return s.policy
+	}
+	state, levels, moderators := r.GetState(), map[string]int64{}, map[string]bool{}
+	maps.Copy(levels, state.GetPowerLevels().GetUsers())
+	for _, userID := range state.ListModerators() {
+		levels[userID] = settings.GetUserLevel(userID)
+		moderators[userID] = state.GetMembership(userID) != pb.RoomMembership_ROOM_MEMBERSHIP_BAN && !r.IsRevoked(event.GetServerName(userID))
+	}
+	s.policy = &stagePolicy{grant.Policy{HasStage: sendLevel != roomgraph.LevelOff, SendLevel: sendLevel, Levels: levels, Moderators: moderators}, joinLevel, r.table.Directory.Get()}
+	return s.policy
+}
+
+// Exists reports whether the room has a send_level.
+func (s *Stage) Exists() bool { return s.getPolicy().HasStage }
+
+// observeChanges follows each update of the resolved state.
+func (s *Stage) observeChanges(changes []roomgraph.Change, isRebuilt bool) {
+	isAffected := isRebuilt
+	for _, change := range changes {
+		isAffected = isAffected || change.Type != roomgraph.TypeCallRemoval && (change.Type != roomgraph.TypeMember || s.room.GetState().WasModerator(change.UserID))
+	}
+	if isAffected {
+		s.isStale, s.policy = s.isStale || s.grants != nil, nil
+		if s.isStale = s.isStale || s.Exists(); s.grants != nil {
+			s.grants.AuthorizeSenders(s.room.GetState().WasModerator)
+		}
+	}
+}
+
+// getExclusion is the stage's part of Room.GetExclusion.
+func (s *Stage) getExclusion(entry *roster.Entry) pb.LeaveReason {
+	switch policy := s.getPolicy(); {
+	case policy.Levels[entry.UserID] < policy.joinLevel:
+		return pb.LeaveReason_LEAVE_REASON_CALL_ENDED
+	case policy.HasStage && !entry.Content.EnforcesStage && entry.Origin == s.room.Own.Entries:
+		return pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED // The device rejoins, and the refusal names its SDK.
+	}
+	return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
+}
+
+// CheckJoin refuses a device whose entry getExclusion would hide.
+func (s *Stage) CheckJoin(userID string, enforcesStage bool, request roomsync.Request) error {
+	var refusal *apierror.Error
+	switch r, policy := s.room, s.getPolicy(); {
+	case policy.HasStage && !enforcesStage:
+		refusal = apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "room %s has a stage (send_level), which an SDK of release 0.3 cannot enforce: upgrade the application's SDK", r.ID)
+	case policy.Levels[userID] < policy.joinLevel:
+		refusal = apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "the call of room %s is closed: %s has power level %d, and join_call_level is %d", r.ID, userID, policy.Levels[userID], policy.joinLevel).
+			WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_CALL_CLOSED})
+	default:
+		return nil
+	}
+	return cmp.Or(s.room.CheckIdle(), s.room.RequireOperation(roomsync.RefuseJoin, request), error(refusal))
+}
+
+func (s *Stage) loadGrants() *grant.Table {
+	if s.grants == nil {
+		// Only a loaded table writes these rows, so the open batch has none.
+		stored, err := store.ListCurrentGrants(s.room.table.Store, s.room.Hash)
+		s.room.table.CheckStore(err)
+		s.grants, s.isStale = &grant.Table{}, true
+		for _, current := range stored {
+			s.addGrant(current)
+		}
+	}
+	return s.grants
+}
+
+func (s *Stage) addGrant(added *event.Event) {
+	s.grants.Add(added, elapsed.Time(added.Signed.RemovalElapsedUs), s.room.GetState().WasModerator(added.Body.Sender))
+	s.isStale = true
+}
+
+// applyGrant dates a new event with a CallGrant, and must precede its storage.
+func (s *Stage) applyGrant(applied *event.Event) {
+	t := s.room.table
+	now := t.GetElapsedTime()
+	datedAt := min(elapsed.Time(applied.Signed.RemovalElapsedUs), now)
+	if datedAt <= 0 { // This server has just signed it, or the peer has not stated its elapsed clock yet.
+		datedAt = now.Add(-max(t.Clock.WallTime().Sub(time.UnixMilli(applied.Body.CreatedAtMs)), 0))
+	}
+	applied.Signed.RemovalElapsedUs = int64(datedAt)
+	t.RequestCheckpoints()
+	s.loadGrants()
+	t.GetWrites().SetGrantCurrent(s.room.Hash, store.GetEventKey(applied), true)
+	s.addGrant(applied)
+	s.deleteRemovedGrants()
+	if content := applied.Body.GetCallGrant(); slices.Contains(slices.Concat(content.GrantedKinds, content.RevokedKinds), pb.GrantKind_GRANT_KIND_GUEST_BAN) {
+		s.room.applyExclusions()
+		for _, o := range s.room.Origins {
+			t.admitEligible(o)
+		}
+	}
+}
+
+// FindGrant returns the grant that gives userID kind now, or nil. Its sender may be a former moderator.
+func (s *Stage) FindGrant(kind pb.GrantKind, userID string) *grant.Grant {
+	return s.loadGrants().FindGranted(kind, userID, s.getTime())
+}
+
+func (s *Stage) deleteRemovedGrants() {
+	for _, removed := range s.grants.TakeRemoved() {
+		s.room.table.GetWrites().SetGrantCurrent(s.room.Hash, store.GetEventKey(removed.Event), false)
+	}
+}
+
+// removeGrant follows the deletion of a grant. r may be nil.
+func (r *Room) removeGrant(id event.ID) {
+	if r != nil && r.Stage.grants != nil && r.Stage.grants.Remove(id) {
+		r.Stage.isStale = true
+		r.MarkDirty()
+	}
+}
+
+// listOwnGrants returns the grants that a checkpoint includes.
+func (s *Stage) listOwnGrants() (grants []*pb.SignedEvent) {
+	if s.room.GetState().GetVersion() < event.RoomVersion4 {
+		return nil
+	}
+	for current := range s.loadGrants().List() {
+		if current.Stream.Origin == s.room.table.ServerName {
+			grants = append(grants, current.Signed)
+		}
+	}
+	return grants
+}
+
+// updateEntry follows each new content of an entry.
+func (s *Stage) updateEntry(entry *roster.Entry) {
+	policy, handUs := s.getPolicy(), entry.Content.HandRaisedAtUs
+	if !policy.HasStage && (handUs == 0 || s.room.GetState().GetVersion() < event.RoomVersion4) {
+		entry.SetStage(roster.Stage{})
+		return
+	}
+	s.loadGrants().Clock.ObserveHand(handUs)
+	entry.SetStage(s.grants.DeriveStage(&policy.Policy, entry.UserID, handUs, s.getTime()))
+}
+
+// getTime does not fix the elapsed clock, which may yet learn of a downtime.
+func (s *Stage) getTime() elapsed.Time { return s.room.table.ElapsedClock.PeekTimeAt(s.room.table.Now) }
+
+func (s *Stage) isExpiryDue() bool { return s.nextExpiryAt != 0 && s.getTime() >= s.nextExpiryAt }
+
+// Refresh brings roster.Entry.Stage up to date. It visits each entry once for all grants of a batch.
+func (s *Stage) Refresh() {
+	r := s.room
+	if s.policy != nil && s.policy.HasStage && s.policy.directory != r.table.Directory.Get() {
+		s.policy, s.isStale = nil, true
+	}
+	if s.isStale || s.isExpiryDue() {
+		grants, oldestLoweredUs := s.loadGrants(), int64(math.MaxInt64)
+		for entry := range r.Roster.ListEntries() {
+			if s.updateEntry(entry); entry.Stage.HandRaisedAtUs != entry.Content.HandRaisedAtUs {
+				oldestLoweredUs = min(oldestLoweredUs, entry.Content.HandRaisedAtUs)
+			}
+		}
+		s.nextExpiryAt, s.isStale = grants.RemoveOld(s.getTime(), oldestLoweredUs), false
+		s.deleteRemovedGrants()
+	}
+	if s.hasTimer() {
+		r.markTimed()
+	}
+}
+
+func (s *Stage) hasTimer() bool { return s.nextExpiryAt != 0 && s.room.Roster.Len() > 0 }
+
+// runTimer reports whether it must be called again.
+func (s *Stage) runTimer() bool {
+	if s.isExpiryDue() {
+		s.room.MarkDirty()
+	}
+	return s.hasTimer()
+}
+
+// RequireVersion fails in a room that can have neither hands nor grants.
+func (s *Stage) RequireVersion() error {
+	if version := s.room.GetState().GetVersion(); version < event.RoomVersion4 {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "room %s has version %d, and hands and the stage need version %d: upgrade the room", s.room.ID, version, event.RoomVersion4)
+	}
+	return nil
+}
+
+// changeHand is call.Room.ChangeHand.
+func (s *Stage) changeHand(entry *roster.Entry, change pb.HandChange) (raisedAtUs int64, err error) {
+	switch change {
+	case pb.HandChange_HAND_CHANGE_UNSPECIFIED:
+		return entry.Content.HandRaisedAtUs, nil
+	case pb.HandChange_HAND_CHANGE_LOWER:
+		return 0, nil
+	case pb.HandChange_HAND_CHANGE_RAISE:
+		if err := s.RequireVersion(); err != nil {
+			return 0, err
+		}
+		if s.updateEntry(entry); entry.Stage.HandRaisedAtUs != 0 {
+			return entry.Stage.HandRaisedAtUs, nil
+		}
+		return s.loadGrants().Clock.NextStamp(s.room.table.Clock.WallTime()), nil
+	}
+	return 0, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "hand is %d, expected 0 to %d", change, pb.HandChange_HAND_CHANGE_LOWER)
+}
+
+// IsInUse reports whether the room has a stage or a grant.
+func (s *Stage) IsInUse() bool {
+	return s.Exists() || s.RequireVersion() == nil && !s.loadGrants().IsEmpty()
+}
+
+// CheckCapacity fails if a request for one user could bring this server's grants near limits.MaxGrantCount. The rest is for
+// peers that have not seen a grant superseded, and for revocations for all users, of which each kind has one.
+func (s *Stage) CheckCapacity() error {
+	if count := s.loadGrants().Count(s.room.table.ServerName); count >= limits.MaxGrantCount/2 {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has %d current grants of this server: lower all hands, or end the call", s.room.ID, count)
+	}
+	return nil
+}
+
+// CommitGrant stamps and commits content, whose duration defaults to the longest. moderatorID must be a moderator.
+func (s *Stage) CommitGrant(moderatorID string, content *pb.CallGrant) (*event.Event, error) {
+	content.StampUs = s.loadGrants().Clock.NextStamp(s.room.table.Clock.WallTime())
+	content.DurationMs = cmp.Or(content.DurationMs, uint32(limits.MaxGrantDuration.Milliseconds()))
+	return s.room.CommitEvent(&pb.Event{Sender: moderatorID, Content: &pb.Event_CallGrant{CallGrant: content}})
+}

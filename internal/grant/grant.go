@@ -1,0 +1,198 @@
+// Package grant resolves the grants of one room, and derives each member's role on the stage. It is pure and not safe for
+// concurrent use.
+//
+// A grant is a call event by which a moderator's own server gives a user an expiring right, or revokes it. So it needs neither
+// the graph nor that user's server. For each kind and user, the grant with the greatest stamp wins. A grant without a user revokes
+// for all users. The result depends only on the set of grants, not on their order of arrival.
+package grant
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// maxAge is how long a Table keeps a grant. A revocation thus outlasts what it has replaced, however late a server dates that.
+const maxAge = 2 * limits.MaxGrantDuration
+
+// Grant is an event with a CallGrant.
+type Grant struct {
+	*event.Event
+	*pb.CallGrant
+	// datedAt is an upper bound of when it was signed.
+	datedAt elapsed.Time
+	// winCount is the number of kinds for which it is the winner.
+	winCount int
+}
+
+func (g *Grant) getExpiryTime() elapsed.Time {
+	return g.datedAt.Add(time.Duration(g.DurationMs) * time.Millisecond)
+}
+
+// follows reports whether g wins against other, which may be nil.
+func (g *Grant) follows(other *Grant) bool {
+	return other == nil || cmp.Or(cmp.Compare(g.StampUs, other.StampUs), g.ID.Compare(other.ID)) > 0
+}
+
+// Table has the grants that are not superseded. Its zero value is empty.
+type Table struct {
+	byID map[event.ID]*Grant
+	// unauthorized has the part of byID whose senders are not known to have been moderators.
+	unauthorized map[*Grant]bool
+	// winners is by kind and user ID. The winner for "" precedes all others of its kind.
+	winners        [event.LastGrantKind + 1]map[string]*Grant
+	countsByOrigin map[string]int
+	removed        []*Grant
+	// Clock has the stamps of all authorised grants.
+	Clock Clock
+}
+
+// Add takes an event with a CallGrant. isAuthorized is set if its sender is or was a moderator.
+func (t *Table) Add(added *event.Event, datedAt elapsed.Time, isAuthorized bool) {
+	if t.byID[added.ID] != nil {
+		return
+	}
+	if t.byID == nil {
+		t.byID, t.unauthorized, t.countsByOrigin = map[event.ID]*Grant{}, map[*Grant]bool{}, map[string]int{}
+		for kind := range t.winners {
+			t.winners[kind] = map[string]*Grant{}
+		}
+	}
+	g := &Grant{Event: added, CallGrant: added.Body.GetCallGrant(), datedAt: datedAt}
+	t.byID[added.ID] = g
+	t.countsByOrigin[added.Stream.Origin]++
+	if isAuthorized {
+		t.resolveGrant(g)
+	} else {
+		t.unauthorized[g] = true
+	}
+}
+
+// AuthorizeSenders follows a change of the power levels.
+func (t *Table) AuthorizeSenders(wasModerator func(userID string) bool) {
+	for g := range t.unauthorized {
+		if wasModerator(g.Body.Sender) {
+			delete(t.unauthorized, g)
+			t.resolveGrant(g)
+		}
+	}
+}
+
+func (t *Table) resolveGrant(g *Grant) {
+	t.Clock.latestUs = max(t.Clock.latestUs, g.StampUs)
+	for _, kind := range slices.Concat(g.GrantedKinds, g.RevokedKinds) {
+		winners := t.winners[kind]
+		if !g.follows(t.findWinner(kind, g.UserId)) {
+			continue
+		}
+		if g.UserId != "" {
+			t.replaceWinner(winners, g.UserId)
+		} else {
+			for userID, winner := range winners {
+				if g.follows(winner) {
+					t.replaceWinner(winners, userID)
+				}
+			}
+		}
+		winners[g.UserId] = g
+		g.winCount++
+	}
+	if g.winCount == 0 {
+		t.Remove(g.ID)
+	}
+}
+
+func (t *Table) replaceWinner(winners map[string]*Grant, userID string) {
+	if replaced := winners[userID]; replaced != nil {
+		delete(winners, userID)
+		if replaced.winCount--; replaced.winCount == 0 {
+			t.Remove(replaced.ID)
+		}
+	}
+}
+
+// findWinner returns nil if no grant concerns kind and userID.
+func (t *Table) findWinner(kind pb.GrantKind, userID string) *Grant {
+	return cmp.Or(t.winners[kind][userID], t.winners[kind][""])
+}
+
+// FindGranted returns the winner if it gives the right and has not expired, and otherwise nil.
+func (t *Table) FindGranted(kind pb.GrantKind, userID string, now elapsed.Time) *Grant {
+	if g := t.winners[kind][userID]; g != nil && now < g.getExpiryTime() && slices.Contains(g.GrantedKinds, kind) {
+		return g
+	}
+	return nil
+}
+
+// Remove drops a grant, and reports whether the table had it. What it has superseded does not return.
+func (t *Table) Remove(id event.ID) bool {
+	g := t.byID[id]
+	if g == nil {
+		return false
+	}
+	delete(t.byID, id)
+	delete(t.unauthorized, g)
+	t.countsByOrigin[g.Stream.Origin]--
+	for _, winners := range t.winners {
+		if winners[g.UserId] == g {
+			delete(winners, g.UserId)
+		}
+	}
+	t.removed = append(t.removed, g)
+	return true
+}
+
+// RemoveOld drops the grants of maxAge. It keeps those from the stamp oldestLoweredUs on, since a hand would rise again without
+// them. It returns when the next grant expires, or zero.
+func (t *Table) RemoveOld(now elapsed.Time, oldestLoweredUs int64) (nextExpiryAt elapsed.Time) {
+	for id, g := range t.byID {
+		if expiresAt := g.getExpiryTime(); now < expiresAt && len(g.GrantedKinds) > 0 {
+			nextExpiryAt = min(cmp.Or(nextExpiryAt, expiresAt), expiresAt)
+		} else if now.Sub(g.datedAt) >= maxAge && g.StampUs < oldestLoweredUs {
+			t.Remove(id)
+		}
+	}
+	return nextExpiryAt
+}
+
+// TakeRemoved returns the grants that the table has dropped since the previous call.
+func (t *Table) TakeRemoved() (removed []*Grant) {
+	removed, t.removed = t.removed, nil
+	return removed
+}
+
+// List yields the grants in no particular order.
+func (t *Table) List() iter.Seq[*Grant] { return maps.Values(t.byID) }
+
+// IsEmpty reports whether the table has no grant.
+func (t *Table) IsEmpty() bool { return len(t.byID) == 0 }
+
+// Count returns the number of grants that the server origin has signed.
+func (t *Table) Count(origin string) int { return t.countsByOrigin[origin] }
+
+// Clock is the hybrid logical clock of a room's hands and grants. A stamp exceeds every stamp that its server has seen, so wrong
+// wall clocks reorder only concurrent actions.
+type Clock struct{ latestUs int64 }
+
+// Any server can stamp a hand. Beyond maxWallStampUs, one advances a Clock by at most maxHandStepUs, so that it cannot exhaust the stamps.
+const maxWallStampUs, maxHandStepUs = 1 << 53, 1 << 20
+
+// ObserveHand takes a CallEntry.hand_raised_at_us.
+func (c *Clock) ObserveHand(stampUs int64) {
+	if stampUs <= max(c.latestUs, maxWallStampUs)+maxHandStepUs {
+		c.latestUs = max(c.latestUs, stampUs)
+	}
+}
+
+// NextStamp advances the clock.
+func (c *Clock) NextStamp(wallTime time.Time) int64 {
+	c.latestUs = min(max(c.latestUs+1, min(wallTime.UnixMicro(), maxWallStampUs)), event.MaxStampUs)
+	return c.latestUs
+}
