@@ -77,3 +77,42 @@ func TestRequestLeavesALostNodeAndStaysOnASlowOne(t *testing.T) {
 		})
 	}
 }
+
+// P3: one timeout for each hung node would exceed its 10 s.
+func TestWatchPassesSeveralHungNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New(memnet.Conditions{Latency: time.Millisecond})
+		defer network.GetHost("device").Crash()
+		var urls []string
+		for index, name := range []string{"127.0.0.1", "127.0.0.2", "127.0.0.3"} {
+			listener, err := network.GetHost(name).Listen("tcp", ":80")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer network.GetHost(name).Crash()
+			watch := connect.NewServerStreamHandlerSimple("/", func(_ context.Context, _ *pb.WatchRostersRequest, stream *connect.ServerStream[pb.WatchRostersResponse]) error {
+				return stream.Send(&pb.WatchRostersResponse{})
+			})
+			if urls = append(urls, "http://"+name); index == 2 {
+				mux := http.NewServeMux()
+				mux.Handle("/", watch)
+				mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
+				go func() { _ = http.Serve(listener, mux) }()
+			}
+		}
+		services, err := NewServices(Options{ServerURL: urls[0], FallbackURLs: urls[1:], Token: NewStaticToken("token"), Dial: network.GetHost("device").Dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer services.Close()
+		startedAt := time.Now()
+		stream, err := services.Admin.WatchRosters(t.Context(), &pb.WatchRostersRequest{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stream.Close()
+		if !stream.Receive() || time.Since(startedAt) >= watchFailoverTimeout {
+			t.Errorf("the stream has the error %v after %v, expected a response within %v", stream.Err(), time.Since(startedAt), watchFailoverTimeout)
+		}
+	})
+}

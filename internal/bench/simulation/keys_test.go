@@ -237,6 +237,24 @@ func simulateKeyBacklog(t *testing.T, bytesPerSecond int, drainTimeout time.Dura
 	})
 }
 
+// P5: no frame is sent meanwhile, so no receiver requests a key. The link stays up.
+func TestKeysThatAThinLinkDroppedAreRepeatedAfterItsBacklog(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		var senders, receivers []*device
+		for index := range 50 {
+			senders = append(senders, f.join(serverA, fmt.Sprint("sender", index)))
+			receivers = append(receivers, f.startDevice(deviceOptions{server: serverB, id: fmt.Sprint("receiver", index), isListener: true}))
+		}
+		f.waitUntil(10*time.Second, func() error { return verifyMedia(senders, receivers) })
+		f.degradeLinks(serverA, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 8_000})
+		senders[0].hangUp()
+		time.Sleep(12 * time.Second)
+		f.degradeLinks(serverA, memnet.Conditions{Latency: defaultRoundTrip / 2})
+		time.Sleep(10 * time.Second)
+		f.requireNoError(verifyMedia(senders[1:], receivers))
+	})
+}
+
 func TestResumeGetsItsKeysAfterLateKeyTraffic(t *testing.T) {
 	simulateRoom(t, 2, func(f *fixture) {
 		a, leaver := f.join(serverA, "a"), f.join(serverA, "leaver")
