@@ -26,10 +26,13 @@ type JoinOptions struct {
 	IsSender bool
 	// ApplicationData is at most 256 bytes that all members and their servers can read.
 	ApplicationData []byte
-	// PrefersSummary limits a listener's roster to the senders, the moderators and itself; see GetRosterSize and QueryRoster.
+	// PrefersSummary limits a listener's roster to the senders, the moderators, recorders and itself; see GetRosterSize and QueryRoster.
 	// The roster is whole from the moment the device is a sender, and on a server of release 0.3.
 	PrefersSummary bool
-	Observer       *Observer
+	// OnMessage gets the other members' messages, one at a time and on a goroutine of its own. Their senders get a receipt
+	// after it has returned. Without it, they get MessageUnsupported.
+	OnMessage func(Message)
+	Observer  *Observer
 }
 
 // Call is a device's participation in one call, across reconnections and rejoins. It is safe for
@@ -39,6 +42,7 @@ type Call struct {
 	clock     clock.Clock
 	connector connector
 	speaker
+	messenger
 	roomStateHolder
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
@@ -148,7 +152,7 @@ func (c *Client) StartJoin(roomID string, options JoinOptions) (*Call, error) {
 	defer call.mutex.Unlock()
 	now := call.clock.Now()
 	call.roomID, call.entry, call.startedAt, call.decidedAtUs = roomID, entry, now, call.clock.WallTime().UnixMicro()
-	call.prefersSummary = options.PrefersSummary
+	call.prefersSummary, call.inbox.onMessage = options.PrefersSummary, options.OnMessage
 	call.writeEpoch = writeepoch.ProcessCounter.GetJoinEpoch(c.options.ServerURL)
 	call.setObserver(options.Observer)
 	c.mutex.Lock()
@@ -178,7 +182,7 @@ func (c *Call) setObserver(observer *Observer) {
 
 func (c *Client) newCall() *Call {
 	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
-	call.speaker = speaker{call: call}
+	call.speaker, call.messenger = speaker{call: call}, messenger{owner: call}
 	call.stateOwner = call
 	call.connector.initialize(c, call)
 	return call

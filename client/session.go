@@ -58,6 +58,8 @@ type membership struct {
 	replicaID, rosterCounter uint64
 	// summaryCount is the size of the whole roster while the ring has a summary of it, and otherwise zero.
 	summaryCount int
+	// messageWindows is nil until the first sealed message.
+	messageWindows keyring.MessageWindows
 
 	// isRequested is true once a Join was queued, so the server may know the membership.
 	isRequested, hasSnapshot bool
@@ -233,6 +235,7 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	case *pb.ServerMessage_Reply:
 		c.lobby.applyReply(body.Reply, now)
 		c.queries.applyReply(c, body.Reply, now)
+		c.applyMessageRefusal(body.Reply, now)
 		c.applyReply(body.Reply, now)
 	case *pb.ServerMessage_RosterPage:
 		c.queries.applyPage(c, body.RosterPage, now, dating)
@@ -261,6 +264,10 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 		c.membership.ring.HandleRequest(keyring.Request{Handles: body.KeyRequest.Members, IsConditional: body.KeyRequest.IsConditional})
 	case *pb.ServerMessage_Identities:
 		c.applyIdentities(body.Identities, now)
+	case *pb.ServerMessage_RecipientList:
+		c.applyRecipientList(body.RecipientList)
+	case *pb.ServerMessage_MessageDelivery:
+		c.applyDelivery(body.MessageDelivery)
 	}
 	return nil
 }
@@ -283,7 +290,7 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	c.client.addresses.SetNodeURLs(welcome.NodeUrls)
 	c.client.addresses.SetAnsweringNode(c.connection.serverURL, welcome.OwnNodeUrl)
 	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
-	c.welcomed, c.hasLobbies = c.connection, welcome.HasLobbies
+	c.welcomed, c.hasLobbies, c.hasMessages = c.connection, welcome.HasLobbies, welcome.HasMessages
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {
 		c.startMembership(welcome.UserId)
@@ -408,7 +415,7 @@ func (c *Call) advance(now clock.Time) {
 	if c.membership != nil {
 		if c.leave == nil {
 			c.restoreEntry()
-			wakeAt = min(c.expireSender(now), c.requestIdentities(now), c.pollKeys(now), c.queries.advanceQueries(c, now))
+			wakeAt = min(c.expireSender(now), c.requestIdentities(now), c.pollKeys(now), c.queries.advanceQueries(c, now), c.advanceMessages(now))
 		}
 		if c.connection != nil {
 			wakeAt = min(wakeAt, c.sendRequest(now))
@@ -458,7 +465,7 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 		own.isRequested, c.isSynchronized = true, false
 		c.request.kind, message.Body = requestJoin, &pb.ClientMessage_Join{Join: &pb.Join{
 			RoomId: c.roomID, PublicKey: own.publicKey, IdentityKey: c.client.GetIdentityKey(), IdentitySignature: own.signature,
-			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, AcceptsBuckets: true, AcceptsRoomState: true,
+			IsSender: c.entry.IsSender, ApplicationData: c.entry.ApplicationData, IsResume: own.hasSnapshot, AcceptsBuckets: true, AcceptsMessages: c.inbox.onMessage != nil, AcceptsRoomState: true,
 			IsRejoin: own.previousPublicKey != nil, PreviousPublicKey: own.previousPublicKey, RejoinContext: c.rejoinContext,
 			AgeMs: max(encodeAge(now.Sub(c.startedAt)), 1), DecidedAtUs: c.decidedAtUs, WriteEpoch: c.writeEpoch,
 			RosterVersion:    &pb.RosterVersion{ReplicaId: own.replicaID, Counter: own.rosterCounter},

@@ -50,10 +50,10 @@ type Options struct {
 
 // Edge lives as long as its process. It implements gateway.Backend, and is safe for concurrent use.
 type Edge struct {
-	options Options
-	metrics *metrics
-	keys    *keyroute.Batcher
-	self    *server
+	options      Options
+	metrics      *metrics
+	keys, sealed *keyroute.Batcher
+	self         *server
 	// link is nil while there is no core.
 	link           atomic.Pointer[Link]
 	overload       overloadState
@@ -80,8 +80,8 @@ type Edge struct {
 
 // server is one server of the federation, this one included.
 type server struct {
-	name string
-	keys *keyroute.Queue
+	name         string
+	keys, sealed *keyroute.Queue
 	// confirmedAt is the clock.Time of its last renewal.
 	confirmedAt atomic.Int64
 	// renewedAt is the clock.Time of its last full renewal.
@@ -106,7 +106,7 @@ type server struct {
 func New(options Options) *Edge {
 	e := &Edge{options: options, sessions: map[uint64]*session{}, rooms: map[string]*room{}, servers: map[string]*server{}}
 	e.metrics = newMetrics(options.Registerer, e)
-	e.keys = keyroute.NewBatcher(options.Clock, e.sendKeys)
+	e.keys, e.sealed = keyroute.NewBatcher(options.Clock, e.sendKeys), keyroute.NewBatcher(options.Clock, e.sendSealed)
 	e.self = e.ensureServer(options.ServerName)
 	return e
 }
@@ -189,7 +189,7 @@ func (e *Edge) ensureServer(name string) *server {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.servers[name] == nil {
-		e.servers[name] = &server{name: name, keys: e.keys.NewQueue(name)}
+		e.servers[name] = &server{name: name, keys: e.keys.NewQueue(name), sealed: e.sealed.NewQueue(name)}
 	}
 	return e.servers[name]
 }

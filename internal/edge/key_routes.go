@@ -11,6 +11,7 @@ import (
 // KeyRouter is the edge's view of a keyroute.Router. No method blocks.
 type KeyRouter interface {
 	SendPayload(serverName string, payload []byte, isAcknowledged bool) bool
+	SendSealed(serverName string, payload []byte)
 	SetClaim(roomID string, prefix uint64, state pb.ClaimState, attachedAt clock.Time)
 }
 

@@ -160,14 +160,12 @@ func (e *Edge) sendWithin(destination *server, message *pb.KeyRouteMessage, maxD
 // would only lengthen that queue. Devices ask again, except with a conditional request, which therefore passes.
 func (e *Edge) HandleKeys(serverName string, payload []byte, writtenAt clock.Time) error {
 	source, now := e.ensureServer(serverName), e.options.Clock.Now()
-	if age := now.Sub(writtenAt); age >= backlogAge {
-		source.backloggedUntil.Store(int64(now.Add(min(age, maxRequestPause))))
-	}
 	// Before the first complete batch, a missing room may have members that are about to resume. A report would make
 	// the sender switch to a key that they lack. Without one, they request the key when they resume.
 	link := e.link.Load()
-	hasRosters := link != nil && link.isSynchronized.Load()
+	hasRosters, hasSealed := link != nil && link.isSynchronized.Load(), false
 	err := keyroute.DecodePayload(payload, func(message *pb.KeyRouteMessage) error {
+		hasSealed = hasSealed || keyroute.IsSealed(message)
 		r := e.findRoom(message.RoomId)
 		if r == nil {
 			e.refuseMessage(source, message, hasRosters)
@@ -177,6 +175,10 @@ func (e *Edge) HandleKeys(serverName string, payload []byte, writtenAt clock.Tim
 		defer r.mutex.Unlock()
 		return r.receiveMessage(source, message, true, now)
 	})
+	// The age of sealed messages is that of their own lane.
+	if age := now.Sub(writtenAt); age >= backlogAge && !hasSealed {
+		source.backloggedUntil.Store(int64(now.Add(min(age, maxRequestPause))))
+	}
 	if err != nil {
 		return fmt.Errorf("key message from %s: %w", serverName, err)
 	}
@@ -211,6 +213,8 @@ func (r *room) receiveMessage(source *server, message *pb.KeyRouteMessage, canHo
 	case author != nil && author.origin.server != source:
 		r.edge.metrics.countDrop(dropWrongOrigin)
 		return fmt.Errorf("membership %s is at home on %s", id, author.origin.server.name)
+	case keyroute.IsSealed(message):
+		messageRouter{r}.receiveSealed(author, message, now)
 	case author == nil || (message.Kind == kindBundle && !author.isSender):
 		if canHold {
 			r.holdMessage(id.GetPrefix(), source, message, now)

@@ -70,6 +70,7 @@ type outbox struct {
 	lastSequence, askedSequence uint64
 	askedAt                     clock.Time
 	keyLimiters                 pairLimiters
+	inbox                       *messageInbox
 	senderState
 	stateSubscription
 }
@@ -117,7 +118,7 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		own.version = known.GetCounter()
 	}
 	own.session, own.appliesMoves, own.activeAt, own.askedSequence = s, known != nil, now, 0
-	own.readsShortRecords = join.AcceptsBuckets
+	own.readsShortRecords, own.inbox = join.AcceptsBuckets, nil
 	if own.writtenStage, r.hands.hasModerators = (stageState{}), false; join.IsResume {
 		own.writtenStage = unknownStageState
 	}
@@ -142,7 +143,7 @@ func (r *room) detachSession(s *session, own *outbox) {
 	if own.session != s {
 		return
 	}
-	own.session = nil
+	own.session, own.inbox = nil, nil
 	if r.byID[own.id] == nil || r.outboxesByPrefix[own.id.GetPrefix()] != own {
 		r.removeOutbox(own, r.edge.options.Clock.Now())
 	} else {
@@ -291,6 +292,7 @@ func (r *room) fillFrame(s *session, frame *frameBuffer, now clock.Time) {
 	own.appendStageState(frame)
 	own.appendReports(frame)
 	own.appendRequests(frame)
+	own.inbox.appendDelivery(frame, own, now)
 
 	frame.NeedsAcknowledgement = s.needsConfirmations && len(own.written) > 0
 	if own.owesAcknowledgement() {

@@ -116,6 +116,7 @@ type member struct {
 	// inSummaryUntil is never for a sender, a moderator or an automated member, and zero for a member that has been none of these.
 	inSummaryUntil clock.Time
 	unmuteState
+	messageLimiters
 	// limiter counts its bundles and requests, and bundleLimiter its bundles at the rate of one pair (pair_rate.go).
 	limiter, bundleLimiter clock.Allowance
 }

@@ -14,7 +14,7 @@ import (
 // costPerScannedMember is what a search takes from member.limiter. It allows 40 searches a second in a call of 20,000.
 const costPerScannedMember = time.Microsecond
 
-// nameIndex has a room's members by user ID, device ID and handle. It is nil until the first RosterQuery.
+// nameIndex has a room's members by user ID, device ID and handle. It is nil until the first RosterQuery or RecipientQuery.
 type nameIndex []*member
 
 func compareNames(a, b *member) int {
@@ -32,6 +32,16 @@ func (x *nameIndex) removeMember(removed *member) {
 	if index, isPresent := slices.BinarySearchFunc(*x, removed, compareNames); isPresent {
 		*x = slices.Delete(*x, index, index+1)
 	}
+}
+
+func (x *nameIndex) ensureIndex(members memberTable) nameIndex {
+	if *x == nil {
+		for _, row := range members {
+			*x = append(*x, row.member)
+		}
+		slices.SortFunc(*x, compareNames)
+	}
+	return *x
 }
 
 // listAfter returns the members that follow a device.
@@ -56,13 +66,7 @@ func (s *session) handleRosterQuery(requestID uint32, query *pb.RosterQuery) err
 
 func (o *outbox) fillPage(page *pb.RosterPage, query *pb.RosterQuery, now clock.Time) error {
 	r := o.room
-	if r.byName == nil {
-		for _, row := range r.byHandle {
-			r.byName = append(r.byName, row.member)
-		}
-		slices.SortFunc(r.byName, compareNames)
-	}
-	candidates := r.byName.listAfter(query.AfterUserId, query.AfterDeviceId)
+	candidates := r.byName.ensureIndex(r.byHandle).listAfter(query.AfterUserId, query.AfterDeviceId)
 	cost := computeMessageCost(int(query.Limit) * 10)
 	if query.Search != "" {
 		cost += time.Duration(len(candidates)) * costPerScannedMember

@@ -157,6 +157,9 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	case *pb.ClientMessage_RosterQuery:
 		counters.requests.Inc()
 		return s.handleRosterQuery(message.RequestId, body.RosterQuery)
+	case *pb.ClientMessage_RecipientQuery, *pb.ClientMessage_MessageBundle, *pb.ClientMessage_MessageAcknowledgement:
+		counters.requests.Inc()
+		return s.handleSealed(message)
 	case *pb.ClientMessage_LobbyRequest:
 		counters.requests.Inc()
 		return s.forwardLobbyRequest(message, writtenAt)

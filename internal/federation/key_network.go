@@ -25,21 +25,23 @@ var errNoKeyLinks = errors.New("this node takes no key links now")
 type KeyHandler interface {
 	// HandleMessage takes ownership of message. An error closes the link.
 	HandleMessage(message []byte, writtenAt clock.Time) error
+	// HandleSealed is HandleMessage for LaneSealed.
+	HandleSealed(message []byte, writtenAt clock.Time) error
 	// Close follows the last message.
 	Close()
 }
 
 // KeyOptions are what a KeyNetwork needs beyond Options. The functions must not block.
 type KeyOptions struct {
-	// AddLink is called for each new link, which send queues a message on.
-	AddLink func(peerName string, isDialed bool, send func(message []byte) bool) KeyHandler
+	// AddLink is called for each new link, on which send queues a message for LaneKeys, and sendSealed for LaneSealed.
+	AddLink func(peerName string, isDialed bool, send, sendSealed func(message []byte) bool) KeyHandler
 	// IsAccepting reports whether this node should end the key links of peers. While it is false, they turn to another node.
 	IsAccepting func() bool
 	// CountNodes returns the number of this server's nodes, whose links to one peer share the window of a single link.
 	CountNodes func() int
 }
 
-// KeyNetwork keeps the key links of one node: further links, which carry only LaneKeys and need no leader at either end. A node
+// KeyNetwork keeps the key links of one node: further links, which carry only LaneKeys and LaneSealed, and need no leader at either end. A node
 // dials one to each peer that it has keys for, and whichever of the peer's nodes gets the connection ends it. It is safe for
 // concurrent use.
 type KeyNetwork struct {
@@ -217,16 +219,24 @@ func (l *keyLink) HandleLinkUp(link Link) {
 	l.handler = l.keys.options.AddLink(link.GetPeerName(), l.dialer != nil, func(message []byte) bool {
 		l.sentAt.Store(int64(l.keys.network.options.Clock.Now()))
 		return link.Send(LaneKeys, message)
-	})
+	}, func(message []byte) bool { return link.Send(LaneSealed, message) })
 }
 
 // HandleMessages implements Handler.
 func (l *keyLink) HandleMessages(_ Link, lane Lane, messages []Message) error {
-	if lane != LaneKeys {
+	return PassKeyMessages(l.handler, lane, messages)
+}
+
+// PassKeyMessages gives handler the messages of LaneKeys or LaneSealed.
+func PassKeyMessages(handler KeyHandler, lane Lane, messages []Message) error {
+	handle := handler.HandleMessage
+	if lane == LaneSealed {
+		handle = handler.HandleSealed
+	} else if lane != LaneKeys {
 		return fmt.Errorf("%w: a key link carries no other lane", errProtocol)
 	}
 	for _, message := range messages {
-		if err := l.handler.HandleMessage(message.Payload, message.Dating.WrittenAt); err != nil {
+		if err := handle(message.Payload, message.Dating.WrittenAt); err != nil {
 			return err
 		}
 	}

@@ -43,6 +43,10 @@ func (l keyNodeLink) HandleMessage(message []byte, _ clock.Time) error {
 	return nil
 }
 
+func (l keyNodeLink) HandleSealed(message []byte, writtenAt clock.Time) error {
+	return l.HandleMessage(message, writtenAt)
+}
+
 func (l keyNodeLink) Close() { l.node.openCount.Add(-1) }
 
 // startKeyNode starts one of nodeCount nodes of the server name, which dials s01 at targetHosts.
@@ -54,7 +58,7 @@ func (f *testFederation) startKeyNode(t *testing.T, name, hostName string, nodeC
 		AddressOverrides: map[string]string{"s01": strings.Join(targetHosts, ":2 ") + ":2"},
 	}, KeyOptions{
 		IsAccepting: func() bool { return !node.isRefusing.Load() }, CountNodes: func() int { return nodeCount },
-		AddLink: func(_ string, isDialed bool, send func([]byte) bool) KeyHandler {
+		AddLink: func(_ string, isDialed bool, send, _ func([]byte) bool) KeyHandler {
 			node.openCount.Add(1)
 			if node.addedCount.Add(1); isDialed {
 				node.send.Store(&send)

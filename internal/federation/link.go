@@ -5,8 +5,8 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// Lane is an ordered, reliable message stream inside a link. A lower Lane has priority, and its
-// messages never wait for a backlog of a higher one, in a queue, a socket buffer or a handler.
+// Lane is an ordered, reliable message stream inside a link. Its messages never wait for the
+// backlog of a later one of lanesByPriority, in a queue, a socket buffer or a handler.
 type Lane uint8
 
 // The lanes of a link.
@@ -21,8 +21,13 @@ const (
 	LaneHistory
 	// LaneMirrorBacklog carries old mirror records, to refill a mirror or recover from one.
 	LaneMirrorBacklog
+	// LaneSealed carries the members' sealed messages and their receipts. It needs protocol version 1.
+	LaneSealed
 	laneCount
 )
+
+// lanesByPriority differs from the lanes' numbers, which release 0.3 has fixed.
+var lanesByPriority = [laneCount]Lane{LaneEvents, LaneMirror, LaneKeys, LaneHistory, LaneSealed, LaneMirrorBacklog}
 
 // MaxMessageSize bounds the payload of one message on any lane.
 const MaxMessageSize = 16 << 20

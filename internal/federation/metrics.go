@@ -20,7 +20,7 @@ const (
 
 // Label values, by index.
 var (
-	laneNames       = [laneCount]string{"events", "mirror", "keys", "history", "mirror_backlog"}
+	laneNames       = [laneCount]string{"events", "mirror", "keys", "history", "mirror_backlog", "sealed"}
 	dropReasonNames = [dropReasonCount]string{"link_closed", "queue_full", "too_large", "expired"}
 	pathNames       = [...]string{"direct", "relayed"}
 	closeClasses    = [...]struct {

@@ -172,7 +172,7 @@ func (s *session) buildBatch(batch []byte, isSwitching bool) (_ []byte, hasMore 
 	batch, s.pendingFrames = append(batch, s.pendingFrames...), nil
 
 	sizeLimit := len(batch) + int(s.window.beginBatch(now))
-	for lane := range laneCount {
+	for _, lane := range lanesByPriority {
 		batch = s.appendLane(batch, lane, sizeLimit, now)
 	}
 	if len(batch) == emptySize && !s.isHeartbeatDue {
@@ -196,7 +196,7 @@ func (s *session) appendLane(batch []byte, lane Lane, sizeLimit int, now clock.T
 	sizeLimit = startSize + int(min(int64(sizeLimit-startSize), s.window.getAllowance(lane)))
 	for queue.getLength() > 0 {
 		message := queue.messages[queue.headIndex]
-		if lane == LaneKeys && !queue.hasBegun && now.Sub(message.queuedAt) > maxKeyQueueAge {
+		if (lane == LaneKeys || lane == LaneSealed) && !queue.hasBegun && now.Sub(message.queuedAt) > maxKeyQueueAge {
 			s.peer.counters.dropCounts[lane][dropExpired].Add(1)
 			queue.removeHead()
 			queue.hasDropped = true

@@ -151,6 +151,9 @@ func (w *sendWindow) getAllowance(lane Lane) int64 {
 	if lane == LaneMirrorBacklog {
 		size = min(size, w.measuredSize)
 	}
+	if lane == LaneSealed {
+		size /= 2 // A key always finds room.
+	}
 	if lane == LaneKeys && w.keyWindowUntil != 0 {
 		size = max(size, w.getShare(keyWindowSize))
 	}

@@ -73,6 +73,8 @@ func decodePeerMessage(encoded []byte, message *pb.KeyRouteMessage) error {
 		return ValidateBundle(message, len(message.GetTargets()))
 	case pb.KeyRouteKind_KEY_ROUTE_KIND_REQUEST, pb.KeyRouteKind_KEY_ROUTE_KIND_REPORT:
 		return ValidateTargetCount(len(message.GetTargets()))
+	case pb.KeyRouteKind_KEY_ROUTE_KIND_SEALED, pb.KeyRouteKind_KEY_ROUTE_KIND_RECEIPTS:
+		return ValidateSealed(message)
 	default:
 		return fmt.Errorf("kind %d is unknown", message.GetKind())
 	}
@@ -95,6 +97,7 @@ func decodeFields(encoded []byte, message *pb.KeyRouteMessage) error {
 	var areSizesDecoded bool
 	message.BucketSizes, areSizesDecoded = fields.ReadPacked(10, message.BucketSizes[:0], limits.MaxCallSize)
 	message.EnrolmentCount, message.SenderPrefixes, message.KeyIndexes = uint32(fields.ReadVarint(11)), nil, nil
+	message.IsForModerators = fields.ReadVarint(14) != 0
 	if len(fields) == 0 && len(targets) == 0 && areSizesDecoded && utf8.ValidString(message.RoomId) {
 		return nil
 	}

@@ -103,6 +103,10 @@ func (r *Router) AddClient(send func(*pb.KeyEnvelope)) *Client {
 
 // HandleEnvelope gives a part to this node's edge, or forwards a payload to another server.
 func (c *Client) HandleEnvelope(envelope *pb.KeyEnvelope, convertTime func(clock.Time) clock.Time) {
+	if envelope.IsSealed {
+		c.router.ensurePeer(envelope.DestinationName).sendSealed(envelope.Payload)
+		return
+	}
 	delivery := c.inlet.issueTicket(envelope.Number)
 	if envelope.DestinationName != "" {
 		c.router.ensurePeer(envelope.DestinationName).sendPayload(&outboundPayload{payload: envelope.Payload, isRetained: envelope.IsRetained, forwarded: delivery})

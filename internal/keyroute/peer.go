@@ -79,6 +79,8 @@ type outboundPayload struct {
 type PeerLink struct {
 	peer *peer
 	send func([]byte) bool
+	// sendSealed is nil for a link with release 0.3.
+	sendSealed func([]byte) bool
 	// inlet and outlet are nil for a PlainLink.
 	inlet  *inlet
 	outlet *outlet
@@ -86,10 +88,11 @@ type PeerLink struct {
 	takeLoss func() bool
 }
 
-// AddPeerLink starts to use a link. send queues a message on its key lane without blocking.
-func (r *Router) AddPeerLink(serverName string, kind LinkKind, send func(message []byte) bool) *PeerLink {
+// AddPeerLink starts to use a link. send queues a message on its key lane without blocking, and sendSealed, which may be nil,
+// on the lane of sealed messages.
+func (r *Router) AddPeerLink(serverName string, kind LinkKind, send, sendSealed func(message []byte) bool) *PeerLink {
 	p := r.ensurePeer(serverName)
-	added := &PeerLink{peer: p, send: send}
+	added := &PeerLink{peer: p, send: send, sendSealed: sendSealed}
 	if kind != PlainLink {
 		sendEnvelope := func(envelope *pb.KeyEnvelope) { send(wire.Encode(envelope)) }
 		added.inlet, added.outlet = r.openInlet(sendEnvelope), newOutlet(sendEnvelope)

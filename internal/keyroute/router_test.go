@@ -167,8 +167,8 @@ func (f *routerFixture) connectServers(first *testNode, firstKind LinkKind, seco
 			return true
 		}
 	}
-	ends[0] = first.AddPeerLink(second.options.ServerName, firstKind, sendTo(1))
-	ends[1] = second.AddPeerLink(first.options.ServerName, secondKind, sendTo(0))
+	ends[0] = first.AddPeerLink(second.options.ServerName, firstKind, sendTo(1), nil)
+	ends[1] = second.AddPeerLink(first.options.ServerName, secondKind, sendTo(0), nil)
 	w.closeEnds = sync.OnceFunc(func() { ends[0].Close(); ends[1].Close() })
 	return w
 }
@@ -499,7 +499,7 @@ func TestNoKeyIsLostWithAConnection(t *testing.T) {
 func BenchmarkRouter(b *testing.B) {
 	const nodeCount, memberCount = 5, 480
 	r := NewRouter(RouterOptions{ServerName: ownName, HasOtherNodes: true, Clock: clock.NewRuntime()})
-	link := r.AddPeerLink(peerName, PlainLink, func([]byte) bool { return true })
+	link := r.AddPeerLink(peerName, PlainLink, func([]byte) bool { return true }, nil)
 	b.RunParallel(func(iterations *testing.PB) {
 		bundle := newBundle(bundleReportID)
 		bundle.RoomId, bundle.Ciphertexts = rand.Text(), make([]byte, memberCount*limits.KeyCiphertextSize)

@@ -95,6 +95,10 @@ func (s *shard) receiveMessage(routing *pass, source *peer, message *pb.KeyRoute
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if IsSealed(message) {
+		s.routeSealed(routing, source, message)
+		return
+	}
 	s.routePart(routing, received)
 	received.advanceReport(nil)
 }

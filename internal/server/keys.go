@@ -44,11 +44,11 @@ func newKeyRoutes(s *server, registerer prometheus.Registerer) *keyRoutes {
 		ServerName: s.Config.ServerName, Version: s.Version, GetSigningKeys: s.listSigningKeys, Directory: s.Directory,
 		Clock: s.Clock, Dial: s.Dial, AddressOverrides: s.Config.Federation.AddressOverrides, Logger: s.Logger, Registerer: registerer,
 	}, federation.KeyOptions{
-		AddLink: func(peerName string, isDialed bool, send func([]byte) bool) federation.KeyHandler {
+		AddLink: func(peerName string, isDialed bool, send, sendSealed func([]byte) bool) federation.KeyHandler {
 			if isDialed {
-				return k.router.AddPeerLink(peerName, keyroute.DialedLink, send)
+				return k.router.AddPeerLink(peerName, keyroute.DialedLink, send, sendSealed)
 			}
-			return k.router.AddPeerLink(peerName, keyroute.AcceptedLink, send)
+			return k.router.AddPeerLink(peerName, keyroute.AcceptedLink, send, sendSealed)
 		},
 		IsAccepting: k.isAccepting,
 		CountNodes:  func() int { return len(s.getNodeStatus().Nodes) },
@@ -109,10 +109,14 @@ func (k *keyRoutes) isAccepting() bool {
 // addCoreLink lets the router use the key lane of a run's link.
 func (k *keyRoutes) addCoreLink(link federation.Link) *keyroute.PeerLink {
 	send := func(message []byte) bool { return link.Send(federation.LaneKeys, message) }
-	if federation.AcknowledgesKeys(link) {
-		return k.router.AddPeerLink(link.GetPeerName(), keyroute.CoreLink, send)
+	var sendSealed func([]byte) bool
+	if federation.GetProtocolVersion(link) > 0 {
+		sendSealed = func(message []byte) bool { return link.Send(federation.LaneSealed, message) }
 	}
-	added := k.router.AddPeerLink(link.GetPeerName(), keyroute.PlainLink, send)
+	if federation.AcknowledgesKeys(link) {
+		return k.router.AddPeerLink(link.GetPeerName(), keyroute.CoreLink, send, sendSealed)
+	}
+	added := k.router.AddPeerLink(link.GetPeerName(), keyroute.PlainLink, send, sendSealed)
 	added.SetLossSource(func() bool { return federation.TakeKeyLoss(link) })
 	return added
 }

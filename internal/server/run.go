@@ -431,14 +431,9 @@ func (r *run) HandleMessages(link federation.Link, lane federation.Lane, message
 		return errNoLeader
 	}
 	switch lane {
-	case federation.LaneKeys:
+	case federation.LaneKeys, federation.LaneSealed:
 		keyLink, _ := r.links.Load(link.GetPeerName())
-		for _, message := range messages {
-			if err := keyLink.(*keyroute.PeerLink).HandleMessage(message.Payload, message.Dating.WrittenAt); err != nil {
-				return err
-			}
-		}
-		return nil
+		return federation.PassKeyMessages(keyLink.(*keyroute.PeerLink), lane, messages)
 	case federation.LaneMirror, federation.LaneMirrorBacklog:
 		return r.mirror.HandleMessages(link, lane, messages)
 	default:

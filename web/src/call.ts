@@ -13,6 +13,7 @@ import { getTrack } from "./keyring/media-key.js";
 import type { Lobby } from "./lobby.js";
 import { MemberHistory } from "./member-history.js";
 import type { Membership } from "./membership.js";
+import type { MessageResult, ReceivedMessage, SendOptions } from "./messages.js";
 import { type RoomState, RoomStateHolder } from "./room-state.js";
 import type { Member, RosterChange } from "./roster.js";
 import type { RosterPage, RosterQuery } from "./roster-queries.js";
@@ -78,6 +79,8 @@ export interface CallEvents {
   /** The changes of one server message, in order. The end of the call produces none. */
   roster: readonly RosterChange[];
   rosterSize: RosterSize;
+  /** A message of another member. While there is no listener, its sender gets no receipt and repeats it. */
+  message: ReceivedMessage;
   /** The room's name, lock, settings or levels have become known, or have changed. */
   room: RoomState;
   /** The own key or its validity has changed, so it must be exported again. Adding a listener emits it too. */
@@ -119,6 +122,8 @@ export class Call {
         this.#events.emit("receiverKey", sender);
       },
       handleRoomState: (state) => this.#room.applyMessage(state),
+      acceptsMessages: () => this.#events.hasListener("message"),
+      handleMessage: (message) => this.#events.emit("message", message),
       handleExpiry: (membership) => {
         membership.roster.retainMembers(new Set());
         this.#publishChanges(membership);
@@ -225,6 +230,15 @@ export class Call {
    */
   queryRoster(query: RosterQuery = {}, signal?: AbortSignal): Promise<RosterPage> {
     return this.#session.queries.queryRoster(query, signal);
+  }
+
+  /**
+   * Seals at most 1,024 bytes for each recipient, and waits up to 15 s for their receipts. It resolves to one result for
+   * each, so to none if no moderator is in the call. A recipient gets the message at most once, and overlapping messages
+   * in any order. Unless `signal` has aborted, a rejection means that nothing was sent, as above 5 messages a second.
+   */
+  sendMessage(data: Uint8Array, options: SendOptions): Promise<MessageResult[]> {
+    return this.#session.messenger.sendMessage(data, options);
   }
 
   /** Returns the identity key that signed a member's entry, for display or for `Client.pinIdentity`. */

@@ -8,6 +8,10 @@ export class Emitter<Events> {
     return () => listeners.delete(listener);
   }
 
+  hasListener(name: keyof Events): boolean {
+    return Boolean(this.#listeners[name]?.size);
+  }
+
   /** Runs each listener in a microtask of its own, so it can neither re-enter the SDK nor interrupt it by throwing. */
   emit<Name extends keyof Events>(name: Name, value: Events[Name]): void {
     const listeners = this.#listeners[name];

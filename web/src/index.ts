@@ -30,6 +30,7 @@ export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-ke
 export type { Preview } from "./lobby-room.js";
 export type { Lobby } from "./lobby.js";
 export type { RoomState } from "./room-state.js";
+export type { MessageResult, MessageStatus, ReceivedMessage, SendOptions } from "./messages.js";
 export type { Member, RosterChange } from "./roster.js";
 export type { RosterPage, RosterQuery } from "./roster-queries.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";

@@ -16,6 +16,8 @@ import { startKeyWorkers } from "./key-workers.js";
 import { encryptBundle } from "./keyring/bundle.js";
 import type { KeyRecord } from "./keyring/key-records.js";
 import { KeyRing, type KeyRingOptions, type RosterUpdate } from "./keyring/key-ring.js";
+import { MessageWindows } from "./keyring/message-cipher.js";
+import type { LocalKey } from "./keyring/pairwise-cipher.js";
 import { smallCallSize } from "./keyring/policy.js";
 import { firstKeyTimeout } from "./keyring/policy.js";
 import type { BundlePlan } from "./keyring/sender.js";
@@ -72,6 +74,7 @@ interface Credentials {
 export class Membership {
   readonly roster: Roster;
   readonly ring: KeyRing;
+  readonly messageWindows = new MessageWindows();
   hasHadSnapshot = false;
   /** The size of the whole roster while `roster` is a summary of it, and otherwise zero. */
   summaryCount = 0;
@@ -135,6 +138,10 @@ export class Membership {
     const identityKey = await exportPublicKey(options.identityKey);
     const identitySignature = await signMembership(options.identityKey, id);
     return new Membership(options, id, { publicKey, identityKey, identitySignature }, privateKey);
+  }
+
+  get localKey(): LocalKey {
+    return this.#ringOptions;
   }
 
   /** Whether the application may use the own key. */

@@ -55,7 +55,7 @@ const homeServerReasons = [
 /** State resolution can undo these until they reach the member's home server. */
 const moderatorReasons = [LeaveReason.REMOVED_FROM_ROOM, LeaveReason.REMOVED_FROM_CALL, LeaveReason.CALL_ENDED];
 const getServerName = ({ userId }: Member): string => userId.slice(userId.indexOf(":") + 1);
-const getPrefix = (id: MembershipId): bigint => BigInt(`0x${id.slice(0, 16)}`);
+export const getPrefix = (id: MembershipId): bigint => BigInt(`0x${id.slice(0, 16)}`);
 
 /** The members as the application sees them, and their identities. */
 export class Roster {

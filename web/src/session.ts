@@ -19,6 +19,7 @@ import type { MembershipId } from "./identity.js";
 import { decodeKeyRecords } from "./keyring/key-records.js";
 import type { LobbyRoom } from "./lobby-room.js";
 import { encodeAge, Membership } from "./membership.js";
+import { type MessageListener, Messenger } from "./messages.js";
 import type { AbandonedWrite } from "./pending-writes.js";
 import type { FindPin, Member } from "./roster.js";
 import { RosterQueries } from "./roster-queries.js";
@@ -47,13 +48,15 @@ export interface Entry {
 export interface Device extends TransportOptions {
   /** Empty until a server has stated it. */
   userId: string;
+  /** From the last Welcome. */
+  hasMessages?: boolean;
   readonly getIdentityKey: () => Promise<CryptoKeyPair>;
   readonly findPin: FindPin;
 }
 
 export function applyWelcome(
   device: Device,
-  { userId, serverName, nodeUrls, hasCrossOriginHealthCheck }: Welcome,
+  { userId, serverName, nodeUrls, hasMessages, hasCrossOriginHealthCheck }: Welcome,
 ): void {
   // Every server since release 0.3 sets it.
   if (!hasCrossOriginHealthCheck) {
@@ -63,6 +66,7 @@ export function applyWelcome(
     throw new Error(`the token belongs to ${userId}, expected ${device.userId}`);
   }
   device.userId = userId;
+  device.hasMessages = hasMessages;
   device.serverUrls.setNodeUrls(nodeUrls);
 }
 
@@ -72,7 +76,7 @@ export interface LobbyParts {
   readonly room: LobbyRoom | undefined;
 }
 
-export interface SessionListener {
+export interface SessionListener extends MessageListener {
   /** Anything that the application can see may have changed. */
   handleChange(): void;
   handleKey(sender: MembershipId): void;
@@ -100,6 +104,7 @@ export class Session implements TransportListener {
   /** Must be set before the first Join. */
   prefersSummary = false;
   readonly queries: RosterQueries;
+  readonly messenger: Messenger;
   readonly transport: Transport;
   readonly #left = new Deferred<Receipt | undefined>();
   readonly #leaveTimer: Timer;
@@ -143,6 +148,7 @@ export class Session implements TransportListener {
     previousPublicKey?: Bytes,
     rejoinContext?: Uint8Array,
   ) {
+    this.messenger = new Messenger(this, device, roomId, listener);
     this.queries = new RosterQueries(this, roomId, device.clock);
     this.#lobbyRoom = lobby?.room?.roomId === roomId ? lobby.room : undefined;
     this.rejoinContext = rejoinContext ?? new Uint8Array();
@@ -260,6 +266,13 @@ export class Session implements TransportListener {
       case "reply":
         connection.handleReply(body.value);
         this.queries.handleReply(body.value);
+        this.messenger.handleReply(body.value);
+        break;
+      case "recipientList":
+        if (attached) this.messenger.handleRecipients(attached, body.value);
+        break;
+      case "messageDelivery":
+        if (attached) this.messenger.handleDelivery(connection, attached, body.value);
         break;
       case "rosterPage":
         await this.queries.handlePage(body.value, dates);
@@ -311,6 +324,7 @@ export class Session implements TransportListener {
     this.endReason = LeaveReason.UNSPECIFIED;
     this.error = undefined;
     this.#sendUpdate();
+    this.messenger.resendAll();
   }
 
   async #handleMembershipEnded(connection: Connection, { reason, publicKey, denial }: MembershipEnded): Promise<void> {
@@ -439,6 +453,7 @@ export class Session implements TransportListener {
       const { departedPrefixes, departureProofs } = membership.roster;
       const history = {
         acceptsBuckets: true,
+        acceptsMessages: true,
         acceptsRoomState: true,
         prefersSummary: this.prefersSummary && (!membership.hasHadSnapshot || membership.summaryCount > 0),
         isResume: membership.hasHadSnapshot,
@@ -577,6 +592,7 @@ export class Session implements TransportListener {
     const error = cause ?? new Error("the device left the call");
     this.joined.reject(error);
     this.queries.rejectAll(error);
+    this.messenger.rejectAll(error);
     for (const { result } of [...this.#unfinishedUpdates.splice(0), ...this.#updates.splice(0)]) result.reject(error);
     for (const record of this.membership?.roster.listRecords() ?? []) record.identityFetch?.reject(error);
     this.listener.handleChange();

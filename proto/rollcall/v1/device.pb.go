@@ -3461,9 +3461,9 @@ func (x *RecipientList) GetRecipients() []*MessagePeer {
 type MessagePeer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without `handle`, `origin` and `application_data`.
-	Member            *Member `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
-	IdentityKey       []byte  `protobuf:"bytes,2,opt,name=identity_key,json=identityKey,proto3" json:"identity_key,omitempty"`
-	IdentitySignature []byte  `protobuf:"bytes,3,opt,name=identity_signature,json=identitySignature,proto3" json:"identity_signature,omitempty"`
+	Member *Member `protobuf:"bytes,1,opt,name=member,proto3" json:"member,omitempty"`
+	// A device that has pinned the member's identity key verifies it.
+	IdentitySignature []byte `protobuf:"bytes,3,opt,name=identity_signature,json=identitySignature,proto3" json:"identity_signature,omitempty"`
 	// False if the member's SDK or home server is of release 0.3.
 	AcceptsMessages bool `protobuf:"varint,4,opt,name=accepts_messages,json=acceptsMessages,proto3" json:"accepts_messages,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -3507,13 +3507,6 @@ func (x *MessagePeer) GetMember() *Member {
 	return nil
 }
 
-func (x *MessagePeer) GetIdentityKey() []byte {
-	if x != nil {
-		return x.IdentityKey
-	}
-	return nil
-}
-
 func (x *MessagePeer) GetIdentitySignature() []byte {
 	if x != nil {
 		return x.IdentitySignature
@@ -3532,7 +3525,7 @@ func (x *MessagePeer) GetAcceptsMessages() bool {
 // it for the recipients whose receipts are missing. It has a Reply only if it is refused.
 type MessageBundle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Counts the messages of the sender's membership from 1.
+	// Ascends with each message of the sender's membership.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Only the recipients that are moderators at its delivery get it.
 	IsForModerators bool `protobuf:"varint,2,opt,name=is_for_moderators,json=isForModerators,proto3" json:"is_for_moderators,omitempty"`
@@ -3602,7 +3595,7 @@ func (x *MessageBundle) GetCiphertexts() []byte {
 	return nil
 }
 
-// MessageDelivery needs a MessageAcknowledgement. The server sends no further one on that connection while two lack theirs.
+// A MessageDelivery with `messages` needs a MessageAcknowledgement. The server sends no further messages while two lack theirs.
 type MessageDelivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Messages      []*SealedMessage       `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
@@ -4130,10 +4123,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x128\n" +
 	"\n" +
 	"recipients\x18\x02 \x03(\v2\x18.rollcall.v1.MessagePeerR\n" +
-	"recipients\"\xb7\x01\n" +
+	"recipients\"\x94\x01\n" +
 	"\vMessagePeer\x12+\n" +
-	"\x06member\x18\x01 \x01(\v2\x13.rollcall.v1.MemberR\x06member\x12!\n" +
-	"\fidentity_key\x18\x02 \x01(\fR\videntityKey\x12-\n" +
+	"\x06member\x18\x01 \x01(\v2\x13.rollcall.v1.MemberR\x06member\x12-\n" +
 	"\x12identity_signature\x18\x03 \x01(\fR\x11identitySignature\x12)\n" +
 	"\x10accepts_messages\x18\x04 \x01(\bR\x0facceptsMessages\"\xa8\x01\n" +
 	"\rMessageBundle\x12\x1a\n" +

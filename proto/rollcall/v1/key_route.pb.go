@@ -31,6 +31,11 @@ const (
 	// Stands for one BUNDLE without a report from each of `sender_prefixes`, all for one target. It has no `membership_id`,
 	// and needs protocol version 1.
 	KeyRouteKind_KEY_ROUTE_KIND_REPLIES KeyRouteKind = 4
+	// A MessageBundle, with its sequence as `key_index`. This kind and the next need protocol version 1, and have a lane of their
+	// own, which carries bare payloads.
+	KeyRouteKind_KEY_ROUTE_KIND_SEALED KeyRouteKind = 5
+	// The receipts of `membership_id` for the messages of `targets`, with their sequences as `key_indexes` and their tags as `ciphertexts`.
+	KeyRouteKind_KEY_ROUTE_KIND_RECEIPTS KeyRouteKind = 6
 )
 
 // Enum value maps for KeyRouteKind.
@@ -41,6 +46,8 @@ var (
 		2: "KEY_ROUTE_KIND_REQUEST",
 		3: "KEY_ROUTE_KIND_REPORT",
 		4: "KEY_ROUTE_KIND_REPLIES",
+		5: "KEY_ROUTE_KIND_SEALED",
+		6: "KEY_ROUTE_KIND_RECEIPTS",
 	}
 	KeyRouteKind_value = map[string]int32{
 		"KEY_ROUTE_KIND_UNSPECIFIED": 0,
@@ -48,6 +55,8 @@ var (
 		"KEY_ROUTE_KIND_REQUEST":     2,
 		"KEY_ROUTE_KIND_REPORT":      3,
 		"KEY_ROUTE_KIND_REPLIES":     4,
+		"KEY_ROUTE_KIND_SEALED":      5,
+		"KEY_ROUTE_KIND_RECEIPTS":    6,
 	}
 )
 
@@ -160,8 +169,10 @@ type KeyRouteMessage struct {
 	// The senders of REPLIES, named like `targets`, and the index of each one's key.
 	SenderPrefixes []uint64 `protobuf:"fixed64,12,rep,packed,name=sender_prefixes,json=senderPrefixes,proto3" json:"sender_prefixes,omitempty"`
 	KeyIndexes     []uint64 `protobuf:"varint,13,rep,packed,name=key_indexes,json=keyIndexes,proto3" json:"key_indexes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in MessageBundle, for SEALED.
+	IsForModerators bool `protobuf:"varint,14,opt,name=is_for_moderators,json=isForModerators,proto3" json:"is_for_moderators,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeyRouteMessage) Reset() {
@@ -285,6 +296,13 @@ func (x *KeyRouteMessage) GetKeyIndexes() []uint64 {
 	return nil
 }
 
+func (x *KeyRouteMessage) GetIsForModerators() bool {
+	if x != nil {
+		return x.IsForModerators
+	}
+	return false
+}
+
 // KeyEnvelope is a message of the key lane between two servers of protocol version 1 of which one has several nodes, and of
 // the stream between two nodes.
 type KeyEnvelope struct {
@@ -301,6 +319,8 @@ type KeyEnvelope struct {
 	// The server to which the reader forwards the payload, and whether the payload should wait for a link.
 	DestinationName string `protobuf:"bytes,6,opt,name=destination_name,json=destinationName,proto3" json:"destination_name,omitempty"`
 	IsRetained      bool   `protobuf:"varint,7,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
+	// With `destination_name`: the payload is for the lane of sealed messages, and has no number.
+	IsSealed bool `protobuf:"varint,10,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
 	// The acceptor's first envelope has all its claims, and later ones the changes.
 	Claims []*MemberClaim `protobuf:"bytes,8,rep,name=claims,proto3" json:"claims,omitempty"`
 	// In that first envelope: the high 10 bits of the report IDs of the dialer's parts.
@@ -384,6 +404,13 @@ func (x *KeyEnvelope) GetDestinationName() string {
 func (x *KeyEnvelope) GetIsRetained() bool {
 	if x != nil {
 		return x.IsRetained
+	}
+	return false
+}
+
+func (x *KeyEnvelope) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
 	}
 	return false
 }
@@ -476,7 +503,7 @@ var File_rollcall_v1_key_route_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\n" +
-	"\x1brollcall/v1/key_route.proto\x12\vrollcall.v1\"\xdb\x03\n" +
+	"\x1brollcall/v1/key_route.proto\x12\vrollcall.v1\"\x87\x04\n" +
 	"\x0fKeyRouteMessage\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.rollcall.v1.KeyRouteKindR\x04kind\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x12#\n" +
@@ -492,7 +519,8 @@ const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\x0fenrolment_count\x18\v \x01(\rR\x0eenrolmentCount\x12'\n" +
 	"\x0fsender_prefixes\x18\f \x03(\x06R\x0esenderPrefixes\x12\x1f\n" +
 	"\vkey_indexes\x18\r \x03(\x04R\n" +
-	"keyIndexes\"\xd6\x02\n" +
+	"keyIndexes\x12*\n" +
+	"\x11is_for_moderators\x18\x0e \x01(\bR\x0fisForModerators\"\xf3\x02\n" +
 	"\vKeyEnvelope\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x121\n" +
@@ -502,7 +530,9 @@ const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\rwritten_at_us\x18\x05 \x01(\x03R\vwrittenAtUs\x12)\n" +
 	"\x10destination_name\x18\x06 \x01(\tR\x0fdestinationName\x12\x1f\n" +
 	"\vis_retained\x18\a \x01(\bR\n" +
-	"isRetained\x120\n" +
+	"isRetained\x12\x1b\n" +
+	"\tis_sealed\x18\n" +
+	" \x01(\bR\bisSealed\x120\n" +
 	"\x06claims\x18\b \x03(\v2\x18.rollcall.v1.MemberClaimR\x06claims\x12\x1f\n" +
 	"\vreport_slot\x18\t \x01(\rR\n" +
 	"reportSlot\"\x93\x01\n" +
@@ -510,13 +540,15 @@ const file_rollcall_v1_key_route_proto_rawDesc = "" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\x06R\x06prefix\x12-\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x17.rollcall.v1.ClaimStateR\x05state\x12$\n" +
-	"\x0eattached_at_us\x18\x04 \x01(\x03R\fattachedAtUs*\x9c\x01\n" +
+	"\x0eattached_at_us\x18\x04 \x01(\x03R\fattachedAtUs*\xd4\x01\n" +
 	"\fKeyRouteKind\x12\x1e\n" +
 	"\x1aKEY_ROUTE_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15KEY_ROUTE_KIND_BUNDLE\x10\x01\x12\x1a\n" +
 	"\x16KEY_ROUTE_KIND_REQUEST\x10\x02\x12\x19\n" +
 	"\x15KEY_ROUTE_KIND_REPORT\x10\x03\x12\x1a\n" +
-	"\x16KEY_ROUTE_KIND_REPLIES\x10\x04*v\n" +
+	"\x16KEY_ROUTE_KIND_REPLIES\x10\x04\x12\x19\n" +
+	"\x15KEY_ROUTE_KIND_SEALED\x10\x05\x12\x1b\n" +
+	"\x17KEY_ROUTE_KIND_RECEIPTS\x10\x06*v\n" +
 	"\n" +
 	"ClaimState\x12\x1b\n" +
 	"\x17CLAIM_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
