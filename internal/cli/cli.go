@@ -49,6 +49,7 @@ type commands struct {
 
 	Room    roomCommand    `cmd:"" group:"Rooms" help:"Create, enter and moderate rooms."`
 	Roster  rosterCommand  `cmd:"" group:"Rooms" help:"List the members of a call."`
+	Ticket  ticketCommand  `cmd:"" group:"Rooms" help:"Print a member's ticket for an SFU."`
 	History historyCommand `cmd:"" unbounded:"" group:"Rooms" help:"Export a call's attendance from its signed events."`
 
 	Init      initCommand      `cmd:"" group:"Set up a server" help:"Create the files of a new server."`

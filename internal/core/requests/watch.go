@@ -141,8 +141,8 @@ func (s *Service) newRosterChange(roomID string, entry *roster.Entry, reason pb.
 }
 
 // newListing returns the change that puts entry on the roster, or updates it.
-func (r *Room) newListing(s *Service, entry *roster.Entry) *pb.RosterChange {
-	change := s.newRosterChange(r.ID, entry, 0)
+func (s *Service) newListing(roomID string, entry *roster.Entry) *pb.RosterChange {
+	change := s.newRosterChange(roomID, entry, 0)
 	change.IsSender, change.MaySend, change.IdentityKey = entry.IsSender(), entry.MaySend(), entry.Content.IdentityKey
 	return change
 }
@@ -161,7 +161,7 @@ func (s *Service) appendRoster(w *watcher, response *pb.WatchRostersResponse, r 
 	}
 	for entry := range r.Roster.ListPublished() {
 		if entry.WasListed() {
-			response.Changes = append(response.Changes, r.newListing(s, entry))
+			response.Changes = append(response.Changes, s.newListing(r.ID, entry))
 		}
 	}
 }
@@ -225,13 +225,13 @@ func (s *Service) notifyWatchers(roomID string, changes []roster.Change) {
 		return
 	}
 	var encoded []*pb.RosterChange
-	r, needsUpdates := &Room{s.rooms.Loaded[roomID]}, slices.ContainsFunc(watchers, func(w *watcher) bool { return w.includesUpdates })
+	needsUpdates := slices.ContainsFunc(watchers, func(w *watcher) bool { return w.includesUpdates })
 	for _, change := range changes {
 		switch isListed := change.Entry.IsListed(); {
 		case change.IsRemoval(), change.IsListingChange && !isListed:
 			encoded = append(encoded, s.newRosterChange(roomID, change.Entry, cmp.Or(change.LeaveReason, pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED)))
 		case change.IsListingChange, isListed && needsUpdates:
-			listing := r.newListing(s, change.Entry)
+			listing := s.newListing(roomID, change.Entry)
 			listing.IsUpdate = !change.IsListingChange
 			encoded = append(encoded, listing)
 		}
