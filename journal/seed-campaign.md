@@ -38,6 +38,8 @@ The 270 scripted tests ran 10 times each at idle priority, on the commit of camp
 
 ## What remains
 
+Partly superseded by [lost joins](lost-joins.md) and [the remaining answers](remaining-answers.md), which fix 510713, 530063, 203271 and the unmirrored joins.
+
 At ef4acf39, `TestNodeSchedules` passed **995 of the seeds 510000 to 510999**. It then drew nodes that only serve devices, key links, lobbies, speakers, summary rosters and room version 4.
 
 | Seeds | Violation | Cause |

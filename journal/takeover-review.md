@@ -28,7 +28,7 @@ These are arguments from the code, with no new test.
 | A peer's ban misses a deferred room | An event, or a summary that differs, adopts it. The peer's origin is not confirmed before |
 | A dormant session outlives its removal | The removal resumes it |
 | A revoked server keeps a key link | Each tick authenticates the links against a new directory |
-| A payload is given up silently | One without a route changes the link epoch. One that a working route cannot queue, or leaves unacknowledged for 16 s, does not |
+| A payload is given up silently | One without a route changes the link epoch. One that a working route cannot queue, or leaves unacknowledged for 16 s, did not until [a later fix](remaining-answers.md) |
 
 Of the faster election, only the follower's side was read: it forgets its leader, and leaves the votes to Raft. The quorum behind reads and renewals, and removed nodes, were not tested.
 

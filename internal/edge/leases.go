@@ -74,9 +74,17 @@ func (s *session) recordKeepAlive(writtenAt clock.Time) {
 }
 
 // takeKeepAliveTime returns the keep_alive_at_us of a snapshot or a delta. It needs the room's mutex.
+//
+// A keep-alive that the edge has received in time extends the lease by up to limits.LossCredit before the core has it: the core either
+// gets it, or grants that credit for the loss of this edge. Without that, the device's proof of its lease would age for two
+// keep-alive intervals, and not last through a disk loss with an outage of 12 s (P6).
 func (o *outbox) takeKeepAliveTime(isResynchronizing bool) uint64 {
 	keepAliveAt, sentAt := o.lease.keepAliveAt.Load(), o.lease.sentKeepAliveAt.Load()
 	o.lease.sentKeepAliveAt.Store(max(keepAliveAt, sentAt))
+	if receivedAt := o.lease.receivedKeepAliveAt.Load(); receivedAt > keepAliveAt && keepAliveAt != 0 &&
+		o.room.edge.options.Clock.Now().Sub(clock.Time(keepAliveAt)) < limits.LeaseDelay-limits.MaxHandoverAge {
+		return uint64(min(clock.Time(receivedAt), clock.Time(keepAliveAt).Add(limits.LossCredit)))
+	}
 	if keepAliveAt <= sentAt && !isResynchronizing {
 		return 0
 	}

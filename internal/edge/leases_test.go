@@ -33,15 +33,15 @@ func (v deviceView) getKeepAliveTime() (keepAliveAt clock.Time) {
 	return keepAliveAt
 }
 
-func TestReplyDatesTheLastAppliedKeepAliveInOneWrite(t *testing.T) {
+func TestReplyDatesTheLastAppliedKeepAliveWithItsCreditInOneWrite(t *testing.T) {
 	runCall(t, 0, func(c *testCall) {
 		d, appliedAt := c.addLeasedDevice(), c.clock.Now()
 		frameCount := len(d.waitForView(limits.KeepAliveInterval).frames)
 		for index, isApplied := range []bool{true, true, false, false, false} {
 			sentAt := c.clock.Now()
 			d.sendKeepAlive()
-			if actual := d.getView().getKeepAliveTime(); actual != appliedAt {
-				c.Errorf("reply %d dates %d, expected %d", index, actual, appliedAt)
+			if actual := d.getView().getKeepAliveTime(); actual != appliedAt.Add(limits.LossCredit) {
+				c.Errorf("reply %d dates %d, expected %d", index, actual, appliedAt.Add(limits.LossCredit))
 			}
 			if isApplied {
 				d.applyLease(sentAt)
@@ -50,6 +50,18 @@ func TestReplyDatesTheLastAppliedKeepAliveInOneWrite(t *testing.T) {
 			if count := len(d.waitForView(limits.KeepAliveInterval).frames) - frameCount; count != index+1 {
 				c.Errorf("%d keep-alives caused %d writes, expected one each", index+1, count)
 			}
+		}
+	})
+}
+
+// The lease may fire before the core gets that keep-alive, or notices the loss of the edge.
+func TestKeepAliveNearTheEndOfALeaseGetsNoCredit(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		d, appliedAt := c.addLeasedDevice(), c.clock.Now()
+		d.waitForView(limits.LeaseDelay - limits.MaxHandoverAge)
+		d.sendKeepAlive()
+		if actual := d.getView().getKeepAliveTime(); actual != appliedAt {
+			c.Errorf("the reply dates %d, expected %d", actual, appliedAt)
 		}
 	})
 }

@@ -136,3 +136,24 @@ func TestLostJoinWhoseLeaveADeviceSawIsNotRestored(t *testing.T) {
 		}
 	})
 }
+
+// P6: at the crash, the devices are at every phase of the keep-alive interval.
+func TestDiskLossWithTheLongestShortOutageEndsNoMembership(t *testing.T) {
+	t.Parallel()
+	for _, latency := range []time.Duration{deviceLatency, 450 * time.Millisecond} {
+		t.Run(latency.String(), func(t *testing.T) {
+			simulateRoom(t, 3, func(f *fixture) {
+				const deviceCount = 20
+				var members []*device
+				for index := range deviceCount {
+					members = append(members, f.startDevice(deviceOptions{id: fmt.Sprint("member", index), isListener: true, latency: latency}))
+					time.Sleep(limits.KeepAliveInterval / deviceCount)
+				}
+				time.Sleep(limits.LeaseDelay)
+				f.restartServer(serverA, func(s *Server) error { time.Sleep(12 * time.Second); return s.WipeData() })
+				time.Sleep(limits.LeaseDelay)
+				f.requireSameMembership(members...)
+			})
+		})
+	}
+}
