@@ -55,7 +55,7 @@ type commands struct {
 	Init      initCommand      `cmd:"" group:"Set up a server" help:"Create the files of a new server."`
 	Config    configCommand    `cmd:"" group:"Set up a server" help:"Check the configuration."`
 	Serve     serveCommand     `cmd:"" unbounded:"" queued:"" group:"Set up a server" help:"Run the server."`
-	LiveKit   liveKitCommand   `cmd:"" name:"livekit" passthrough:"" unbounded:"" group:"Set up a server" help:"Run the gateway that admits members to a LiveKit server."`
+	LiveKit   liveKitCommand   `cmd:"" name:"livekit" unbounded:"" group:"Set up a server" help:"Run the gateway that admits members to a LiveKit server."`
 	Token     tokenCommand     `cmd:"" group:"Set up a server" help:"Print a user's token, or one for the admin API, metrics or rosters."`
 	Key       keyCommand       `cmd:"" group:"Set up a server" help:"Show or rotate the server's signing key."`
 	Directory directoryCommand `cmd:"" group:"Set up a server" help:"Edit, sign and publish the list of servers."`

@@ -7,16 +7,18 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/rollcall/rollcall/internal/livekitflags"
 )
 
 const liveKitExecutable = "rollcall-livekit"
 
 // liveKitCommand replaces the process with the gateway, whose executable has LiveKit's libraries.
-type liveKitCommand struct {
-	Arguments []string `arg:"" optional:""`
-}
+type liveKitCommand struct{ livekitflags.Flags }
 
-func (c liveKitCommand) Run() error {
+func (liveKitCommand) Run(parsed *kong.Context) error {
 	ownPath, err := os.Executable()
 	if err != nil {
 		return err
@@ -29,5 +31,5 @@ func (c liveKitCommand) Run() error {
 	if err != nil {
 		return fmt.Errorf("the executable %s is neither in %s nor in PATH; `make build` builds it", liveKitExecutable, filepath.Dir(ownPath))
 	}
-	return fmt.Errorf("run %s: %w", path, syscall.Exec(path, append([]string{path}, c.Arguments...), os.Environ()))
+	return fmt.Errorf("run %s: %w", path, syscall.Exec(path, append([]string{path}, parsed.Args[1:]...), os.Environ()))
 }

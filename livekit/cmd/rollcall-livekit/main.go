@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"os"
 	"os/signal"
 	"strings"
@@ -23,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/livekitflags"
 	"github.com/rollcall/rollcall/internal/platform/logqueue"
 	"github.com/rollcall/rollcall/internal/platform/tlsroots"
 	"github.com/rollcall/rollcall/livekit/internal/gateway"
@@ -31,36 +31,24 @@ import (
 // version is set by the linker.
 var version = "unknown"
 
-const description = `Admit the members of Rollcall's calls to a LiveKit server, and evict those who leave.
-
-The secrets are in the environment: ROLLCALL_ROSTER_TOKEN is the output of "rollcall token --roster", and LIVEKIT_API_KEY and LIVEKIT_API_SECRET are LiveKit's only key.`
-
-type flags struct {
-	Server        []string         `required:"" env:"ROLLCALL_SERVER" placeholder:"URL" help:"The Rollcall server's URL, or those of its nodes separated by commas."`
-	CAFile        string           `env:"ROLLCALL_CA_FILE" placeholder:"FILE" help:"PEM certificates to trust for that server, in addition to the system's."`
-	LiveKitURL    *url.URL         `name:"livekit-url" env:"LIVEKIT_URL" default:"http://127.0.0.1:7880" help:"LiveKit's API and signalling port, which need not be public."`
-	Listen        string           `default:"127.0.0.1:7890" help:"The address for plain HTTP, behind a proxy that ends TLS."`
-	URL           string           `placeholder:"URL" help:"The gateway's public URL, which rooms have as sfu_url (default: that of --listen)."`
-	MetricsListen string           `placeholder:"ADDRESS" help:"Serve /metrics at this address, without authentication."`
-	LogLevel      slog.Level       `default:"info" help:"debug also logs each refusal."`
-	Version       kong.VersionFlag `help:"Print the version."`
-}
-
 func main() {
-	var parsed flags
-	parser := kong.Must(&parsed, kong.Name("rollcall livekit"), kong.Description(description), kong.Vars{"version": "rollcall-livekit " + version})
+	var parsed struct {
+		livekitflags.Flags
+		Version kong.VersionFlag `help:"Print the version."`
+	}
+	parser := kong.Must(&parsed, kong.Name("rollcall livekit"), kong.Description(parsed.Help()), kong.Vars{"version": "rollcall-livekit " + version})
 	if _, err := parser.Parse(os.Args[1:]); err != nil {
 		fmt.Fprintf(os.Stderr, "rollcall livekit: %v; add --help for usage\n", err)
 		os.Exit(2)
 	}
-	if err := runGateway(parsed); err != nil {
+	if err := runGateway(parsed.Flags); err != nil {
 		fmt.Fprintf(os.Stderr, "rollcall livekit: %v\n", err)
 		os.Exit(1)
 	}
 }
 
 // loadOptions returns the options that need no listener.
-func loadOptions(parsed flags) (options gateway.Options, err error) {
+func loadOptions(parsed livekitflags.Flags) (options gateway.Options, err error) {
 	readSecret := func(name string) string {
 		value := strings.TrimSpace(os.Getenv(name))
 		if value == "" {
@@ -77,15 +65,13 @@ func loadOptions(parsed flags) (options gateway.Options, err error) {
 	if scheme := options.LiveKitURL.Scheme; scheme != "http" && scheme != "https" || options.LiveKitURL.Host == "" {
 		return options, errors.New("--livekit-url: expected a URL such as http://127.0.0.1:7880")
 	}
-	if len(parsed.Server) == 0 {
-		return options, errors.New("--server is empty")
-	}
+	serverURLs := strings.Split(strings.ReplaceAll(parsed.Server, " ", ""), ",")
 	tlsConfig, err := tlsroots.LoadConfig(parsed.CAFile)
 	if err != nil {
 		return options, fmt.Errorf("--ca-file: %w", err)
 	}
 	services, err := client.NewServices(client.Options{
-		ServerURL: parsed.Server[0], FallbackURLs: parsed.Server[1:], Token: client.NewStaticToken(rosterToken), TLSConfig: tlsConfig,
+		ServerURL: serverURLs[0], FallbackURLs: serverURLs[1:], Token: client.NewStaticToken(rosterToken), TLSConfig: tlsConfig,
 	})
 	if err != nil {
 		return options, fmt.Errorf("--server: %w", err)
@@ -94,7 +80,7 @@ func loadOptions(parsed flags) (options gateway.Options, err error) {
 	return options, nil
 }
 
-func runGateway(parsed flags) error {
+func runGateway(parsed livekitflags.Flags) error {
 	options, err := loadOptions(parsed)
 	if err != nil {
 		return err
