@@ -1,4 +1,4 @@
-# Everything here needs only Go and make, except check-deploy (promtool) and test-race (a C compiler).
+# Everything here needs only Go and make, except check-deploy (promtool), livekit-example (Node) and test-race (a C compiler).
 
 VERSION ?= $(shell git describe --tags --always --dirty 2>/dev/null || echo unknown)
 LDFLAGS := -X main.version=$(VERSION)
@@ -15,7 +15,7 @@ PROTOC_GEN_GO      := $(TOOLS)/v1.36.12/protoc-gen-go
 PROTOC_GEN_CONNECT := $(TOOLS)/v1.21.1/protoc-gen-connect-go
 LIVEKIT_SERVER     := $(TOOLS)/v1.13.11/livekit-server
 
-.PHONY: build test test-all test-race lint generate check-generated check-deploy livekit-server dist clean
+.PHONY: build test test-all test-race lint generate check-generated check-deploy livekit-server livekit-example dist clean
 
 build:
 	$(GO) build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -57,6 +57,10 @@ check-deploy:
 # Prints the path of LiveKit's server, which tests and the example application start.
 livekit-server: $(LIVEKIT_SERVER)
 	@echo $<
+
+livekit-example:
+	cd web && { test -d node_modules/livekit-client || npm ci --ignore-scripts --no-audit --no-fund; } && \
+		exec node --import tsx scripts/run-livekit-example.ts
 
 dist:
 	rm -rf dist

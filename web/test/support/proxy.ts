@@ -17,6 +17,7 @@ export class ReverseProxy {
   readonly refusedPaths: string[] = [];
   readonly #server: Server;
   readonly #sockets = new Set<Duplex>();
+  #hungSockets = new Set<Duplex>();
 
   private constructor(
     private readonly target: URL,
@@ -58,6 +59,11 @@ export class ReverseProxy {
     return url.href;
   }
 
+  /** Forwards nothing more on the open WebSockets, as after a change of their client's address. New ones work. */
+  hangOpenWebSockets(): void {
+    this.#hungSockets = new Set(this.#sockets);
+  }
+
   stop(): void {
     this.#server.close();
     for (const socket of this.#sockets) socket.destroy();
@@ -79,7 +85,7 @@ export class ReverseProxy {
       [socket, upstream],
       [upstream, socket],
     ] as const) {
-      source.on("data", (chunk: Buffer) => this.isHung || destination.write(chunk));
+      source.on("data", (chunk: Buffer) => this.isHung || this.#hungSockets.has(socket) || destination.write(chunk));
       source.on("error", () => destination.destroy()).on("close", () => destination.destroy());
     }
   }

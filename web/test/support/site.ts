@@ -5,7 +5,7 @@ import { readdirSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { basename, join } from "node:path";
-import { build } from "esbuild";
+import { build, type BuildOptions } from "esbuild";
 import { repositoryRoot } from "./cluster.js";
 
 export interface Site {
@@ -16,10 +16,10 @@ export interface Site {
 }
 
 /** `scriptUrl` imports "@rollcall/client", which resolves to the sources in `packageDirectory`. */
-export async function serveScript(scriptUrl: URL, packageDirectory = join(repositoryRoot, "web")): Promise<Site> {
+export function serveScript(scriptUrl: URL, packageDirectory = join(repositoryRoot, "web")): Promise<Site> {
   const sourceDirectory = join(packageDirectory, "src");
   const workerNames = readdirSync(sourceDirectory).filter((name) => name.endsWith("-worker.ts"));
-  const { outputFiles } = await build({
+  return serveBundle({
     entryPoints: [
       { in: scriptUrl.pathname, out: "main" },
       ...workerNames.map((name) => ({ in: join(sourceDirectory, name), out: basename(name, ".ts") })),
@@ -28,6 +28,13 @@ export async function serveScript(scriptUrl: URL, packageDirectory = join(reposi
       "@rollcall/client": join(sourceDirectory, "index.ts"),
       "@rollcall/client/livekit": join(sourceDirectory, "livekit.ts"),
     },
+  });
+}
+
+/** Serves the entry points, of which the page loads "main". */
+export async function serveBundle(options: Pick<BuildOptions, "entryPoints" | "alias">): Promise<Site> {
+  const { outputFiles } = await build({
+    ...options,
     outdir: "site",
     write: false,
     bundle: true,
