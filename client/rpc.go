@@ -30,9 +30,10 @@ const (
 // Services are the Connect clients of one server, which share a connection pool. Admin needs the
 // server's admin token, and the others a user's token.
 type Services struct {
-	Rooms rollcallv1connect.RoomServiceClient
-	SFU   rollcallv1connect.SfuServiceClient
-	Admin rollcallv1connect.AdminServiceClient
+	Rooms  rollcallv1connect.RoomServiceClient
+	SFU    rollcallv1connect.SfuServiceClient
+	Guests rollcallv1connect.GuestServiceClient
+	Admin  rollcallv1connect.AdminServiceClient
 
 	authorized *authorizedClient
 }
@@ -55,6 +56,7 @@ func NewServices(options Options) (*Services, error) {
 	return &Services{
 		Rooms:      rollcallv1connect.NewRoomServiceClient(authorized, baseURL),
 		SFU:        rollcallv1connect.NewSfuServiceClient(authorized, baseURL),
+		Guests:     rollcallv1connect.NewGuestServiceClient(authorized, baseURL),
 		Admin:      rollcallv1connect.NewAdminServiceClient(authorized, baseURL),
 		authorized: authorized,
 	}, nil

@@ -40,6 +40,8 @@ const (
 type Identity struct {
 	UserID string
 	event.Profile
+	// GuestRoomID is the only room that the token of a guest opens. It is empty for an account.
+	GuestRoomID string
 	// ValidUntil is the token's expiry plus ExpiryLeeway.
 	ValidUntil time.Time
 	// key has verified the token. It is the token key, or a public key of the provider.
@@ -125,6 +127,9 @@ func (a *Authenticator) AuthenticateUser(ctx context.Context, token string) (Ide
 	}
 	// The algorithm selects the keys, so a provider's public key is never used as an HMAC key.
 	if jose.SignatureAlgorithm(parsed.Headers[0].Algorithm) == localAlgorithm {
+		if a.isGuestToken(parsed) {
+			return a.readGuestToken(parsed)
+		}
 		return a.verifyLocalToken(parsed)
 	}
 	if len(a.providers) == 0 {

@@ -25,8 +25,8 @@ func IssueNamedToken(secrets *config.Secrets, userID string, profile event.Profi
 	if err := event.ValidateUserID(userID); err != nil {
 		return "", err
 	}
-	if event.IsServerUserID(userID) {
-		return "", fmt.Errorf("user ID %s is reserved for the server", userID)
+	if event.IsServerUserID(userID) || event.IsGuestUserID(userID) {
+		return "", fmt.Errorf("user ID %s is reserved for the server or its guests", userID)
 	}
 	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: localAlgorithm, Key: secrets.TokenKey}, (&jose.SignerOptions{}).WithType("JWT"))
 	if err != nil {
@@ -54,7 +54,7 @@ func (a *Authenticator) verifyLocalToken(token *jwt.JSONWebToken) (Identity, err
 	if err = cmp.Or(err, claims.decodeClaim("sub", "a string", &userID)); err != nil {
 		return Identity{}, err
 	}
-	if event.ValidateUserID(userID) != nil || event.IsServerUserID(userID) || event.GetServerName(userID) != a.serverName {
+	if event.ValidateUserID(userID) != nil || event.IsServerUserID(userID) || event.IsGuestUserID(userID) || event.GetServerName(userID) != a.serverName {
 		return Identity{}, refuseToken("the token's subject %.80q is not a user ID of %s", userID, a.serverName)
 	}
 	return claims.newIdentity(userID, "name", "kind", key)

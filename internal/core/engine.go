@@ -289,6 +289,7 @@ func (e *Engine) runTimers() error {
 	e.replication.Tick()
 	e.advanceSilences()
 	e.advanceResync()
+	e.Guests.Tick()
 	e.executeEffects()
 	e.rooms.RunTimedRooms()
 	if e.loop.Now >= e.rooms.NextUnloadAt {

@@ -146,6 +146,10 @@ func (from *sender) applyRoomInput(r *rooms.Room, input inbound.Input) {
 			r.Backlog.ObserveBacklog(source, body.Events)
 			r.ApplyPeerEvents(source, body, from.lane)
 		}
+	case *pb.KnockMessage:
+		if isLinked {
+			from.engine.Guests.HandleMessage(from.Name, input.Message.RoomId, r, body)
+		}
 	case inbound.ProofLinks:
 		if r != nil && r.IsCreated() && r.SupportsEvents(body.Events...) {
 			r.MarkNeedsPush()

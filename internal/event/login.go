@@ -79,7 +79,7 @@ func ListLoginIDs(typedID string) ([]string, error) {
 	switch {
 	case !isValid:
 		return []string{MapNamespacedUserID(namespace, name, serverName)}, nil
-	case namespace == "" && hashedUser.MatchString(name) || isText(claim) && MapNamespacedUserID(namespace, claim, serverName) == typedID:
+	case IsGuestUserID(typedID) || namespace == "" && hashedUser.MatchString(name) || isText(claim) && MapNamespacedUserID(namespace, claim, serverName) == typedID:
 		return []string{typedID}, nil
 	default:
 		return []string{typedID, MapNamespacedUserID(namespace, name, serverName)}, nil

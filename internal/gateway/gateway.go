@@ -27,7 +27,7 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// Options configures a Gateway. Only Nodes, SFU and Registerer may be nil.
+// Options configures a Gateway. Only Nodes, Guests, SFU and Registerer may be nil.
 type Options struct {
 	// Config supplies the server name, the TLS files and the limits.
 	Config        config.Config
@@ -35,6 +35,7 @@ type Options struct {
 	Rooms         rollcallv1connect.RoomServiceHandler
 	SFU           rollcallv1connect.SfuServiceHandler
 	Stage         rollcallv1connect.StageServiceHandler
+	Guests        rollcallv1connect.GuestServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
 	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.

@@ -328,6 +328,9 @@ func (r *reader) closeSession() {
 }
 
 func (r *reader) handleMessage(ctx context.Context, message *pb.ClientMessage, writtenAt, now clock.Time) error {
+	if err := checkGuestMessage(r.identity, message); err != nil {
+		return err
+	}
 	// Whatever keeps or ends a membership is exempt from the account's rate, so that one device
 	// cannot cost another its lease. That is a connection's first resume, and one Leave for each Join.
 	isRateLimited := false

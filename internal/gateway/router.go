@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -55,6 +56,9 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	if g.options.Stage != nil {
 		addUserService(rollcallv1connect.NewStageServiceHandler(g.options.Stage, g.newServiceOptions(maxRoomRequestSize)))
 	}
+	if g.options.Guests != nil {
+		g.addGuestService(router, crossOrigin.Handler)
+	}
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
 	admin = limitBody(g.forwardToLeader(announceKeepAlives(g.attachWriteEpoch(admin))), maxAdminRequestSize)
 	router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeAdmin, admin)))
@@ -82,7 +86,7 @@ func (g *Gateway) newServiceOptions(maxRequestSize int) connect.HandlerOption {
 		connect.WithCompressMinBytes(4<<10),
 		withBoundedGzip(maxRequestSize),
 		withStrictJSON(),
-		connect.WithInterceptors(errorInterceptor{g}, connect.UnaryInterceptorFunc(g.refuseStaleWrites)),
+		connect.WithInterceptors(errorInterceptor{g}, connect.UnaryInterceptorFunc(refuseOtherRooms), connect.UnaryInterceptorFunc(g.refuseStaleWrites)),
 	)
 }
 
@@ -115,7 +119,7 @@ func (g *Gateway) requireUser(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		identity, err := g.options.Authenticator.AuthenticateUser(request.Context(), getBearerToken(request))
 		if err == nil {
-			err = g.accounts.admitRequest(identity.UserID, g.options.Clock.Now())
+			err = cmp.Or(g.accounts.admitRequest(identity.UserID, g.options.Clock.Now()), checkGuestProcedure(identity, request.URL.Path))
 		}
 		if err = g.recordAdmission(request, err); err != nil {
 			g.writeError(writer, request, err)

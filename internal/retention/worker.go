@@ -358,6 +358,16 @@ func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
 		err = errors.Join(err, readError)
 		return stored != logged.Value
 	})
+	record.GuestLinks = slices.DeleteFunc(record.GuestLinks, func(link *pb.GuestLinkRecord) bool {
+		stored, readError := store.GuestRows{Store: f.store}.FindLink(link.RoomId, link.LinkId)
+		err = errors.Join(err, readError)
+		return stored == nil
+	})
+	record.KnockDecisions = slices.DeleteFunc(record.KnockDecisions, func(decision *pb.DecisionRecord) bool {
+		stored, readError := store.GuestRows{Store: f.store}.FindDecision(decision.UserHash, decision.RoomId)
+		err = errors.Join(err, readError)
+		return stored.GetDecidedAtMs() != decision.DecidedAtMs
+	})
 	record.Expiries = slices.DeleteFunc(record.Expiries, func(expiry *pb.Expiry) bool {
 		stored, readError := f.store.FindExpiry(expiry.DeviceKey)
 		err = errors.Join(err, readError)

@@ -108,7 +108,7 @@ const (
 
 // BuildLock returns join rules that keep the first of userIDs, as many as fit in an event. userIDs may repeat a user.
 func BuildLock(salt uint64, userIDs iter.Seq[string]) *pb.JoinRules {
-	rules, size := &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE}, 0
+	rules, size := &pb.JoinRules{JoinRule: pb.JoinRule_JOIN_RULE_INVITE, Salt: salt}, 0
 	servers, isListed := make(map[string]*pb.KeptAttendees), make(map[string]bool)
 	for userID := range userIDs {
 		if isListed[userID] {
@@ -123,7 +123,7 @@ func BuildLock(salt uint64, userIDs iter.Seq[string]) *pb.JoinRules {
 		}
 		if servers[serverName] == nil {
 			servers[serverName] = &pb.KeptAttendees{ServerName: serverName}
-			rules.Salt, rules.KeptAttendees = salt, append(rules.KeptAttendees, servers[serverName])
+			rules.KeptAttendees = append(rules.KeptAttendees, servers[serverName])
 		}
 		isListed[userID], servers[serverName].UserHashes = true, append(servers[serverName].UserHashes, event.HashAttendee(salt, userID))
 	}

@@ -29,6 +29,8 @@ var (
 	settingTable = []*Setting{
 		InviteLevel,
 		LobbyNames,
+		GuestRule,
+		KnockWhenLocked,
 		SendLevel,
 		JoinCallLevel,
 		SFUURL,

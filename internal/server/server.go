@@ -167,6 +167,7 @@ func (s *server) serve(ctx context.Context) error {
 		Rooms:          roomService{s},
 		SFU:            sfuService{s},
 		Stage:          stageService{roomService{s}},
+		Guests:         newGuestService(s),
 		Admin:          adminService{s},
 		Authenticator:  authenticator,
 		MarkSecret:     s.Secrets.StorageSecret,

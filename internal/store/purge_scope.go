@@ -87,8 +87,8 @@ func readPurgeScope(s *Store, isWhole bool) (ranges []keyRange, rowKeys [][]byte
 		return true, nil
 	})
 	for _, prefix := range purgedPrefixes {
-		// The replicated log has a copy of each recent write, and both it and the fetched records are small.
-		if isWhole || prefix == nodeEntryPrefix[0] || prefix == FetchedRecords[0] || len(byPrefix[prefix]) > maxPrefixRangeCount {
+		// The replicated log has a copy of each recent write, and it, the fetched records and the decisions on knocks are small.
+		if isWhole || prefix == nodeEntryPrefix[0] || prefix == FetchedRecords[0] || prefix == prefixKnockDecision || len(byPrefix[prefix]) > maxPrefixRangeCount {
 			byPrefix[prefix] = []keyRange{newPrefixRange(prefix)}
 		}
 		slices.SortFunc(byPrefix[prefix], func(a, b keyRange) int { return bytes.Compare(a.Start, b.Start) })

@@ -25,6 +25,20 @@ export {
 export { type Denial, DenialCause, ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
 export { JoinRule, LeaveReason, MemberKind, RoomMembership } from "./generated/rollcall/v1/event_pb.js";
 export { RoomView } from "./generated/rollcall/v1/room_service_pb.js";
+export type { GuestLink } from "./generated/rollcall/v1/guest_service_pb.js";
+export type { Knock } from "./generated/rollcall/v1/knock_pb.js";
+export {
+  type AdmissionOptions,
+  formatGuestUrl,
+  type Guest,
+  type GuestUrl,
+  type KnockList,
+  parseGuestUrl,
+  redeemGuestLink,
+  type RedeemOptions,
+  waitForAdmission,
+  watchKnocks,
+} from "./guests.js";
 export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type MembershipId } from "./identity.js";
 export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";
 export type { Preview } from "./lobby-room.js";

@@ -10,6 +10,7 @@ import { type CallOptions, type Client, createClient, type Interceptor, type Tra
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { createFailoverFetch, placeholderUrl } from "./failover-fetch.js";
 import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
+import { GuestService } from "./generated/rollcall/v1/guest_service_pb.js";
 import { RoomService } from "./generated/rollcall/v1/room_service_pb.js";
 import { SfuService } from "./generated/rollcall/v1/sfu_service_pb.js";
 import { ServerUrls } from "./server-urls.js";
@@ -30,6 +31,7 @@ export interface ServerOptions {
 export interface Services {
   readonly rooms: Client<typeof RoomService>;
   readonly sfu: Client<typeof SfuService>;
+  readonly guests: Client<typeof GuestService>;
   readonly admin: Client<typeof AdminService>;
 }
 
@@ -49,6 +51,7 @@ export function createServices(options: ServerOptions): Services {
   return {
     rooms: createCopyingClient(RoomService, transport),
     sfu: createCopyingClient(SfuService, transport),
+    guests: createCopyingClient(GuestService, transport),
     admin: createCopyingClient(AdminService, transport),
   };
 }

@@ -67,7 +67,12 @@ func NewErasures(options ErasureOptions, stored []*pb.Erasure) *Erasures {
 
 // FindOwn returns the erasure of the local user userID, or nil.
 func (t *Erasures) FindOwn(userID string) *pb.Erasure {
-	return t.byKey[erasureKey{t.options.ServerName, retention.HashUserID(userID)}]
+	return t.FindOwnByHash(retention.HashUserID(userID))
+}
+
+// FindOwnByHash is FindOwn for the hash of a user ID.
+func (t *Erasures) FindOwnByHash(user retention.UserHash) *pb.Erasure {
+	return t.byKey[erasureKey{t.options.ServerName, user}]
 }
 
 // EraseUser starts the erasure of the events of the local user userID up to untilMs.

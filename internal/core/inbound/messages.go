@@ -101,6 +101,8 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 			return err
 		}
 		return r.addRequest(body)
+	case *pb.ReplicationMessage_Knocks:
+		return r.handleKnocks(message.RoomId, body.Knocks)
 	case *pb.ReplicationMessage_ProofPage:
 		return r.handleProofPage(body.ProofPage)
 	case *pb.ReplicationMessage_RelayAcknowledgement, *pb.ReplicationMessage_RosterQuery:

@@ -98,7 +98,7 @@ func (s *Service) commitControls(ctx context.Context, roomID, userID string, fin
 			if err := r.joinBeforeEvent(body); err != nil {
 				return r.checkRefusal(err)
 			}
-			if committed, err = r.CommitRequest(body); apierror.IsFinal(err) {
+			if committed, err = r.commitModeratorEvent(body); apierror.IsFinal(err) {
 				return r.checkRefusal(err)
 			}
 			affectedServers, committedAt = append(affectedServers, r.listAffectedServers(body)...), s.rooms.Now
@@ -206,6 +206,12 @@ func (s *Service) ChangeMember(ctx context.Context, roomID, userID, typedID stri
 		relations = []pb.RoomMembership{pb.RoomMembership_ROOM_MEMBERSHIP_BAN}
 	}
 	return s.commitModeration(ctx, roomID, userID, typedID, relations, func(r *Room, targetID string) (*pb.Event, error) {
+		if ban := r.buildGuestBan(targetID, action); ban != nil {
+			return ban, nil
+		}
+		if err := r.refuseGuestTarget(targetID, "invite"); err != nil && action == ActionInvite {
+			return nil, err
+		}
 		relation := r.getRelation(targetID)
 		switch isBanned := relation == pb.RoomMembership_ROOM_MEMBERSHIP_BAN; {
 		case action.requiresInvite && relation != pb.RoomMembership_ROOM_MEMBERSHIP_INVITE:
@@ -255,7 +261,7 @@ func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID str
 		case len(body.GetPowerLevels().GetUsers()) > limits.MaxPowerLevelCount:
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has reached its limit of %d users with a power level; set another user's to 0", r.ID, limits.MaxPowerLevelCount)
 		}
-		return body, nil
+		return body, r.refuseGuestTarget(targetID, "power level")
 	})
 }
 
@@ -270,6 +276,9 @@ func (s *Service) RemoveFromCall(ctx context.Context, roomID, userID, typedID, d
 		return s.commitModeration(ctx, roomID, userID, typedID, joined, func(r *Room, targetID string) (*pb.Event, error) {
 			if targetID == userID && !r.isModerator(userID) {
 				return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is no moderator of room %s, and so must name that user_id and one device_id", userID, r.ID)
+			}
+			if r.Admissions.IsGuest(targetID) {
+				deviceID = "" // Only the removal of all devices voids an admission.
 			}
 			if err := cmp.Or(r.CheckRequest(roomsync.RemoveFromCall), r.checkRemovalTarget(typedID, targetID, deviceID)); err != nil {
 				return nil, err

@@ -42,6 +42,7 @@ type Room struct{ *rooms.Room }
 
 // Service executes requests. Its exported methods are safe for concurrent use.
 type Service struct {
+	Guests     *GuestRequests
 	rooms      *rooms.Table
 	host       Host
 	watchers   watcherIndex
@@ -62,6 +63,7 @@ func New(table *rooms.Table, host Host) (*Service, Hooks) {
 	s := &Service{
 		rooms: table, host: host, queries: make(map[uint64]*rosterQuery),
 	}
+	s.Guests = newGuestRequests(s)
 	return s, Hooks{s.notifyWatchers, s.handleRosterReport}
 }
 

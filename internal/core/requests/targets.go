@@ -90,7 +90,7 @@ func (r *Room) resolveMember(userID, typedID string, relations []pb.RoomMembersh
 
 // getRelation returns the membership of userID on which a moderator acts.
 func (r *Room) getRelation(userID string) pb.RoomMembership {
-	if r.GetState().HasRetainedBan(userID) {
+	if r.GetState().HasRetainedBan(userID) || r.Admissions.FindBan(userID) != nil {
 		return pb.RoomMembership_ROOM_MEMBERSHIP_BAN
 	}
 	if r.Attendees.IsKnown(userID) {

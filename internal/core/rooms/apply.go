@@ -86,6 +86,7 @@ func (r *Room) setControlParents(body *pb.Event) error {
 
 // CommitEvent authorises, signs and applies an event of a local user, and queues it for the peers.
 func (r *Room) CommitEvent(body *pb.Event) (*event.Event, error) {
+	r.Admissions.AttachToEntry(body)
 	if err := r.migrateBeforeEvent(body); err != nil {
 		return nil, err
 	}
@@ -299,6 +300,7 @@ func (t *Table) ApplyRecord(record *pb.LogRecord, events []*event.Event) error {
 	for _, readable := range record.ReadableRanges {
 		t.GetWrites().PutReadableRange(readable)
 	}
+	t.GuestRecords.replayRecord(record)
 	t.ApplyDecisions(record)
 	t.deleteReplayedJoinTimes(events)
 	t.ApplyWrites()

@@ -23,9 +23,8 @@ func (a *Attendees) getAttendance() roomgraph.Attendance {
 	return roomgraph.Attendance{Graph: a.room.GetState()}
 }
 
-// isEligible reports whether userID is an attendee who is admitted if its server user is. Any further source of admission,
-// such as a grant that is no control event, belongs here.
-func (a *Attendees) isEligible(userID string) bool { return a.getAttendance().IsEligible(userID) }
+// isEligible reports whether userID is an attendee who is admitted if its server user is, by the state or by an admission.
+func (a *Attendees) isEligible(userID string) bool { return a.room.Admissions.isUserEligible(userID) }
 
 // IsAdmitted reports whether userID is an attendee whose entries are shown.
 func (a *Attendees) IsAdmitted(userID string) bool {
@@ -38,7 +37,7 @@ func (a *Attendees) hasServerUser(serverUserID string) bool {
 
 // IsInRoom reports whether userID is joined, or is an admitted attendee.
 func (r *Room) IsInRoom(userID string) bool {
-	return r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN || r.Attendees.IsAdmitted(userID)
+	return r.Admissions.isMember(userID) || r.Attendees.IsAdmitted(userID)
 }
 
 // getRepresentative returns the user whose member events decide whether userID has been in the room without a break: the server
@@ -61,7 +60,7 @@ func (a *Attendees) mayBeReadmitted(userID string) bool {
 
 // selectEnteringUser returns the user whose join takes userID into the call: the server user, or userID itself.
 func (a *Attendees) selectEnteringUser(userID string) string {
-	if a.isEligible(userID) && a.room.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED {
+	if admissions := &a.room.Admissions; admissions.mayEnter(userID) && (admissions.IsGuest(userID) || a.room.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_UNSPECIFIED) {
 		return roomgraph.GetServerUserID(userID)
 	}
 	return userID
@@ -75,6 +74,9 @@ func (a *Attendees) AdmitToCall(userID string, request roomsync.Request) error {
 		return err
 	}
 	if a.selectEnteringUser(userID) == userID {
+		if r.Admissions.IsGuest(userID) {
+			return r.AuthorizeJoin(userID)
+		}
 		_, err := r.commitJoin(userID)
 		return err
 	}

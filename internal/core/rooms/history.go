@@ -67,6 +67,10 @@ func (h roomHistory) IsSuspended(serverName string) bool {
 }
 
 func (h roomHistory) CheckBootstrap(userID string) (isWaiting bool, err error) {
+	// A moderator who admits a knocker through a lock invites its server user. Only that server has the admission.
+	if serverUserID := event.FormatServerUserID(event.GetServerName(userID)); h.GetState().GetMembership(serverUserID) == pb.RoomMembership_ROOM_MEMBERSHIP_INVITE {
+		userID = serverUserID
+	}
 	if err = h.checkJoin(userID, roomsync.Request{}); err == nil {
 		err = cmp.Or(h.AuthorizeJoin(userID), h.Backlog.checkFetchedAdmission(userID), h.checkSplit())
 	}

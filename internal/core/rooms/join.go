@@ -80,7 +80,7 @@ func (r *Room) FindDenial(userID string) *pb.Denial {
 	case member.Membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN:
 		return &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_BANNED, ModeratorId: member.Sender, Reason: member.Reason}
 	case member.Membership != pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE:
-		return nil
+		return r.Admissions.findDenial(userID)
 	case member.Sender == userID:
 		return &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_LEFT_ROOM}
 	default:
@@ -97,14 +97,23 @@ func (r *Room) explainRefusedJoin(userID string, err error) error {
 	if r.GetState().GetMembership(userID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
 		return refusal.WithDenial(r.FindDenial(userID))
 	}
+	if r.Admissions.GetGate().KnockWhenLocked && r.Attendees.getAttendance().IsAttendee(userID) {
+		return newMustKnockError(userID, r.ID)
+	}
 	if r.GetState().GetJoinRule() != pb.JoinRule_JOIN_RULE_PUBLIC {
 		return refusal.WithDenial(&pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_NOT_INVITED})
 	}
 	return err
 }
 
-// AuthorizeJoin applies the auth rules to a join of userID.
+// AuthorizeJoin applies the auth rules to a join of userID, unless an admission decides on its entry into the call.
 func (r *Room) AuthorizeJoin(userID string) error {
+	if r.Admissions.IsGuest(userID) {
+		return r.Admissions.authorizeGuest(userID)
+	}
+	if r.Admissions.findUsable(userID) != nil {
+		return nil
+	}
 	return r.explainRefusedJoin(userID, r.GetState().Authorize(event.NewMemberBody(userID, userID, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, "")))
 }
 

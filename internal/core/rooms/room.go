@@ -26,10 +26,11 @@ type Room struct {
 	Control *graph.Graph
 	leaves  leaveFilter
 
-	sync      roomsync.State
-	Backlog   Backlog
-	Attendees Attendees
-	Stage     Stage
+	sync       roomsync.State
+	Backlog    Backlog
+	Attendees  Attendees
+	Admissions Admissions
+	Stage      Stage
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
@@ -63,7 +64,10 @@ func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
 	if event.IsServerUserID(entry.UserID) && r.GetState().GetVersion() >= event.RoomVersion4 {
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM // It stays joined after a lock, and is in no member list.
 	}
-	if !r.IsInRoom(entry.UserID) {
+	if r.Admissions.FindBan(entry.UserID) != nil {
+		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
+	}
+	if !r.Admissions.isEntryInRoom(entry) {
 		if r.Backlog.deferDroppedJoin(entry) {
 			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		}

@@ -92,6 +92,7 @@ type Table struct {
 	timedRooms map[*Room]struct{}
 	// joiningRooms have a bootstrap that waits for replication.Machine.ConfirmBootstrap.
 	joiningRooms  map[*Room]struct{}
+	GuestRecords  GuestRecords
 	TimeReference retention.TimeReference
 	// Request is the API request that the core is attempting.
 	Request      roomsync.Request
@@ -112,7 +113,7 @@ func New(options Options, callOptions call.Options) *Table {
 		timedRooms:        make(map[*Room]struct{}),
 		joiningRooms:      make(map[*Room]struct{}),
 	}
-	t.Deferred.table = t
+	t.Deferred.table, t.GuestRecords.table = t, t
 	callOptions.Host, callOptions.Recovery, callOptions.Deferred = CallHost{t}, options.Recovery, &t.Deferred
 	t.Calls, t.KeyRetirer.table = call.New(callOptions), t
 	return t
@@ -124,6 +125,7 @@ const retryDelay = 500 * time.Millisecond
 // RunTimedRooms runs the timers of each room that has any.
 func (t *Table) RunTimedRooms() {
 	t.KeyRetirer.Tick()
+	t.GuestRecords.sweepExpired()
 	for _, timed := range slices.Collect(maps.Keys(t.timedRooms)) {
 		// The deletion comes first, because a request that one timer resumes can start another with markTimed.
 		delete(t.timedRooms, timed)
@@ -150,6 +152,7 @@ func (r *Room) runTimers() bool {
 func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) *Room {
 	r := &Room{table: t, Hash: store.HashRoomID(roomID), Control: control, usedAt: t.Now}
 	r.Backlog.Room, r.Attendees = r, Attendees{room: r, departures: departureLog{room: r, incompleteAt: t.Now}}
+	r.Admissions.room = r
 	r.sync = roomsync.New(roomFacts{r}, t.Outages, t.Now)
 	if !t.Recovery.HasReplayed() {
 		r.sync.MarkPartOfStart()

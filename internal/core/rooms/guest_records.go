@@ -1,0 +1,136 @@
+package rooms
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// guestSweepInterval is the time between two sweeps for expired records, and guestSweepRowCount the rows of one tick.
+	guestSweepInterval = 10 * time.Minute
+	guestSweepRowCount = 256
+)
+
+// GuestRecords stores and logs this server's guest links, and the decisions on its users' knocks. The merge of two records of
+// one key is commutative, so a replay in any order undoes no revocation and no later decision.
+type GuestRecords struct {
+	table       *Table
+	sweepCursor []byte
+	nextSweepAt clock.Time
+}
+
+func (g *GuestRecords) getRows() store.GuestRows { return store.GuestRows{Store: g.table.GetStore()} }
+
+func (g *GuestRecords) getWallTimeMs() int64 { return g.table.Clock.WallTime().UnixMilli() }
+
+// FindLink returns nil for an unknown link.
+func (g *GuestRecords) FindLink(roomID, linkID string) *pb.GuestLinkRecord {
+	link, err := g.getRows().FindLink(roomID, linkID)
+	g.table.CheckStore(err)
+	return link
+}
+
+// ListLinks returns the links of a room, in no order.
+func (g *GuestRecords) ListLinks(roomID string) []*pb.GuestLinkRecord {
+	links, err := g.getRows().ListLinks(roomID)
+	g.table.CheckStore(err)
+	return links
+}
+
+// CommitLink takes ownership of a new or changed link.
+func (g *GuestRecords) CommitLink(link *pb.GuestLinkRecord) {
+	g.table.GetWrites().PutGuestLink(link)
+	record := g.table.GetLogRecord(proto.Size(link))
+	record.GuestLinks = append(record.GuestLinks, link)
+}
+
+// FindDecision returns the decision on the last knock of the local user userID, or nil if there is none or it has expired.
+func (g *GuestRecords) FindDecision(roomID, userID string) *pb.DecisionRecord {
+	userHash := store.HashUserID(userID)
+	if stored := g.readDecision(g.getRows(), userHash[:], roomID); g.getWallTimeMs() < stored.GetExpiresAtMs() {
+		return stored
+	}
+	return nil
+}
+
+func (g *GuestRecords) readDecision(rows store.GuestRows, userHash []byte, roomID string) *pb.DecisionRecord {
+	stored, err := rows.FindDecision(userHash, roomID)
+	g.table.CheckStore(err)
+	return stored
+}
+
+// CommitDecisions stores decisions for local users. controlParents are the heads of the moderator's server.
+func (g *GuestRecords) CommitDecisions(roomID string, controlParents [][]byte, decisions ...*pb.KnockDecision) {
+	rows, nowMs := g.getRows(), g.getWallTimeMs()
+	for _, decision := range decisions {
+		userHash := store.HashUserID(decision.UserId)
+		added := &pb.DecisionRecord{UserHash: userHash[:], RoomId: roomID, ExpiresAtMs: nowMs + limits.KnockRefusalLifetime.Milliseconds()}
+		added.DecidedAtMs = max(nowMs, g.readDecision(rows, userHash[:], roomID).GetDecidedAtMs()+1, g.table.Erasures.FindOwn(decision.UserId).GetBeforeMs())
+		if decision.Admission != nil {
+			added.Admission, added.ControlParents, added.ExpiresAtMs = decision.Admission, controlParents, nowMs+limits.AdmissionLifetime.Milliseconds()
+		}
+		g.table.GetWrites().PutKnockDecision(added)
+		record := g.table.GetLogRecord(proto.Size(added))
+		record.KnockDecisions = append(record.KnockDecisions, added)
+		if g.table.Pipeline.IsLogRecordFull() {
+			g.table.ApplyWrites()
+		}
+	}
+}
+
+// EraseDecisions deletes the decisions that erasure covers, also from the log.
+func (g *GuestRecords) EraseDecisions(erasure *pb.Erasure) {
+	decisions, err := g.getRows().ListDecisions(store.UserHash(erasure.UserHash))
+	g.table.CheckStore(err)
+	for _, decision := range decisions {
+		if decision.DecidedAtMs < erasure.BeforeMs {
+			g.table.GetWrites().DeleteKnockDecision(decision)
+		}
+	}
+	g.table.GetWrites().SetLogNeedsCompaction(true) // The log also has the decisions that have expired.
+}
+
+// replayRecord must follow the replay of the record's erasures.
+func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
+	for _, link := range record.GuestLinks {
+		stored := g.FindLink(link.RoomId, link.LinkId)
+		if stored != nil {
+			link.UseCount, link.IsRevoked, link.ExpiresAtMs = max(link.UseCount, stored.UseCount), link.IsRevoked || stored.IsRevoked, min(link.ExpiresAtMs, stored.ExpiresAtMs)
+		}
+		g.table.GetWrites().PutGuestLink(link)
+	}
+	for _, decision := range record.KnockDecisions {
+		if g.getWallTimeMs() < decision.ExpiresAtMs+limits.AdmissionLifetime.Milliseconds() && // It may replace an admission that lasts longer.
+			decision.DecidedAtMs > g.readDecision(g.getRows(), decision.UserHash, decision.RoomId).GetDecidedAtMs() &&
+			decision.DecidedAtMs >= g.table.Erasures.FindOwnByHash(store.UserHash(decision.UserHash)).GetBeforeMs() {
+			g.table.GetWrites().PutKnockDecision(decision)
+		}
+	}
+	for _, erasure := range record.Erasures {
+		if erasure.Origin == g.table.ServerName {
+			g.EraseDecisions(erasure)
+		}
+	}
+}
+
+// sweepExpired keeps a link while the tokens of its guests last.
+func (g *GuestRecords) sweepExpired() {
+	t := g.table
+	if g.nextSweepAt == 0 {
+		g.nextSweepAt = t.Now.Add(guestSweepInterval)
+	}
+	if t.Now < g.nextSweepAt || !t.Recovery.IsServing() {
+		return
+	}
+	next, err := g.getRows().DeleteExpired(t.GetWrites, g.sweepCursor, guestSweepRowCount, g.getWallTimeMs()-limits.GuestTokenLifetime.Milliseconds(), g.getWallTimeMs())
+	t.CheckStore(err)
+	if g.sweepCursor = next; next == nil {
+		g.nextSweepAt = t.Now.Add(guestSweepInterval)
+	}
+}

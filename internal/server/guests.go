@@ -1,0 +1,172 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/core"
+	"github.com/rollcall/rollcall/internal/core/requests"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// requestRate bounds one kind of request before it reaches the core. Anyone with a link can create guests, so the limits of one
+// account bound nothing.
+type requestRate struct {
+	subject          string
+	perSecond, burst int
+}
+
+var (
+	linkRedemptionRate   = requestRate{"redemptions of one guest link", 200, 4000}
+	serverRedemptionRate = requestRate{"redemptions of guest links", 1000, 20_000}
+	// knockRate lets limits.MaxRoomKnockCount users renew their knocks twice over.
+	knockRate = requestRate{"knocks", 5000, limits.MaxRoomKnockCount}
+)
+
+// rateTable is safe for concurrent use.
+type rateTable struct {
+	mutex sync.Mutex
+	// allowances may omit the full ones. It is pruned when it has doubled.
+	allowances  map[[2]string]clock.Allowance
+	prunedCount int
+}
+
+func (t *rateTable) admitRequest(rate requestRate, key string, now clock.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	cost, allowance := time.Second/time.Duration(rate.perSecond), t.allowances[[2]string{rate.subject, key}]
+	if !allowance.TrySpend(now, cost, cost*time.Duration(rate.burst)) {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, time.Second, "the server is over its limit of %d %s a second", rate.perSecond, rate.subject)
+	}
+	if t.allowances[[2]string{rate.subject, key}] = allowance; len(t.allowances) > 2*t.prunedCount {
+		maps.DeleteFunc(t.allowances, func(_ [2]string, kept clock.Allowance) bool { return kept.IsFull(now) })
+		t.prunedCount = len(t.allowances)
+	}
+	return nil
+}
+
+// guestService implements GuestService.
+type guestService struct {
+	*server
+	rates *rateTable
+}
+
+func newGuestService(s *server) guestService {
+	return guestService{s, &rateTable{allowances: map[[2]string]clock.Allowance{}}}
+}
+
+func (s guestService) describeLink(link *pb.GuestLinkRecord) *pb.GuestLink {
+	return &pb.GuestLink{
+		LinkId: link.LinkId, Secret: auth.ComputeLinkSecret(s.secrets.Load(), link.RoomId, link.LinkId), CreatorId: link.CreatorId,
+		ExpiresAt: timestamppb.New(time.UnixMilli(link.ExpiresAtMs)), MaxUses: link.MaxUses, UseCount: link.UseCount, IsRevoked: link.IsRevoked,
+	}
+}
+
+func (s guestService) CreateGuestLink(ctx context.Context, request *pb.CreateGuestLinkRequest) (*pb.CreateGuestLinkResponse, error) {
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.CreateGuestLinkResponse, error) {
+		link, receipt, err := e.Guests.CreateLink(ctx, userID, request)
+		if err != nil {
+			return nil, err
+		}
+		return &pb.CreateGuestLinkResponse{Link: s.describeLink(link), Receipt: receipt}, nil
+	})
+}
+
+func (s guestService) ListGuestLinks(ctx context.Context, request *pb.ListGuestLinksRequest) (*pb.ListGuestLinksResponse, error) {
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.ListGuestLinksResponse, error) {
+		links, err := e.Guests.ListLinks(ctx, request.RoomId, userID)
+		response := &pb.ListGuestLinksResponse{}
+		for _, link := range links {
+			response.Links = append(response.Links, s.describeLink(link))
+		}
+		return response, err
+	})
+}
+
+func (s guestService) RevokeGuestLink(ctx context.Context, request *pb.RevokeGuestLinkRequest) (*pb.RevokeGuestLinkResponse, error) {
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.RevokeGuestLinkResponse, error) {
+		receipt, err := e.Guests.RevokeLink(ctx, request.RoomId, userID, request.LinkId)
+		return &pb.RevokeGuestLinkResponse{Receipt: receipt}, err
+	})
+}
+
+// RedeemGuestLink checks the secret first, so that a caller without a link uses none of the rates.
+func (s guestService) RedeemGuestLink(ctx context.Context, request *pb.RedeemGuestLinkRequest) (*pb.RedeemGuestLinkResponse, error) {
+	secrets, name := s.secrets.Load(), event.SanitizeName(request.Name)
+	linkID, isValid := auth.VerifyLinkSecret(secrets, request.RoomId, request.Secret)
+	if !isValid {
+		return nil, requests.NewInvalidLinkError(request.RoomId)
+	}
+	if name == "" {
+		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "name has no visible character")
+	}
+	current, err := s.getRun()
+	if err == nil {
+		err = s.rates.admitRequest(linkRedemptionRate, linkID, s.Clock.Now())
+	}
+	if err == nil {
+		err = s.rates.admitRequest(serverRedemptionRate, "", s.Clock.Now())
+	}
+	if err != nil {
+		return nil, err
+	}
+	expiresAt := s.Clock.WallTime().Add(limits.GuestTokenLifetime).Truncate(time.Second)
+	response := &pb.RedeemGuestLinkResponse{UserId: event.GenerateGuestUserID(linkID, s.Config.ServerName), ExpiresAt: timestamppb.New(expiresAt)}
+	if response.RoomName, err = current.engine.Guests.RedeemLink(ctx, request.RoomId, response.UserId); err != nil {
+		return nil, err
+	}
+	response.Token, err = auth.IssueGuestToken(secrets, request.RoomId, response.UserId, name, expiresAt)
+	return response, err
+}
+
+func (s guestService) WatchAdmission(ctx context.Context, request *pb.WatchAdmissionRequest) (*pb.WatchAdmissionResponse, error) {
+	if err := s.rates.admitRequest(knockRate, "", s.Clock.Now()); err != nil {
+		return nil, err
+	}
+	identity, timeout := auth.GetIdentity(ctx), limits.KnockPollTimeout
+	if request.ReturnsAtOnce {
+		timeout = 0
+	}
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.WatchAdmissionResponse, error) {
+		isAdmitted, err := e.Guests.WatchAdmission(ctx, request.RoomId, &pb.Knock{UserId: userID, Name: identity.Name, Kind: identity.Kind}, timeout)
+		return &pb.WatchAdmissionResponse{IsAdmitted: isAdmitted}, err
+	})
+}
+
+func (s guestService) WithdrawKnock(ctx context.Context, request *pb.WithdrawKnockRequest) (*pb.WithdrawKnockResponse, error) {
+	if err := s.rates.admitRequest(knockRate, "", s.Clock.Now()); err != nil {
+		return nil, err
+	}
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.WithdrawKnockResponse, error) {
+		return &pb.WithdrawKnockResponse{}, e.Guests.WithdrawKnock(ctx, request.RoomId, userID)
+	})
+}
+
+func (s guestService) ListKnocks(ctx context.Context, request *pb.ListKnocksRequest) (*pb.ListKnocksResponse, error) {
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.ListKnocksResponse, error) {
+		return e.Guests.ListKnocks(ctx, userID, request)
+	})
+}
+
+func (s guestService) AdmitKnocks(ctx context.Context, request *pb.AdmitKnocksRequest) (*pb.AdmitKnocksResponse, error) {
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.AdmitKnocksResponse, error) {
+		count, err := e.Guests.DecideKnocks(ctx, userID, request, true)
+		return &pb.AdmitKnocksResponse{Count: count}, err
+	})
+}
+
+func (s guestService) RefuseKnocks(ctx context.Context, request *pb.RefuseKnocksRequest) (*pb.RefuseKnocksResponse, error) {
+	return callAsUser(ctx, roomService{s.server}, func(e *core.Engine, userID string) (*pb.RefuseKnocksResponse, error) {
+		count, err := e.Guests.DecideKnocks(ctx, userID, request, false)
+		return &pb.RefuseKnocksResponse{Count: count}, err
+	})
+}

@@ -1,0 +1,94 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	prefixGuestLink     = 'G' // room hash, link ID: GuestLinkRecord
+	prefixKnockDecision = 'K' // user hash, room hash: DecisionRecord
+)
+
+// GuestRows reads the guest links and the decisions on knocks.
+type GuestRows struct{ Store *Store }
+
+func encodeGuestLinkKey(roomID, linkID string) []byte {
+	return append(encodeRoomKey(prefixGuestLink, HashRoomID(roomID)), linkID...)
+}
+
+func encodeKnockDecisionKey(userHash []byte, roomID string) []byte {
+	room := HashRoomID(roomID)
+	return slices.Concat([]byte{prefixKnockDecision}, userHash, room[:])
+}
+
+// PutGuestLink replaces the link with the same room and ID.
+func (b *Batch) PutGuestLink(link *pb.GuestLinkRecord) {
+	b.putMessage(encodeGuestLinkKey(link.RoomId, link.LinkId), link)
+}
+
+// PutKnockDecision replaces the decision for the same user and room.
+func (b *Batch) PutKnockDecision(decision *pb.DecisionRecord) {
+	b.putMessage(encodeKnockDecisionKey(decision.UserHash, decision.RoomId), decision)
+}
+
+// DeleteKnockDecision deletes the row of decision.
+func (b *Batch) DeleteKnockDecision(decision *pb.DecisionRecord) {
+	b.deleteRow(encodeKnockDecisionKey(decision.UserHash, decision.RoomId))
+}
+
+// FindLink returns nil for an unknown link.
+func (g GuestRows) FindLink(roomID, linkID string) (*pb.GuestLinkRecord, error) {
+	return findMessage(g.Store, encodeGuestLinkKey(roomID, linkID), &pb.GuestLinkRecord{})
+}
+
+// ListLinks returns the links of a room.
+func (g GuestRows) ListLinks(roomID string) ([]*pb.GuestLinkRecord, error) {
+	return listMessages(g.Store, encodeGuestLinkKey(roomID, ""), &pb.GuestLinkRecord{})
+}
+
+// FindDecision returns nil if the user has none in the room.
+func (g GuestRows) FindDecision(userHash []byte, roomID string) (*pb.DecisionRecord, error) {
+	return findMessage(g.Store, encodeKnockDecisionKey(userHash, roomID), &pb.DecisionRecord{})
+}
+
+// ListDecisions returns those of a user in all rooms.
+func (g GuestRows) ListDecisions(user UserHash) ([]*pb.DecisionRecord, error) {
+	return listMessages(g.Store, append([]byte{prefixKnockDecision}, user[:]...), &pb.DecisionRecord{})
+}
+
+// DeleteExpired reads up to rowCount rows from cursor on, which is nil at first. It deletes the links that expired before
+// linksBeforeMs and the decisions that expired before decisionsBeforeMs, and returns the next cursor, or nil after the last row.
+func (g GuestRows) DeleteExpired(getBatch func() *Batch, cursor []byte, rowCount int, linksBeforeMs, decisionsBeforeMs int64) (next []byte, err error) {
+	if cursor == nil {
+		cursor = []byte{prefixGuestLink}
+	}
+	var record interface {
+		proto.Message
+		GetExpiresAtMs() int64
+	} = &pb.DecisionRecord{}
+	beforeMs := decisionsBeforeMs
+	if cursor[0] == prefixGuestLink {
+		record, beforeMs, next = &pb.GuestLinkRecord{}, linksBeforeMs, []byte{prefixKnockDecision}
+	}
+	var expiredKeys [][]byte
+	err = g.Store.scanRows(cursor[:1], cursor, func(key, value []byte) (bool, error) {
+		if rowCount--; rowCount < 0 {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		err := proto.Unmarshal(value, record)
+		if err == nil && record.GetExpiresAtMs() < beforeMs {
+			expiredKeys = append(expiredKeys, bytes.Clone(key))
+		}
+		return true, err
+	})
+	for _, key := range expiredKeys {
+		getBatch().deleteRow(key)
+	}
+	return next, err
+}
