@@ -44,6 +44,7 @@ type Call struct {
 	speaker
 	messenger
 	roomStateHolder
+	stageHolder
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
@@ -110,6 +111,7 @@ type Call struct {
 // operation is an Update or a Leave.
 type operation struct {
 	entry   *pb.Update
+	hand    pb.HandChange
 	isDone  bool
 	receipt Receipt
 	err     error
@@ -184,6 +186,7 @@ func (c *Client) newCall() *Call {
 	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
 	call.speaker, call.messenger = speaker{call: call}, messenger{owner: call}
 	call.stateOwner = call
+	call.stageOwner = call
 	call.connector.initialize(c, call)
 	return call
 }
@@ -224,7 +227,7 @@ func (c *Call) Update(ctx context.Context, isSender bool, applicationData []byte
 	// Encrypt checks the own roster entry, and the Reply can arrive before the delta that updates it. Wait for
 	// both.
 	if err := c.waitUntil(ctx, func() bool {
-		return update.isDone && (update.err != nil || c.entry != entry || c.membership.canSend() == isSender)
+		return update.isDone && (update.err != nil || c.entry != entry || c.membership.canSend() == c.membership.isShownAsSender(entry))
 	}); err != nil {
 		return Receipt{}, fmt.Errorf("update: %w", err)
 	}

@@ -114,7 +114,7 @@ func (c *connection) dial() error {
 		context.AfterFunc(c.ctx, c.closeWebSocket)
 	}
 	c.enqueue(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: &pb.Hello{
-		Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true, AcceptsRedirect: c.acceptsRedirect,
+		Token: token, DeviceId: options.DeviceID, AcceptsHeartbeats: true, EnforcesStage: true, AcceptsRedirect: c.acceptsRedirect,
 	}}})
 	return nil
 }

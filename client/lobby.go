@@ -41,6 +41,8 @@ type Preview struct {
 	Members  []Member
 	// HasRecorder does not depend on HasNames.
 	HasRecorder bool
+	// IsClosed is set if join_call_level would refuse the user now, and ForbidsSending if the stage would not let it send. Both need IsKnown.
+	IsClosed, ForbidsSending bool
 	// Err is the last refusal, as a *ServerError. The lobby asks again if that is retryable. Join works in either case, and is decided by itself.
 	Err error
 }

@@ -248,6 +248,7 @@ func (l *lobbyRoom) finish(now clock.Time, replicaID uint64) {
 
 func (l *lobbyRoom) getPreview() Preview {
 	preview := Preview{IsKnown: l.roster.GetIsKnown(), MemberCount: int(l.roster.GetMemberCount()), HasNames: l.roster.GetHasNames(), Err: l.err}
+	preview.IsClosed, preview.ForbidsSending = l.roster.GetIsClosed(), l.roster.GetForbidsSending()
 	for _, member := range l.members {
 		preview.HasRecorder = preview.HasRecorder || member.Kind == pb.MemberKind_MEMBER_KIND_RECORDER
 		if preview.HasNames {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/sframe"
@@ -108,6 +109,8 @@ func (c *Call) checkSender() error {
 		return c.endErr
 	case c.leave != nil:
 		return ErrLeft
+	case !event.MaySend(c.membership.getStageRole()):
+		return ErrNoRightToSend
 	case c.isPaused && c.entry.IsSender, c.isPaused && c.membership.canSend():
 		return ErrNotSpeaking
 	case c.membership.canSend():
@@ -185,7 +188,7 @@ func (c *Call) observeSenderKey() {
 	if isRevoked {
 		own.exportedUntil = 0
 	}
-	if isRevoked || index != 0 && index != own.observedIndex && own.canSend() && !c.isPaused {
+	if isRevoked || index != 0 && index != own.observedIndex && own.canSend() && own.stage.MaySend() && !c.isPaused {
 		own.observedIndex = cmp.Or(index, own.observedIndex)
 		if c.observer.SenderKeyChanged != nil {
 			c.observer.SenderKeyChanged(own.observedIndex)

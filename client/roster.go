@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/rollcall/rollcall/internal/event"
@@ -59,7 +60,7 @@ func (c *Call) listMembers() (members []Member) {
 
 func (m *membership) describeMember(entry keyring.Member) Member {
 	described := m.profiles.getProfile(entry.Handle)
-	described.ID, described.IsSender = entry.ID, entry.IsSender
+	described.ID, described.IsSender, described.StageRole = entry.ID, entry.IsSender, pb.StageRole(entry.StageRole)
 	return described
 }
 
@@ -282,7 +283,7 @@ func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmati
 		id := event.ComputeMembershipID(c.roomID, member.UserId, member.DeviceId, member.PublicKey)
 		update.Members[index] = keyring.Member{
 			Handle: member.Handle, Origin: member.Origin, ID: id, PublicKey: [32]byte(member.PublicKey), IsSender: member.IsSender,
-			IsBlocked: c.checkPin(id, member.UserId, member.DeviceId), AcceptsBuckets: member.AcceptsBuckets,
+			IsBlocked: c.checkPin(id, member.UserId, member.DeviceId), AcceptsBuckets: member.AcceptsBuckets, StageRole: uint8(min(uint32(member.StageRole), math.MaxUint8)),
 		}
 	}
 	if len(members) > 1 && !areDistinct(update.Members) {
@@ -301,13 +302,16 @@ func (c *Call) decodeUpdate(members []*pb.Member, confirmations []*pb.Confirmati
 func (c *Call) publishEntry(entry keyring.Member, member *pb.Member) {
 	kind := MemberAdded
 	if known, isPresent := c.membership.ring.GetMemberByID(entry.ID); isPresent {
-		if known.IsSender == entry.IsSender && bytes.Equal(c.membership.profiles.getApplicationData(known.Handle), member.ApplicationData) {
+		if known.IsSender == entry.IsSender && known.StageRole == entry.StageRole && bytes.Equal(c.membership.profiles.getApplicationData(known.Handle), member.ApplicationData) {
 			return
 		}
 		kind = MemberUpdated
 		if entry.ID == c.membership.id {
 			c.membership.isEntryChanged = true
 		}
+	}
+	if entry.ID == c.membership.id {
+		c.applyOwnRole(member.StageRole)
 	}
 	c.membership.forgetDeparture(entry.ID)
 	c.publishChange(RosterChange{Kind: kind, Member: newMember(entry.ID, member)})

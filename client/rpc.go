@@ -32,6 +32,7 @@ const (
 type Services struct {
 	Rooms  rollcallv1connect.RoomServiceClient
 	SFU    rollcallv1connect.SfuServiceClient
+	Stage  rollcallv1connect.StageServiceClient
 	Guests rollcallv1connect.GuestServiceClient
 	Admin  rollcallv1connect.AdminServiceClient
 
@@ -56,6 +57,7 @@ func NewServices(options Options) (*Services, error) {
 	return &Services{
 		Rooms:      rollcallv1connect.NewRoomServiceClient(authorized, baseURL),
 		SFU:        rollcallv1connect.NewSfuServiceClient(authorized, baseURL),
+		Stage:      rollcallv1connect.NewStageServiceClient(authorized, baseURL),
 		Guests:     rollcallv1connect.NewGuestServiceClient(authorized, baseURL),
 		Admin:      rollcallv1connect.NewAdminServiceClient(authorized, baseURL),
 		authorized: authorized,

@@ -58,6 +58,7 @@ type membership struct {
 	replicaID, rosterCounter uint64
 	// summaryCount is the size of the whole roster while the ring has a summary of it, and otherwise zero.
 	summaryCount int
+	stage        Stage
 	// messageWindows is nil until the first sealed message.
 	messageWindows keyring.MessageWindows
 
@@ -258,6 +259,8 @@ func (c *Call) applyMessage(message *pb.ServerMessage, now clock.Time, dating cl
 	switch body := message.Body.(type) {
 	case *pb.ServerMessage_Delta:
 		return c.applyDelta(body.Delta, now, dating)
+	case *pb.ServerMessage_StageState:
+		c.applyStageState(body.StageState)
 	case *pb.ServerMessage_DeliveryReport:
 		c.membership.ring.HandleReport(body.DeliveryReport.ReportId, body.DeliveryReport.Origins, body.DeliveryReport.UnconfirmedMembers)
 	case *pb.ServerMessage_KeyRequest:
@@ -291,6 +294,7 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	c.client.addresses.SetAnsweringNode(c.connection.serverURL, welcome.OwnNodeUrl)
 	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
 	c.welcomed, c.hasLobbies, c.hasMessages = c.connection, welcome.HasLobbies, welcome.HasMessages
+	c.hasStage = welcome.HasStage
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {
 		c.startMembership(welcome.UserId)
@@ -438,7 +442,7 @@ func (c *Call) restoreEntry() {
 	}
 	own.isEntryChanged = false
 	listed, isPresent := own.ring.GetMemberByID(own.id)
-	if isPresent && (listed.IsSender != c.entry.IsSender || !bytes.Equal(own.profiles.getApplicationData(listed.Handle), c.entry.ApplicationData)) {
+	if isPresent && (listed.IsSender != own.isShownAsSender(c.entry) || !bytes.Equal(own.profiles.getApplicationData(listed.Handle), c.entry.ApplicationData)) {
 		c.update = &operation{entry: c.entry}
 	}
 }
@@ -474,7 +478,8 @@ func (c *Call) sendRequest(now clock.Time) clock.Time {
 			UnconfirmedMs: encodeAge(now.Sub(own.confirmedAt)), LeaseAgeMs: own.encodeLeaseAge(now),
 		}}
 	case c.update != nil:
-		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: c.update.entry}
+		update := &pb.Update{IsSender: c.update.entry.IsSender, ApplicationData: c.update.entry.ApplicationData, Hand: c.update.hand}
+		c.request.kind, message.Body = requestUpdate, &pb.ClientMessage_Update{Update: update}
 	default:
 		return never
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/keyring"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -36,8 +37,11 @@ func (s *speaker) PrepareToSpeak(ctx context.Context) error {
 	c := s.call
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !event.MayDistributeKeys(c.membership.getStageRole()) {
+		return fmt.Errorf("prepare to speak: %w", ErrNoRightToSend)
+	}
 	s.isPaused, s.listenAt = s.isPaused || !c.entry.IsSender && s.starterCount == 0, 0
-	if err := s.becomeSender(ctx); err != nil {
+	if err := s.becomeSender(ctx, event.MayDistributeKeys); err != nil {
 		return fmt.Errorf("prepare to speak: %w", err)
 	}
 	return nil
@@ -50,11 +54,14 @@ func (s *speaker) StartSpeaking(ctx context.Context) error {
 	c := s.call
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !event.MaySend(c.membership.getStageRole()) {
+		return fmt.Errorf("start speaking: %w", ErrNoRightToSend)
+	}
 	s.isPaused, s.listenAt = false, 0
 	s.starterCount++
 	defer func() { s.starterCount-- }()
 	c.advance(c.clock.Now())
-	if err := s.becomeSender(ctx); err != nil {
+	if err := s.becomeSender(ctx, event.MaySend); err != nil {
 		return fmt.Errorf("start speaking: %w", err)
 	}
 	return nil
@@ -75,7 +82,7 @@ func (s *speaker) StopSpeaking() {
 }
 
 // becomeSender sends an Update unless the device is a sender or is becoming one, and waits for membership.canSend.
-func (s *speaker) becomeSender(ctx context.Context) error {
+func (s *speaker) becomeSender(ctx context.Context, isPermitted func(pb.StageRole) bool) error {
 	c := s.call
 	// A change to a listener must first reach the own entry, or that entry would pass for the answer.
 	err := c.waitUntil(ctx, func() bool {
@@ -96,8 +103,11 @@ func (s *speaker) becomeSender(ctx context.Context) error {
 	}
 	update := cmp.Or(c.update, &operation{isDone: true})
 	err = c.waitUntil(ctx, func() bool {
-		return c.membership.canSend() || update.isDone && (update.err != nil || !c.entry.IsSender)
+		return c.membership.canSend() || !isPermitted(c.membership.getStageRole()) || update.isDone && (update.err != nil || !c.entry.IsSender)
 	})
+	if err == nil && !isPermitted(c.membership.getStageRole()) {
+		return ErrNoRightToSend
+	}
 	if err == nil && !c.membership.canSend() {
 		return cmp.Or(update.err, ErrNotSender)
 	}

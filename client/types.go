@@ -30,6 +30,8 @@ type Member struct {
 	ID               MembershipID
 	UserID, DeviceID string
 	IsSender         bool
+	// StageRole is UNSPECIFIED if the member may send by its power level, or the room has no stage.
+	StageRole pb.StageRole
 	// ApplicationData is the device's own statement.
 	ApplicationData []byte
 	// Name and Kind are the home server's, from the member's token. Name may be empty. Kind is UNSPECIFIED if the member's
@@ -42,7 +44,7 @@ type Member struct {
 func newMember(id MembershipID, listed *pb.Member) Member {
 	return Member{
 		ID: id, UserID: listed.UserId, DeviceID: listed.DeviceId, IsSender: listed.IsSender, ApplicationData: listed.ApplicationData,
-		Name: listed.Name, Kind: listed.Kind,
+		StageRole: listed.StageRole, Name: listed.Name, Kind: listed.Kind,
 	}
 }
 
@@ -52,7 +54,7 @@ type ChangeKind int
 const (
 	// MemberAdded is a member that entered the roster, or returned to it.
 	MemberAdded ChangeKind = iota + 1
-	// MemberUpdated is a new IsSender or ApplicationData.
+	// MemberUpdated is a new IsSender, StageRole or ApplicationData.
 	MemberUpdated
 	// MemberRemoved is a member that left the roster.
 	MemberRemoved

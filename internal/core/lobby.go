@@ -12,6 +12,6 @@ func (l *EdgeLink) handleLobbyRequest(sessionNumber uint64, message *pb.ClientMe
 		return
 	}
 	l.engine.rooms.PrepareLobby(message.GetLobbyRequest().RoomId, answer.UserID, answer.DeviceID, func(access rooms.LobbyAccess, err error) {
-		answer.Send(access.IsKnown, access.HasNames, err)
+		answer.Send(&pb.LobbyGrant{IsKnown: access.IsKnown, HasNames: access.HasNames, IsClosed: access.IsClosed, ForbidsSending: access.ForbidsSending}, err)
 	})
 }

@@ -92,7 +92,7 @@ func (s *session) appendLobbyRoster(frame *frameBuffer, now clock.Time) {
 		frame.Messages = appendMessage(frame.Messages, &pb.ServerMessage{Body: &pb.ServerMessage_Reply{Reply: reply}})
 		return
 	}
-	roster := &pb.LobbyRoster{RequestId: grant.RequestId, IsComplete: true, IsKnown: grant.IsKnown, HasNames: grant.HasNames}
+	roster := &pb.LobbyRoster{RequestId: grant.RequestId, IsComplete: true, IsKnown: grant.IsKnown, HasNames: grant.HasNames, IsClosed: grant.IsClosed, ForbidsSending: grant.ForbidsSending}
 	body := frame.scratch[:0]
 	if r := s.edge.findRoom(grant.Request.GetRoomId()); r != nil && grant.IsKnown {
 		body = r.describeForLobby(body, roster, grant.Request, now)

@@ -35,6 +35,8 @@ var (
 	ErrUnknownSender = errors.New("the frame's sender is not in the roster")
 	// ErrBlockedSender means that a frame's sender has not proved its pinned identity.
 	ErrBlockedSender = errors.New("the frame's sender has not proved its pinned identity")
+	// ErrNoRightToSend means that the room's stage forbids a member to send.
+	ErrNoRightToSend = errors.New("the room's stage gives the sender no right to send")
 	// ErrMissingKey means that the key of a frame has not arrived, or is no longer kept.
 	ErrMissingKey = errors.New("the frame's key is not held")
 	// ErrReplay means that a frame was decrypted before, or was overtaken more than reorderRetention ago.

@@ -20,6 +20,8 @@ type Member struct {
 	IsBlocked bool
 	// AcceptsBuckets is true if the member opens enrolments and bucket records.
 	AcceptsBuckets bool
+	// StageRole is a pb.StageRole, in one byte.
+	StageRole uint8
 }
 
 // Confirmation says that every leave that Origin recorded before ConfirmedAt has been applied.
@@ -382,6 +384,10 @@ func (r *Ring) linkOrigin(linked *member, originHandle uint32) {
 
 func (r *Ring) updateMember(now clock.Time, updated *member, entry Member) {
 	updated.AcceptsBuckets = entry.AcceptsBuckets
+	if updated.StageRole != entry.StageRole {
+		updated.StageRole = entry.StageRole
+		r.forgetChecks(&updated.ID)
+	}
 	r.setSender(now, updated, entry.IsSender)
 	r.SetBlocked(now, updated.Handle, entry.IsBlocked)
 	r.awaitKey(now, updated)

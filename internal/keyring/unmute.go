@@ -1,6 +1,10 @@
 package keyring
 
-import "github.com/rollcall/rollcall/internal/platform/clock"
+import (
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
 
 // AgreeWithMembers derives the pairwise keys of all members, so that a listener's first key need not wait for them.
 func (r *Ring) AgreeWithMembers() {
@@ -24,6 +28,8 @@ func (m *member) checkDecryption(now clock.Time) (until clock.Time, err error) {
 		return 0, ErrUnknownSender
 	case m.IsBlocked:
 		return 0, ErrBlockedSender
+	case !event.MaySend(pb.StageRole(m.StageRole)):
+		return 0, ErrNoRightToSend
 	case now >= m.sendingUntil:
 		return 0, ErrMissingKey
 	}

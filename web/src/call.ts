@@ -6,6 +6,7 @@ import { FrameError } from "./errors.js";
 import { Emitter } from "./events.js";
 import { type ExportedKey, type ExportedSenderKey, exportKey, reservedCounterCount } from "./exported-key.js";
 import { type Receipt, ReceiptSchema } from "./generated/rollcall/v1/common_pb.js";
+import { HandChange } from "./generated/rollcall/v1/device_pb.js";
 import type { LeaveReason } from "./generated/rollcall/v1/event_pb.js";
 import { HeldFrames } from "./held-frames.js";
 import { computeSafetyCode, computeSenderCode, type MembershipId } from "./identity.js";
@@ -21,6 +22,7 @@ import { type Device, type Entry, Session, type SessionListener } from "./sessio
 import { decodeHeader } from "./sframe.js";
 import { fetchSfuTicket, type SfuTicket, type SfuTicketOptions } from "./sfu-ticket.js";
 import { Speaker } from "./speaker.js";
+import { emptyQueue, maySend, type Stage, updateStage } from "./stage.js";
 
 const maxApplicationDataSize = 256;
 /** Frames that lack their keys within this time share one key request. */
@@ -83,9 +85,11 @@ export interface CallEvents {
   message: ReceivedMessage;
   /** The room's name, lock, settings or levels have become known, or have changed. */
   room: RoomState;
+  /** The device's role or the queue of hands has changed. */
+  stage: Stage;
   /** The own key or its validity has changed, so it must be exported again. Adding a listener emits it too. */
   senderKey: undefined;
-  /** The keys of this sender must be exported again: one has arrived, a pin has taken effect, or the call is closed. */
+  /** The keys of this sender must be exported again: one has arrived, its pin or `maySend` has changed, or the call is closed. */
   receiverKey: MembershipId;
 }
 
@@ -106,6 +110,9 @@ export class Call {
   /** The last result of `getRosterSize`. */
   #rosterSize: RosterSize = { memberCount: 0, isSummary: false };
   #publishedSize = this.#rosterSize;
+  /** The last result of `getStage`. */
+  #stage = updateStage(undefined, "speaker", emptyQueue);
+  #publishedStage = this.#stage;
   #publishedState: CallState | undefined;
   #publishedKey = "";
 
@@ -180,6 +187,24 @@ export class Call {
    */
   getRoom(): RoomState | undefined {
     return this.#room.state;
+  }
+
+  /** Returns the same object until the stage changes. The role is "speaker" while joining and once the call has ended. */
+  getStage(): Stage {
+    const { stageRole = "speaker", queue = emptyQueue } = this.#getActiveMembership() ?? {};
+    return (this.#stage = updateStage(this.#stage, stageRole, queue));
+  }
+
+  /**
+   * Puts the membership at the end of the queue, unless its hand is raised. It needs room version 4. The hand is lowered
+   * by `lowerHand`, by a moderator, by getting the floor, and by the end of the membership.
+   */
+  async raiseHand(signal?: AbortSignal): Promise<void> {
+    await this.#session.update({}, HandChange.RAISE).wait(signal);
+  }
+
+  async lowerHand(signal?: AbortSignal): Promise<void> {
+    await this.#session.update({}, HandChange.LOWER).wait(signal);
   }
 
   /** Returns the present membership, which changes on a rejoin. */
@@ -438,6 +463,7 @@ export class Call {
   #getSendingMembership(): Membership {
     const membership = this.#getActiveMembership();
     if (!membership?.hasHadSnapshot) throw new FrameError("muted");
+    if (!maySend(membership.stageRole)) throw new FrameError("not-permitted");
     if (this.#speaker.isPaused && (membership.canSend || this.#session.isSender)) throw new FrameError("not-speaking");
     if (!membership.canSend) throw new FrameError("not-sender");
     return membership;
@@ -447,6 +473,7 @@ export class Call {
     const changes = rosterOwner?.roster.takeChanges() ?? [];
     this.#history.applyChanges(changes);
     if (changes.length > 0) this.#events.emit("roster", changes);
+    for (const id of rosterOwner?.roster.changedRights.splice(0) ?? []) this.#events.emit("receiverKey", id);
     for (const { member } of changes) this.#heldFrames.retryFrames(member.id);
     if (this.#session.stage === "ended") this.#heldFrames.close();
     this.#speaker.handleChange();
@@ -455,12 +482,17 @@ export class Call {
     if (size !== this.#publishedSize) this.#events.emit("rosterSize", size);
     this.#publishedSize = size;
 
+    const stage = this.getStage();
+    if (stage !== this.#publishedStage) this.#events.emit("stage", stage);
+    this.#publishedStage = stage;
+
     const state = this.getState();
     if (state !== this.#publishedState) this.#events.emit("state", state);
     this.#publishedState = state;
 
     const membership = this.#getActiveMembership();
-    const current = membership?.canSend && !this.#speaker.isPaused ? membership.ring.sender.current : undefined;
+    const current =
+      membership?.canSend && stage.maySend && !this.#speaker.isPaused ? membership.ring.sender.current : undefined;
     const key = current ? `${current.key.index.toString()} ${current.validUntil}` : "";
     if (key !== this.#publishedKey) this.#events.emit("senderKey", undefined);
     this.#publishedKey = key;

@@ -5,6 +5,7 @@ const frameErrorMessages = {
   muted: "the device is muted: no key is confirmed to be held by current members only",
   "not-sender": "the device is a listener: call startSpeaking, or update the call with isSender",
   "not-speaking": "the device is not speaking: call startSpeaking",
+  "not-permitted": "the room's stage gives the sender no right to send",
   "unknown-sender": "the frame's sender is not in the roster",
   "rejected-sender": "the frame's sender has not proved its pinned identity",
   "missing-key": "the frame's key is not held",

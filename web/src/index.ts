@@ -49,6 +49,7 @@ export type { Member, RosterChange } from "./roster.js";
 export type { RosterPage, RosterQuery } from "./roster-queries.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";
 export type { SfuTicket, SfuTicketOptions } from "./sfu-ticket.js";
+export { decodeStageRole, type Stage, type StageRole } from "./stage.js";
 export {
   type AttachOptions,
   attachReceiver,

@@ -40,6 +40,10 @@ export interface Preview {
   readonly members: readonly Pick<Member, "userId" | "deviceId" | "isSender" | "name" | "kind" | "applicationData">[];
   /** It does not depend on `hasNames`. */
   readonly hasRecorder: boolean;
+  /** Whether `join_call_level` would refuse the user now. It and `maySend` need `isKnown`. */
+  readonly isClosed: boolean;
+  /** Whether the room's stage would let the user send. */
+  readonly maySend: boolean;
   /** The last refusal. The lobby asks again if it is retryable. A join works in either case, and is decided by itself. */
   readonly error: Error | undefined;
 }
@@ -50,6 +54,8 @@ export const emptyPreview: Preview = {
   hasNames: false,
   members: [],
   hasRecorder: false,
+  isClosed: false,
+  maySend: true,
   error: undefined,
 };
 
@@ -89,7 +95,8 @@ export class LobbyRoom {
   }
 
   getPreview(): Preview {
-    const { isKnown, memberCount, hasNames } = this.#roster ?? emptyPreview;
+    const { isKnown, memberCount, hasNames, isClosed } = this.#roster ?? emptyPreview;
+    const maySend = !this.#roster?.forbidsSending;
     const listed = Array.from(this.#membersByHandle.values(), ({ member }) => member);
     const hasRecorder = listed.some(({ kind }) => kind === MemberKind.RECORDER);
     const members = (hasNames ? listed : []).map(({ userId, deviceId, isSender, name, kind, applicationData }) => ({
@@ -100,7 +107,7 @@ export class LobbyRoom {
       isSender,
       applicationData: applicationData.slice(),
     }));
-    return { isKnown, memberCount, hasNames, members, hasRecorder, error: this.#error };
+    return { isKnown, memberCount, hasNames, members, hasRecorder, isClosed, maySend, error: this.#error };
   }
 
   /** Starts the requests on a connection that has had its Welcome. */

@@ -24,6 +24,7 @@ import type { BundlePlan } from "./keyring/sender.js";
 import { HeldMembers, maxFrameAge } from "./late-frames.js";
 import type { LobbyRoom } from "./lobby-room.js";
 import { type FindPin, Roster, type RosterRecord } from "./roster.js";
+import { decodeStageRole, emptyQueue, maySend, type StageRole } from "./stage.js";
 
 const identityRetryInterval = 2 * second;
 /** How long a member that is already in the call has to prove a new pin. */
@@ -78,6 +79,8 @@ export class Membership {
   hasHadSnapshot = false;
   /** The size of the whole roster while `roster` is a summary of it, and otherwise zero. */
   summaryCount = 0;
+  /** The last StageState. */
+  queue = emptyQueue;
   /** The version of the roster. It is zero if a resume needs a snapshot. */
   rosterVersion = { replicaId: 0n, counter: 0n };
   /** The connection on which the ring's handles are valid. Each snapshot makes a new object. */
@@ -147,6 +150,11 @@ export class Membership {
   /** Whether the application may use the own key. */
   get canSend(): boolean {
     return this.ring.isSender && !this.#isListener && this.#firstKeyDeadline === Infinity;
+  }
+
+  /** It is "speaker" until the first snapshot. */
+  get stageRole(): StageRole {
+    return this.roster.getMember(this.id)?.stageRole ?? "speaker";
   }
 
   /** Whether the roster lacks members because their frames were late. */
@@ -412,7 +420,12 @@ export class Membership {
       })),
       members: members
         .filter(({ id }) => !this.roster.hasLeft(id))
-        .map((member) => Object.assign(member, { isBlocked: this.roster.setMember(member.id, member) })),
+        .map((member) =>
+          Object.assign(member, {
+            isBlocked: this.roster.setMember(member.id, member),
+            maySend: maySend(decodeStageRole(member.stageRole)),
+          }),
+        ),
       confirmations: confirmations.map(({ origin, confirmedAtUs, linkEpoch, refusesBuckets }) => ({
         origin,
         linkEpoch,

@@ -3,6 +3,7 @@ import { Deferred } from "./events.js";
 import type { Member as MemberMessage, MemberIdentity } from "./generated/rollcall/v1/device_pb.js";
 import { LeaveReason, type MemberKind } from "./generated/rollcall/v1/event_pb.js";
 import { type MembershipId, verifyMembership } from "./identity.js";
+import { decodeStageRole, maySend, type StageRole } from "./stage.js";
 
 /** A roster entry. A change replaces the object. */
 export interface Member {
@@ -10,6 +11,9 @@ export interface Member {
   readonly userId: string;
   readonly deviceId: string;
   readonly isSender: boolean;
+  readonly stageRole: StageRole;
+  /** Whether its frames are decrypted while it is a sender. */
+  readonly maySend: boolean;
   /** What the home server states, from the member's token. It may be empty. In HTML, put it in a `bdi` element. */
   readonly name: string;
   /** UNSPECIFIED if the member's home server or this device's runs release 0.3. */
@@ -64,6 +68,8 @@ export class Roster {
   /** The members whose identities a pin or the application needs. */
   readonly #unverifiedRecords = new Set<RosterRecord>();
   #changes: RosterChange[] = [];
+  /** The members whose `maySend` has changed. The owner empties it. */
+  readonly changedRights: MembershipId[] = [];
   /** The latest removals on the home server, oldest first, each with its proof or 0. */
   readonly #departedIds = new Map<MembershipId, bigint>();
 
@@ -142,7 +148,11 @@ export class Roster {
       // The member is no longer reported as departed. A snapshot can omit one only because the server has not yet
       // restored its join from a mirror.
       this.#departedIds.delete(id);
-    } else if (record.member.isSender !== isSender || !areBytesEqual(record.member.applicationData, applicationData)) {
+    } else if (
+      record.member.isSender !== isSender ||
+      record.member.stageRole !== member.stageRole ||
+      !areBytesEqual(record.member.applicationData, applicationData)
+    ) {
       this.#updateMember(record, member);
     }
     record.handle = handle;
@@ -183,6 +193,7 @@ export class Roster {
   }
 
   #updateMember(record: RosterRecord, member: Member): void {
+    if (record.member.maySend !== member.maySend) this.changedRights.push(member.id);
     record.member = member;
     this.#changes.push({ kind: "updated", member });
   }
@@ -207,12 +218,15 @@ export class Roster {
 
 export function createMember(id: MembershipId, source: MemberMessage | Member, isRejected = false): Member {
   const { userId, deviceId, isSender, name, kind } = source;
+  const stageRole = typeof source.stageRole === "string" ? source.stageRole : decodeStageRole(source.stageRole);
   const copy = source.applicationData.slice();
   return {
     id,
     userId,
     deviceId,
     isSender,
+    stageRole,
+    maySend: maySend(stageRole),
     name,
     kind,
     isRejected,

@@ -13,6 +13,7 @@ import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
 import { GuestService } from "./generated/rollcall/v1/guest_service_pb.js";
 import { RoomService } from "./generated/rollcall/v1/room_service_pb.js";
 import { SfuService } from "./generated/rollcall/v1/sfu_service_pb.js";
+import { StageService } from "./generated/rollcall/v1/stage_service_pb.js";
 import { ServerUrls } from "./server-urls.js";
 
 export interface ServerOptions {
@@ -31,6 +32,7 @@ export interface ServerOptions {
 export interface Services {
   readonly rooms: Client<typeof RoomService>;
   readonly sfu: Client<typeof SfuService>;
+  readonly stage: Client<typeof StageService>;
   readonly guests: Client<typeof GuestService>;
   readonly admin: Client<typeof AdminService>;
 }
@@ -51,6 +53,7 @@ export function createServices(options: ServerOptions): Services {
   return {
     rooms: createCopyingClient(RoomService, transport),
     sfu: createCopyingClient(SfuService, transport),
+    stage: createCopyingClient(StageService, transport),
     guests: createCopyingClient(GuestService, transport),
     admin: createCopyingClient(AdminService, transport),
   };

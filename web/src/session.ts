@@ -8,6 +8,7 @@ import { Deferred } from "./events.js";
 import { supersedeWrites } from "./failover-fetch.js";
 import { ErrorCode, type Receipt } from "./generated/rollcall/v1/common_pb.js";
 import type {
+  HandChange,
   MembershipEnded,
   RoomState,
   ServerFrame,
@@ -24,6 +25,7 @@ import type { AbandonedWrite } from "./pending-writes.js";
 import type { FindPin, Member } from "./roster.js";
 import { RosterQueries } from "./roster-queries.js";
 import { getAuthorization } from "./services.js";
+import { mayDistributeKeys } from "./stage.js";
 import { Transport, type TransportListener, type TransportOptions } from "./transport.js";
 import { getJoinEpoch, type JoinEpoch } from "./write-epoch.js";
 
@@ -111,12 +113,18 @@ export class Session implements TransportListener {
   /** Orders the handling of frames and connections, parts of which are asynchronous. */
   readonly #queue = new TaskQueue((error) => this.#end(convertToError(error)));
   /** Oldest first. Only the first is in flight. */
-  readonly #updates: { readonly changes: Partial<Entry>; readonly result: Deferred<Receipt> }[] = [];
+  readonly #updates: {
+    readonly changes: Partial<Entry>;
+    readonly hand: HandChange | undefined;
+    readonly result: Deferred<Receipt>;
+  }[] = [];
   /** The acknowledged updates of a sender that cannot encrypt yet. */
   readonly #unfinishedUpdates: { readonly result: Deferred<Receipt>; readonly receipt: Receipt }[] = [];
   /** The own roster entry that `#restoreEntry` compared last. */
   #comparedMember: Member | undefined;
   #joinReceipt: { readonly membership: Membership; readonly receipt: Receipt } | undefined;
+  /** That of the last Welcome. */
+  #hasStage = false;
   #queuedKeyCount = 0;
   /** Whether any membership of this call has had a snapshot. */
   #hasJoined = false;
@@ -184,10 +192,10 @@ export class Session implements TransportListener {
     return this.#updates.some(({ changes }) => changes.isSender === false);
   }
 
-  update(changes: Partial<Entry>): Deferred<Receipt> {
+  update(changes: Partial<Entry>, hand?: HandChange): Deferred<Receipt> {
     if (this.stage !== "active") throw new Error("the call has ended");
     const result = new Deferred<Receipt>();
-    if (this.#updates.push({ changes, result }) === 1) this.#sendUpdate();
+    if (this.#updates.push({ changes, hand, result }) === 1) this.#sendUpdate();
     return result;
   }
 
@@ -259,6 +267,9 @@ export class Session implements TransportListener {
       case "roomState":
         this.listener.handleRoomState(body.value);
         break;
+      case "stageState":
+        if (attached) attached.queue = body.value;
+        break;
       case "rejoinContext":
         // The value is a view of the whole frame.
         this.rejoinContext = Uint8Array.from(body.value);
@@ -314,6 +325,7 @@ export class Session implements TransportListener {
       if (this.membership) void connection.sendRequest(this.#createLeave(this.membership));
       throw error;
     }
+    this.#hasStage = welcome.hasStage;
     this.#tokenRefusal = undefined;
     if (!this.membership) await this.#startConnection(connection);
   }
@@ -496,12 +508,19 @@ export class Session implements TransportListener {
       this.#sendUpdate();
       this.#restoreEntry();
     };
+    const { hand } = update;
+    if (hand && !this.#hasStage) {
+      update.result.reject(new Error("the home server runs release 0.3, which has no hands"));
+      sendNext();
+      return;
+    }
     this.#sendRequest(connection, {
-      createBody: () => ({ case: "update", value: entry }),
+      createBody: () => ({ case: "update", value: { ...entry, ...(hand && { hand }) } }),
       isNeeded: () => this.#updates[0] === update && membership.isAttached(connection),
       onReceipt: (receipt) => {
         this.entry = entry;
-        this.#unfinishedUpdates.push({ result: update.result, receipt });
+        if (hand) update.result.resolve(receipt);
+        else this.#unfinishedUpdates.push({ result: update.result, receipt });
         this.#finishUpdates();
         sendNext();
       },
@@ -524,7 +543,8 @@ export class Session implements TransportListener {
     if (listed.id !== previous?.id) this.#comparedMember = listed;
     else if (this.#updates.length === 0) {
       this.#comparedMember = listed;
-      const { isSender, applicationData } = this.entry;
+      const { applicationData } = this.entry;
+      const isSender = this.entry.isSender && mayDistributeKeys(listed.stageRole);
       if (listed.isSender !== isSender || !areBytesEqual(listed.applicationData, applicationData)) this.update({});
     }
   }
@@ -536,7 +556,8 @@ export class Session implements TransportListener {
   }
 
   #finishUpdates(): void {
-    if (this.entry.isSender && !this.membership?.canSend) return;
+    const { canSend, stageRole = "speaker" } = this.membership ?? {};
+    if (this.entry.isSender && !canSend && mayDistributeKeys(stageRole)) return;
     for (const { result, receipt } of this.#unfinishedUpdates.splice(0)) result.resolve(receipt);
   }
 

@@ -1,7 +1,8 @@
 import { type Clock, second, Timer } from "./clock.js";
-import { convertToError } from "./errors.js";
+import { convertToError, FrameError } from "./errors.js";
 import { Deferred } from "./events.js";
 import type { Session } from "./session.js";
+import { mayDistributeKeys, maySend } from "./stage.js";
 
 /** How long a device stays a sender after it has stopped speaking, since a reply often follows. */
 const senderRetention = 60 * second;
@@ -24,11 +25,13 @@ export class Speaker {
   }
 
   prepare(): Deferred<void> {
+    if (!this.#isPermitted(false)) throw new FrameError("not-permitted");
     this.isPaused ||= !this.session.willBeSender;
     return this.#becomeSender();
   }
 
   start(): Deferred<void> {
+    if (!this.#isPermitted(true)) throw new FrameError("not-permitted");
     const readiness = this.#becomeSender();
     this.isPaused = false;
     this.session.skipsFirstKeyWait = this.#readiness !== undefined;
@@ -47,11 +50,17 @@ export class Speaker {
     if (session.stage !== "active") {
       this.#retentionTimer.stop();
       this.#settleReadiness(session.error ?? new Error("the device left the call"));
+    } else if (this.#readiness && !this.#isPermitted(session.skipsFirstKeyWait)) {
+      this.#settleReadiness(new FrameError("not-permitted"));
     } else if (session.membership?.canSend && session.willBeSender && !session.hasQueuedListenerUpdate) {
       this.#settleReadiness();
     } else if (!session.willBeSender && !this.#update) {
       this.#settleReadiness(new Error("a later update has made the device a listener"));
     }
+  }
+
+  #isPermitted(isStarting: boolean): boolean {
+    return (isStarting ? maySend : mayDistributeKeys)(this.session.membership?.stageRole ?? "speaker");
   }
 
   #becomeSender(): Deferred<void> {

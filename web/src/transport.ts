@@ -261,6 +261,7 @@ export class Transport implements ConnectionListener {
         deviceId: this.options.deviceId,
         acceptsFragments,
         acceptsHeartbeats: true,
+        enforcesStage: true,
         acceptsFragmentsWithHeartbeats: true,
         acceptsRedirect: ++this.#connectionCount === 1,
       },

@@ -146,7 +146,7 @@ export function attachSender(
       return { type: "senderKey", key: await call.exportSenderKey(track) };
     } catch (error) {
       if (!(error instanceof FrameError)) throw error;
-      return { type: "senderKey", key: undefined, isPaused: error.code === "not-speaking" };
+      return { type: "senderKey", key: undefined, isPaused: ["not-speaking", "not-permitted"].includes(error.code) };
     }
   };
   // The event also occurs for a key that exists already.
@@ -173,7 +173,11 @@ export function attachReceiver(
   const setSender = (id: MembershipId) => {
     device = call.findLatestMember(id) ?? (id === sender ? device : undefined);
     sender = device?.id ?? id;
-    attachment.sendKeys(async () => ({ type: "receiverKeys", keys: await call.exportReceiverKeys(sender) }));
+    attachment.sendKeys(async () => ({
+      type: "receiverKeys",
+      isForbidden: call.getMember(sender)?.maySend === false,
+      keys: await call.exportReceiverKeys(sender),
+    }));
   };
   attachment.cleanups.push(
     call.on("receiverKey", (id) => id === sender && setSender(id)),

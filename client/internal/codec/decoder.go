@@ -126,6 +126,7 @@ func (d *FrameDecoder) decodeMembers(parent *wire.Fields, number protowire.Numbe
 			PublicKey: fields.ReadBytes(5), IsSender: fields.ReadVarint(6) != 0, ApplicationData: bytes.Clone(fields.ReadBytes(7)),
 			AcceptsBuckets: fields.ReadVarint(8) != 0,
 			Name:           string(fields.ReadBytes(14)), Kind: pb.MemberKind(fields.ReadVarint(15)),
+			StageRole: pb.StageRole(fields.ReadVarint(45)),
 		}
 		if decoded := d.members[len(d.members)-1]; len(fields) > 0 || !utf8.ValidString(decoded.UserId) || !utf8.ValidString(decoded.DeviceId) || !utf8.ValidString(decoded.Name) {
 			return false

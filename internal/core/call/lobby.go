@@ -27,12 +27,12 @@ func (edge *Edge) NewLobbyAnswer(sessionNumber uint64, request *pb.ClientMessage
 	return &LobbyAnswer{UserID: s.userID, DeviceID: s.deviceID, session: s, request: request}
 }
 
-// Send adds refusal to the open batch, or a LobbyGrant if that is nil.
-func (a *LobbyAnswer) Send(isKnown, hasNames bool, refusal error) {
+// Send adds refusal to the open batch, or grant if that is nil.
+func (a *LobbyAnswer) Send(grant *pb.LobbyGrant, refusal error) {
 	if refusal != nil {
 		a.session.refuseRequest(a.request.RequestId, refusal)
 		return
 	}
-	grant := &pb.LobbyGrant{RequestId: a.request.RequestId, Request: a.request.GetLobbyRequest(), IsKnown: isKnown, HasNames: hasNames}
+	grant.RequestId, grant.Request = a.request.RequestId, a.request.GetLobbyRequest()
 	a.session.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_LobbyGrant{LobbyGrant: grant}})
 }

@@ -21,6 +21,8 @@ var errLobbyDiskBehind = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILAB
 type LobbyAccess struct {
 	// IsKnown is set if the server has the room's roster, and HasNames if the user may also see who is in it.
 	IsKnown, HasNames bool
+	// IsClosed and ForbidsSending are those of pb.LobbyRoster.
+	IsClosed, ForbidsSending bool
 }
 
 // PrepareLobby does the part of a device's join that does not name its user in an event: it loads, fetches or enters the room. It calls
@@ -75,5 +77,6 @@ func (r *Room) admitLobby(userID string, request roomsync.Request) (LobbyAccess,
 	if err := cmp.Or(r.RequireOperation(roomsync.ReadEvents, request), r.RequireOperation(roomsync.ListMembers, request), r.RequireRoster(false)); err != nil {
 		return LobbyAccess{}, err
 	}
-	return LobbyAccess{IsKnown: true, HasNames: isMember || r.GetSettings().GetValue(roomgraph.LobbyNames) == "true"}, nil
+	isClosed, forbidsSending := r.Stage.previewJoin(userID)
+	return LobbyAccess{IsKnown: true, IsClosed: isClosed, ForbidsSending: forbidsSending, HasNames: isMember || r.GetSettings().GetValue(roomgraph.LobbyNames) == "true"}, nil
 }

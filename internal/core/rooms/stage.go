@@ -106,6 +106,12 @@ func (s *Stage) CheckJoin(userID string, enforcesStage bool, request roomsync.Re
 	return cmp.Or(s.room.CheckIdle(), s.room.RequireOperation(roomsync.RefuseJoin, request), error(refusal))
 }
 
+// previewJoin returns what the stage would do with a join of userID.
+func (s *Stage) previewJoin(userID string) (isClosed, forbidsSending bool) {
+	policy := s.getPolicy()
+	return policy.Levels[userID] < policy.joinLevel, policy.HasStage && !event.MaySend(s.loadGrants().DeriveStage(&policy.Policy, userID, 0, s.getTime()).Role)
+}
+
 func (s *Stage) loadGrants() *grant.Table {
 	if s.grants == nil {
 		// Only a loaded table writes these rows, so the open batch has none.

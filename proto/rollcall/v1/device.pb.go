@@ -3197,10 +3197,13 @@ type LobbyRoster struct {
 	MemberCount uint32 `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	HasNames    bool   `protobuf:"varint,8,opt,name=has_names,json=hasNames,proto3" json:"has_names,omitempty"`
 	// False while the home server is outside the room, and so has no roster.
-	IsKnown       bool   `protobuf:"varint,9,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
-	OwnOrigin     uint32 `protobuf:"varint,10,opt,name=own_origin,json=ownOrigin,proto3" json:"own_origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsKnown   bool   `protobuf:"varint,9,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	OwnOrigin uint32 `protobuf:"varint,10,opt,name=own_origin,json=ownOrigin,proto3" json:"own_origin,omitempty"`
+	// join_call_level would refuse the user, and the stage would not let it send.
+	IsClosed       bool `protobuf:"varint,45,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	ForbidsSending bool `protobuf:"varint,46,opt,name=forbids_sending,json=forbidsSending,proto3" json:"forbids_sending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LobbyRoster) Reset() {
@@ -3301,6 +3304,20 @@ func (x *LobbyRoster) GetOwnOrigin() uint32 {
 		return x.OwnOrigin
 	}
 	return 0
+}
+
+func (x *LobbyRoster) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *LobbyRoster) GetForbidsSending() bool {
+	if x != nil {
+		return x.ForbidsSending
+	}
+	return false
 }
 
 // LobbyBundle may follow a membership's first Join before its snapshot. The server routes it once that Join is on its disk,
@@ -4096,7 +4113,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12'\n" +
 	"\x0fomits_listeners\x18\x02 \x01(\bR\x0eomitsListeners\x124\n" +
 	"\aversion\x18\x03 \x01(\v2\x1a.rollcall.v1.RosterVersionR\aversion\x12\x1b\n" +
-	"\thas_names\x18\x04 \x01(\bR\bhasNames\"\x96\x03\n" +
+	"\thas_names\x18\x04 \x01(\bR\bhasNames\"\xdc\x03\n" +
 	"\vLobbyRoster\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12\x1f\n" +
@@ -4111,7 +4128,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\bis_known\x18\t \x01(\bR\aisKnown\x12\x1d\n" +
 	"\n" +
 	"own_origin\x18\n" +
-	" \x01(\rR\townOrigin\"\\\n" +
+	" \x01(\rR\townOrigin\x12\x1b\n" +
+	"\tis_closed\x18- \x01(\bR\bisClosed\x12'\n" +
+	"\x0fforbids_sending\x18. \x01(\bR\x0eforbidsSending\"\\\n" +
 	"\vLobbyBundle\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12.\n" +

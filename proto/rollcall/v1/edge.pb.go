@@ -1691,10 +1691,12 @@ type LobbyGrant struct {
 	RequestId uint32                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Request   *LobbyRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	// As in LobbyRoster.
-	IsKnown       bool `protobuf:"varint,3,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
-	HasNames      bool `protobuf:"varint,4,opt,name=has_names,json=hasNames,proto3" json:"has_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsKnown        bool `protobuf:"varint,3,opt,name=is_known,json=isKnown,proto3" json:"is_known,omitempty"`
+	HasNames       bool `protobuf:"varint,4,opt,name=has_names,json=hasNames,proto3" json:"has_names,omitempty"`
+	IsClosed       bool `protobuf:"varint,45,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
+	ForbidsSending bool `protobuf:"varint,46,opt,name=forbids_sending,json=forbidsSending,proto3" json:"forbids_sending,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LobbyGrant) Reset() {
@@ -1751,6 +1753,20 @@ func (x *LobbyGrant) GetIsKnown() bool {
 func (x *LobbyGrant) GetHasNames() bool {
 	if x != nil {
 		return x.HasNames
+	}
+	return false
+}
+
+func (x *LobbyGrant) GetIsClosed() bool {
+	if x != nil {
+		return x.IsClosed
+	}
+	return false
+}
+
+func (x *LobbyGrant) GetForbidsSending() bool {
+	if x != nil {
+		return x.ForbidsSending
 	}
 	return false
 }
@@ -1912,14 +1928,16 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x0erejoin_context\x18\x04 \x01(\fR\rrejoinContext\x12\x19\n" +
 	"\bis_early\x18\x14 \x01(\bR\aisEarly\"\f\n" +
 	"\n" +
-	"Detachment\"\x98\x01\n" +
+	"Detachment\"\xde\x01\n" +
 	"\n" +
 	"LobbyGrant\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x123\n" +
 	"\arequest\x18\x02 \x01(\v2\x19.rollcall.v1.LobbyRequestR\arequest\x12\x19\n" +
 	"\bis_known\x18\x03 \x01(\bR\aisKnown\x12\x1b\n" +
-	"\thas_names\x18\x04 \x01(\bR\bhasNamesB\xa4\x01\n" +
+	"\thas_names\x18\x04 \x01(\bR\bhasNames\x12\x1b\n" +
+	"\tis_closed\x18- \x01(\bR\bisClosed\x12'\n" +
+	"\x0fforbids_sending\x18. \x01(\bR\x0eforbidsSendingB\xa4\x01\n" +
 	"\x0fcom.rollcall.v1B\tEdgeProtoP\x01Z9github.com/rollcall/rollcall/proto/rollcall/v1;rollcallv1\xa2\x02\x03RXX\xaa\x02\vRollcall.V1\xca\x02\vRollcall\\V1\xe2\x02\x17Rollcall\\V1\\GPBMetadata\xea\x02\fRollcall::V1b\x06proto3"
 
 var (

@@ -43,6 +43,7 @@ export interface MemberEntry {
   readonly isSender: boolean;
   readonly isBlocked: boolean;
   readonly acceptsBuckets?: boolean;
+  readonly maySend?: boolean;
 }
 
 /** A snapshot or a delta, with its times on the ring's clock. */
@@ -294,6 +295,7 @@ export class KeyRing {
     peer.isSender = entry.isSender;
     this.receiver.setSending(now, peer, entry.isSender);
     peer.acceptsBuckets = entry.acceptsBuckets ?? false;
+    peer.maySend = entry.maySend ?? true;
     if (peer !== table.self) {
       this.setBlocked(peer.handle, entry.isBlocked);
       this.requester.awaitFirstKey(now, peer);

@@ -42,6 +42,8 @@ export class Peer {
   handle = 0;
   isSender = false;
   isBlocked = false;
+  /** False while the room's stage gives it no right to send. */
+  maySend = true;
   acceptsBuckets = false;
   /** A snapshot has omitted it. It may be banned, so its keys are unused unless it returns. */
   isAbsent = false;
@@ -71,6 +73,7 @@ export class Peer {
   checkDecryption(now: number): number | FrameErrorCode {
     if (this.isAbsent || now >= this.keptUntil) return "unknown-sender";
     if (this.isBlocked) return "rejected-sender";
+    if (!this.maySend) return "not-permitted";
     return now < this.sendingUntil ? Math.min(this.keptUntil, this.sendingUntil) : "missing-key";
   }
 

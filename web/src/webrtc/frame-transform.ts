@@ -30,6 +30,8 @@ export class FrameTransform {
   #reportedAtMs = -Infinity;
   #encryptor: FrameEncryptor | undefined;
   #sender: string | undefined;
+  /** Whether the sender has no right to send. */
+  #isForbidden = false;
   /** The keys of `#sender`, by generation. */
   #decryptors = new Map<number, FrameDecryptor>();
 
@@ -78,6 +80,7 @@ export class FrameTransform {
   }
 
   async #decryptPayload(ciphertext: Bytes, header: Bytes): Promise<Bytes> {
+    if (this.#isForbidden) throw new FrameError("not-permitted");
     const generation = getGeneration(parseFrameHeader(ciphertext).keyIndex);
     const decryptor = this.#decryptors.get(generation);
     if (!decryptor && performance.now() >= this.#reportedAtMs + reportIntervalMs) {
@@ -124,6 +127,7 @@ export class FrameTransform {
       this.#codecAnswer.resolve(layout instanceof Error ? undefined : layout);
       return;
     }
+    if (message.type === "receiverKeys") this.#isForbidden = message.isForbidden ?? false;
     if (message.type === "track") this.#trackAnswer.resolve(message.isGranted);
     else if (message.type === "receiverKeys") this.#setReceiverKeys(message.keys);
     else if (message.key && this.#encryptor) this.#encryptor.updateKey(message.key);
