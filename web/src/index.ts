@@ -15,6 +15,7 @@ export {
   type FrameHeader,
   parseFrameHeader,
 } from "./exported-key.js";
+export { followRosters, type FollowRostersOptions, type RosterEvent } from "./follow-rosters.js";
 export {
   type CallStatus,
   type MirrorStatus,
