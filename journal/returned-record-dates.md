@@ -5,7 +5,7 @@ had served without the record, and ended any join that was pending then (`TestLo
 
 **Invariant.** A record that the store lacks precedes the last start that could not prove its store complete.
 
-**Mechanism.** The elapsed clock's checkpoint has that start's first reading, which costs each log record 8 bytes. Failovers, restarts with a marker and late replays keep it. It bounds the records of mirrors, nodes and the quarantine alike, and keeps their distances.
+**Mechanism.** The elapsed clock's checkpoint has that start's first reading. A log record needs neither that nor the end of the last gap, and is now 8 bytes shorter. Failovers, restarts with a marker and late replays keep it. It bounds the records of mirrors, nodes and the quarantine alike, and keeps their distances.
 
 | Option | Result, by reasoning |
 | --- | --- |

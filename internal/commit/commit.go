@@ -139,7 +139,7 @@ func (p *Pipeline) ApplyWrites() error {
 	checkpoint := p.options.ElapsedClock.NewCheckpoint(p.options.Clock.Now())
 	open.writes.PutElapsedCheckpoint(checkpoint)
 	if open.record != nil {
-		suffix := wire.Encode(&pb.LogRecord{ElapsedCheckpoint: checkpoint.Encode()})
+		suffix := wire.Encode(&pb.LogRecord{ElapsedCheckpoint: checkpoint.EncodeForRecord()})
 		for _, payload := range SplitLogRecord(wire.Encode(open.record)) {
 			open.mirrorIndex = p.options.Mirror.Append(open.writes, slices.Concat(payload, suffix))
 		}

@@ -50,6 +50,13 @@ func TestLateEvidenceOfARollbackExtendsNoLease(t *testing.T) {
 
 // P3, P4: only mirror C has the join. Server A refuses its resume, and gets the record from C later.
 func TestLateRecordsReviveNoMembershipWhoseResumeWasRefused(t *testing.T) {
+	verifyLateRecordOfAJoin(t, limits.LeaseDelay)
+}
+
+// P3, P6: the lease is proven, so server A restores the join instead.
+func TestLateRecordsAddNoMembershipBesideARestoredOne(t *testing.T) { verifyLateRecordOfAJoin(t, 0) }
+
+func verifyLateRecordOfAJoin(t *testing.T, outage time.Duration) {
 	simulateRoom(t, 3, func(f *fixture) {
 		a := f.join(serverA, "a")
 		time.Sleep(time.Second)
@@ -57,10 +64,15 @@ func TestLateRecordsReviveNoMembershipWhoseResumeWasRefused(t *testing.T) {
 		f.cutServer(serverB)
 		lost := f.join(serverA, "lost")
 		lostID := lost.GetMembershipID()
-		f.restartServer(serverA, func(s *Server) error { f.Network.HealAll(); f.cutServer(serverC); return restoreFirstCopy(s) })
+		f.restartServer(serverA, func(s *Server) error {
+			time.Sleep(outage)
+			f.Network.HealAll()
+			f.cutServer(serverC)
+			return restoreFirstCopy(s)
+		})
 		time.Sleep(20 * time.Second)
-		if lost.GetMembershipID() == lostID {
-			f.Fatal("the device has not rejoined")
+		if hasRejoined := lost.GetMembershipID() != lostID; hasRejoined != (outage > 0) {
+			f.Fatalf("hasRejoined is %t after an outage of %v", hasRejoined, outage)
 		}
 		f.Network.HealAll()
 		f.requireThroughout(limits.ConvergenceTimeout, func() error {

@@ -3,11 +3,12 @@ package elapsed
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 )
 
-// checkpointSize is the length of an encoded Checkpoint.
-const checkpointSize = 40
+// The lengths of the results of Encode and EncodeForRecord.
+const checkpointSize, recordCheckpointSize = 40, 24
 
 // Checkpoint is a reading with the boot and the uptime at which it was taken. The zero Checkpoint is that of a store
 // without readings.
@@ -28,13 +29,19 @@ func (c Checkpoint) Encode() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, uint64(c.gapEnd)), uint64(c.lossEnd))
 }
 
-// DecodeCheckpoint is the inverse of Encode. An empty input is the zero Checkpoint.
+// EncodeForRecord returns the part of c that Clock.ConvertReading needs. No run continues from a record's checkpoint.
+func (c Checkpoint) EncodeForRecord() []byte { return c.Encode()[:recordCheckpointSize] }
+
+// DecodeCheckpoint is the inverse of Encode and EncodeForRecord. An empty input is the zero Checkpoint.
 func DecodeCheckpoint(encoded []byte) (Checkpoint, error) {
 	if len(encoded) == 0 {
 		return Checkpoint{}, nil
 	}
+	if len(encoded) == recordCheckpointSize {
+		encoded = append(slices.Clip(encoded), make([]byte, checkpointSize-recordCheckpointSize)...)
+	}
 	if len(encoded) != checkpointSize {
-		return Checkpoint{}, fmt.Errorf("the checkpoint of the elapsed clock has %d bytes, expected %d", len(encoded), checkpointSize)
+		return Checkpoint{}, fmt.Errorf("the checkpoint of the elapsed clock has %d bytes, expected %d or %d", len(encoded), recordCheckpointSize, checkpointSize)
 	}
 	return Checkpoint{
 		reading: Time(binary.BigEndian.Uint64(encoded)),
