@@ -48,6 +48,8 @@ type commands struct {
 	Media   mediaCommand   `cmd:"" unbounded:"" queued:"" group:"Try it" help:"Run an untrusted frame forwarder."`
 
 	Room    roomCommand    `cmd:"" group:"Rooms" help:"Create, enter and moderate rooms."`
+	Guest   guestCommand   `cmd:"" group:"Rooms" help:"Create, revoke or redeem guest links."`
+	Knock   knockCommand   `cmd:"" group:"Rooms" help:"List the waiting room, and admit or refuse its users."`
 	Roster  rosterCommand  `cmd:"" group:"Rooms" help:"List the members of a call."`
 	Ticket  ticketCommand  `cmd:"" group:"Rooms" help:"Print a member's ticket for an SFU."`
 	History historyCommand `cmd:"" unbounded:"" group:"Rooms" help:"Export a call's attendance from its signed events."`

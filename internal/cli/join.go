@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -21,6 +22,7 @@ type joinCommand struct {
 	Name        string `help:"A display name."`
 	Listen      bool   `help:"Only receive frames, until Ctrl-C. Standard input is not read."`
 	Summary     bool   `help:"With --listen: list only the senders and the moderators, which costs far less in a large call."`
+	Knock       bool   `help:"First wait for a moderator's admission, if the room requires one."`
 	IdentityKey string `placeholder:"FILE" help:"The device's persistent identity key, created if it is missing."`
 }
 
@@ -40,6 +42,11 @@ func (c *joinCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	if c.Knock {
+		if err := waitForAdmission(ctx, console, c.userFlags, c.Room); err != nil {
+			return err
+		}
+	}
 	dialContext, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	connection, err := media.Dial(dialContext, c.Media, c.Room, &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig, DialContext: tcp.Dial}})
@@ -52,7 +59,11 @@ func (c *joinCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer call.Close()
-	return (&terminalParticipant{console: console, call: call, connection: connection, isSender: !c.Listen}).run(ctx)
+	err = (&terminalParticipant{console: console, call: call, connection: connection, isSender: !c.Listen}).run(ctx)
+	if isKnockRequired(err) {
+		return fmt.Errorf("%w; add --knock", err)
+	}
+	return err
 }
 
 func (c *joinCommand) newDevice() (*client.Client, error) {

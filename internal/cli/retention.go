@@ -96,6 +96,7 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console, admin adm
 				record.markEnded(id)
 			}
 		}
+		console.printKnockDecisions(page.KnockDecisions)
 		similarUserID = cmp.Or(similarUserID, page.SimilarUserId)
 		request.PageToken = page.NextPageToken
 		if len(request.PageToken) == 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -169,4 +170,18 @@ func (s guestService) RefuseKnocks(ctx context.Context, request *pb.RefuseKnocks
 		count, err := e.Guests.DecideKnocks(ctx, userID, request, false)
 		return &pb.RefuseKnocksResponse{Count: count}, err
 	})
+}
+
+// listKnockDecisions returns what the store has for an export.
+func (s adminService) listKnockDecisions(userIDs []string) (decisions []*pb.DecisionRecord, err error) {
+	err = s.readStore(func(r *run) error {
+		for _, userID := range userIDs {
+			stored, err := store.GuestRows{Store: r.store}.ListDecisions(store.HashUserID(userID))
+			if decisions = append(decisions, stored...); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return decisions, err
 }

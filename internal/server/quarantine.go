@@ -56,6 +56,12 @@ func summarizeQuarantine(payloads [][]byte) (*pb.GetQuarantineResponse, error) {
 			summary.Writes = append(summary.Writes, "access_rule "+formatMessage(&pb.AccessRule{UserId: rule.UserId, DeviceId: rule.DeviceId, IsDenied: rule.IsDenied}))
 			summary.UserIds = append(summary.UserIds, rule.UserId)
 		}
+		for _, link := range record.GuestLinks {
+			if link.IsRevoked {
+				summary.Writes = append(summary.Writes, fmt.Sprintf("revocation of guest link %s of %s", link.LinkId, link.RoomId))
+				summary.RoomIds = append(summary.RoomIds, link.RoomId)
+			}
+		}
 		for range record.Erasures {
 			summary.Writes = append(summary.Writes, "erasure of a user's stays")
 		}
@@ -69,6 +75,9 @@ func summarizeQuarantine(payloads [][]byte) (*pb.GetQuarantineResponse, error) {
 
 // mayChangeAdmission reports whether the room could admit other users or devices with body than without it.
 func mayChangeAdmission(body *pb.Event) bool {
+	if slices.Contains(body.GetCallGrant().GetGrantedKinds(), pb.GrantKind_GRANT_KIND_GUEST_BAN) {
+		return true
+	}
 	return event.GetClass(body) == event.ClassControl && body.GetCreate() == nil && body.GetName() == nil &&
 		body.GetMember().GetMembership() != pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
 }

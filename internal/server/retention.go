@@ -135,6 +135,9 @@ func (s adminService) ListUserEvents(ctx context.Context, request *pb.ListUserEv
 			response.DeletedMembershipIds = append(response.DeletedMembershipIds, listed.MembershipID[:])
 		}
 	}
+	if err == nil && len(request.PageToken) == 0 {
+		response.KnockDecisions, err = s.listKnockDecisions(userIDs)
+	}
 	return response, err
 }
 

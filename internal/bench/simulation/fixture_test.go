@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,8 @@ type fixture struct {
 	*Federation
 	// roomID is the room that the methods act on.
 	roomID string
+	// guestTokens has the token of each guest, by the user part of its ID.
+	guestTokens sync.Map
 }
 
 // simulate runs test in its own bubble, in parallel with other tests. A failure prints the servers' log.
@@ -146,6 +149,9 @@ func (f *fixture) requireThroughout(duration time.Duration, verify func() error)
 }
 
 func (f *fixture) issueToken(server int, user string) string {
+	if token, isGuest := f.guestTokens.Load(user); isGuest {
+		return token.(string)
+	}
 	token, err := f.IssueToken(server, user)
 	f.requireNoError(err)
 	return token

@@ -95,8 +95,9 @@ func (r *Room) CommitEvent(body *pb.Event) (*event.Event, error) {
 
 func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
 	// Only the batch's writes and pushes read the signature of a call event. The graph also serves a control event from memory.
+	// So does the table of grants, whose rows also end with a date and not with the signature.
 	sign := event.Sign
-	if event.GetClass(body) == event.ClassCall {
+	if event.GetClass(body) == event.ClassCall && body.GetCallGrant() == nil {
 		sign = r.table.Pipeline.Signer.StartSigning
 	}
 	r.table.dateEvent(r, body)

@@ -25,7 +25,8 @@ type GuestRecords struct {
 	nextSweepAt clock.Time
 }
 
-func (g *GuestRecords) getRows() store.GuestRows { return store.GuestRows{Store: g.table.GetStore()} }
+// getRows does not split the open batch, as a read for each join would. So each method here applies its own writes.
+func (g *GuestRecords) getRows() store.GuestRows { return store.GuestRows{Store: g.table.Store} }
 
 func (g *GuestRecords) getWallTimeMs() int64 { return g.table.Clock.WallTime().UnixMilli() }
 
@@ -48,30 +49,31 @@ func (g *GuestRecords) CommitLink(link *pb.GuestLinkRecord) {
 	g.table.GetWrites().PutGuestLink(link)
 	record := g.table.GetLogRecord(proto.Size(link))
 	record.GuestLinks = append(record.GuestLinks, link)
+	g.table.ApplyWrites()
 }
 
 // FindDecision returns the decision on the last knock of the local user userID, or nil if there is none or it has expired.
 func (g *GuestRecords) FindDecision(roomID, userID string) *pb.DecisionRecord {
 	userHash := store.HashUserID(userID)
-	if stored := g.readDecision(g.getRows(), userHash[:], roomID); g.getWallTimeMs() < stored.GetExpiresAtMs() {
+	if stored := g.readDecision(userHash[:], roomID); g.getWallTimeMs() < stored.GetExpiresAtMs() {
 		return stored
 	}
 	return nil
 }
 
-func (g *GuestRecords) readDecision(rows store.GuestRows, userHash []byte, roomID string) *pb.DecisionRecord {
-	stored, err := rows.FindDecision(userHash, roomID)
+func (g *GuestRecords) readDecision(userHash []byte, roomID string) *pb.DecisionRecord {
+	stored, err := g.getRows().FindDecision(userHash, roomID)
 	g.table.CheckStore(err)
 	return stored
 }
 
 // CommitDecisions stores decisions for local users. controlParents are the heads of the moderator's server.
 func (g *GuestRecords) CommitDecisions(roomID string, controlParents [][]byte, decisions ...*pb.KnockDecision) {
-	rows, nowMs := g.getRows(), g.getWallTimeMs()
+	nowMs := g.getWallTimeMs()
 	for _, decision := range decisions {
 		userHash := store.HashUserID(decision.UserId)
 		added := &pb.DecisionRecord{UserHash: userHash[:], RoomId: roomID, ExpiresAtMs: nowMs + limits.KnockRefusalLifetime.Milliseconds()}
-		added.DecidedAtMs = max(nowMs, g.readDecision(rows, userHash[:], roomID).GetDecidedAtMs()+1, g.table.Erasures.FindOwn(decision.UserId).GetBeforeMs())
+		added.DecidedAtMs = max(nowMs, g.readDecision(userHash[:], roomID).GetDecidedAtMs()+1, g.table.Erasures.FindOwn(decision.UserId).GetBeforeMs())
 		if decision.Admission != nil {
 			added.Admission, added.ControlParents, added.ExpiresAtMs = decision.Admission, controlParents, nowMs+limits.AdmissionLifetime.Milliseconds()
 		}
@@ -82,6 +84,7 @@ func (g *GuestRecords) CommitDecisions(roomID string, controlParents [][]byte, d
 			g.table.ApplyWrites()
 		}
 	}
+	g.table.ApplyWrites()
 }
 
 // EraseDecisions deletes the decisions that erasure covers, also from the log.
@@ -94,6 +97,7 @@ func (g *GuestRecords) EraseDecisions(erasure *pb.Erasure) {
 		}
 	}
 	g.table.GetWrites().SetLogNeedsCompaction(true) // The log also has the decisions that have expired.
+	g.table.ApplyWrites()
 }
 
 // replayRecord must follow the replay of the record's erasures.
@@ -104,12 +108,14 @@ func (g *GuestRecords) replayRecord(record *pb.LogRecord) {
 			link.UseCount, link.IsRevoked, link.ExpiresAtMs = max(link.UseCount, stored.UseCount), link.IsRevoked || stored.IsRevoked, min(link.ExpiresAtMs, stored.ExpiresAtMs)
 		}
 		g.table.GetWrites().PutGuestLink(link)
+		g.table.ApplyWrites()
 	}
 	for _, decision := range record.KnockDecisions {
 		if g.getWallTimeMs() < decision.ExpiresAtMs+limits.AdmissionLifetime.Milliseconds() && // It may replace an admission that lasts longer.
-			decision.DecidedAtMs > g.readDecision(g.getRows(), decision.UserHash, decision.RoomId).GetDecidedAtMs() &&
+			decision.DecidedAtMs > g.readDecision(decision.UserHash, decision.RoomId).GetDecidedAtMs() &&
 			decision.DecidedAtMs >= g.table.Erasures.FindOwnByHash(store.UserHash(decision.UserHash)).GetBeforeMs() {
 			g.table.GetWrites().PutKnockDecision(decision)
+			g.table.ApplyWrites()
 		}
 	}
 	for _, erasure := range record.Erasures {
@@ -130,6 +136,7 @@ func (g *GuestRecords) sweepExpired() {
 	}
 	next, err := g.getRows().DeleteExpired(t.GetWrites, g.sweepCursor, guestSweepRowCount, g.getWallTimeMs()-limits.GuestTokenLifetime.Milliseconds(), g.getWallTimeMs())
 	t.CheckStore(err)
+	t.ApplyWrites()
 	if g.sweepCursor = next; next == nil {
 		g.nextSweepAt = t.Now.Add(guestSweepInterval)
 	}
