@@ -19,7 +19,9 @@ type RoomState struct {
 	Version uint32
 	// Settings is as in GetRoomResponse.
 	Settings map[string]string
-	// ModeratorLevels has the power levels from 50 on, by user ID. That of the creator is math.MaxInt64.
+	// Owner is the creator until a transfer.
+	Owner string
+	// ModeratorLevels has the power levels from 50 on, by user ID. Those of the owner and of former owners are 2^53 or more.
 	ModeratorLevels map[string]int64
 	// OwnLevel is the power level of the device's user.
 	OwnLevel int64
@@ -64,7 +66,7 @@ func (h *roomStateHolder) WatchRoom(ctx context.Context) iter.Seq[RoomState] {
 
 func decodeRoomState(state *pb.RoomState) RoomState {
 	return RoomState{
-		Name: state.GetName(), Creator: state.GetCreator(), IsLocked: state.GetJoinRule() == pb.JoinRule_JOIN_RULE_INVITE, Version: state.GetRoomVersion(),
+		Name: state.GetName(), Creator: state.GetCreator(), Owner: state.GetOwner(), IsLocked: state.GetJoinRule() == pb.JoinRule_JOIN_RULE_INVITE, Version: state.GetRoomVersion(),
 		Settings: maps.Clone(state.GetSettings()), ModeratorLevels: maps.Clone(state.GetModeratorLevels()), OwnLevel: state.GetOwnLevel(),
 	}
 }

@@ -11,25 +11,29 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
+// minOwnerLevel is the least level of an owner or a former one; see GetRoomResponse.owner.
+const minOwnerLevel = 1 << 53
+
 type roomCommand struct {
 	userFlags
 
-	Create  roomCreateCommand  `cmd:"" help:"Create a room and print its ID."`
-	Show    roomShowCommand    `cmd:"" help:"Show a room's settings and users."`
-	Join    roomJoinCommand    `cmd:"" help:"Enter a room without joining its call."`
-	Leave   roomLeaveCommand   `cmd:"" help:"Leave a room, and so its call."`
-	Invite  roomInviteCommand  `cmd:"" help:"Invite a user. That needs the room's invite_level."`
-	Kick    roomKickCommand    `cmd:"" help:"Remove a user from the room. The user can return if the room is public."`
-	Ban     roomBanCommand     `cmd:"" help:"Remove a user from the room until an unban."`
-	Unban   roomUnbanCommand   `cmd:"" help:"Lift a ban."`
-	Name    roomNameCommand    `cmd:"" help:"Rename a room."`
-	Power   roomPowerCommand   `cmd:"" help:"Set a user's power level. Level 50 can moderate."`
-	Lock    roomLockCommand    `cmd:"" help:"Admit only invited users."`
-	Unlock  roomUnlockCommand  `cmd:"" help:"Admit every user who knows the room ID."`
-	Set     roomSetCommand     `cmd:"" help:"Change a setting of a room, such as invite_level. 'room show' lists them."`
-	Upgrade roomUpgradeCommand `cmd:"" help:"Move a room to version 4, which has settings and attendees."`
-	Remove  roomRemoveCommand  `cmd:"" help:"Remove a user or one device from the call, but not from the room."`
-	End     roomEndCommand     `cmd:"" help:"End the call for everyone."`
+	Create   roomCreateCommand   `cmd:"" help:"Create a room and print its ID."`
+	Show     roomShowCommand     `cmd:"" help:"Show a room's settings and users."`
+	Join     roomJoinCommand     `cmd:"" help:"Enter a room without joining its call."`
+	Leave    roomLeaveCommand    `cmd:"" help:"Leave a room, and so its call."`
+	Invite   roomInviteCommand   `cmd:"" help:"Invite a user. That needs the room's invite_level."`
+	Kick     roomKickCommand     `cmd:"" help:"Remove a user from the room. The user can return if the room is public."`
+	Ban      roomBanCommand      `cmd:"" help:"Remove a user from the room until an unban."`
+	Unban    roomUnbanCommand    `cmd:"" help:"Lift a ban."`
+	Name     roomNameCommand     `cmd:"" help:"Rename a room."`
+	Power    roomPowerCommand    `cmd:"" help:"Set a user's power level. Level 50 can moderate."`
+	Transfer roomTransferCommand `cmd:"" help:"Make a member the owner, who outranks everyone, the former owner included."`
+	Lock     roomLockCommand     `cmd:"" help:"Admit only invited users."`
+	Unlock   roomUnlockCommand   `cmd:"" help:"Admit every user who knows the room ID."`
+	Set      roomSetCommand      `cmd:"" help:"Change a setting of a room, such as invite_level. 'room show' lists them."`
+	Upgrade  roomUpgradeCommand  `cmd:"" help:"Move a room to version 4, which has settings and attendees."`
+	Remove   roomRemoveCommand   `cmd:"" help:"Remove a user or one device from the call, but not from the room."`
+	End      roomEndCommand      `cmd:"" help:"End the call for everyone."`
 }
 
 type roomArgument struct {
@@ -107,6 +111,7 @@ func (c *roomShowCommand) Run(ctx context.Context, console *Console, rooms roomC
 	table := terminal.NewTable(console.Stdout)
 	table.AddRow("name", room.Name)
 	table.AddRow("creator", room.Creator)
+	table.AddRow("owner", cmp.Or(room.Owner, room.Creator))
 	table.AddRow("join rule", terminal.FormatEnum(room.JoinRule))
 	table.AddRow("servers", strings.Join(room.Servers, ", "))
 	if room.RoomVersion != 0 {
@@ -116,8 +121,15 @@ func (c *roomShowCommand) Run(ctx context.Context, console *Console, rooms roomC
 		table.AddRow("setting", name, room.Settings[name])
 	}
 	levels := room.PowerLevels.GetUsers()
+	if _, isListed := levels[room.Creator]; !isListed && room.Owner != "" && room.Owner != room.Creator {
+		table.AddRow("former owner", room.Creator)
+	}
 	for _, userID := range slices.Sorted(maps.Keys(levels)) {
-		table.AddRow("power level", userID, levels[userID])
+		if levels[userID] < minOwnerLevel {
+			table.AddRow("power level", userID, levels[userID])
+		} else if userID != room.Owner {
+			table.AddRow("former owner", userID)
+		}
 	}
 	table.AddRow()
 	table.AddRow("USER", "MEMBERSHIP", "REASON")
@@ -185,6 +197,16 @@ type roomPowerCommand struct {
 
 func (c *roomPowerCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
 	return console.checkReceipt(rooms.SetPowerLevel(ctx, &pb.SetPowerLevelRequest{RoomId: c.Room, UserId: c.User, Level: c.Level}))
+}
+
+type roomTransferCommand struct{ roomUserArguments }
+
+func (c *roomTransferCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
+	err := console.checkReceipt(rooms.TransferRoom(ctx, &pb.TransferRoomRequest{RoomId: c.Room, UserId: c.User}))
+	if err == nil {
+		console.printNotice("The former owner outranks the moderators until the new owner runs 'room power' or 'room ban' for that user.")
+	}
+	return err
 }
 
 type roomLockCommand struct{ roomArgument }

@@ -3,6 +3,7 @@ package graph
 import (
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/room"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -17,10 +18,11 @@ func (q Quota) getMemberLimit() int { return q.getModerationLimit() / 2 }
 // joined user needs to leave.
 func (g *Graph) CheckLocalEvent(checked *event.Event) error {
 	q, state, body := g.Usage.quota, g.GetState(), checked.Body
-	if err := g.Usage.CheckLocalEvent(checked, state.GetCreator()); err != nil {
+	owner := room.Ownership{Graph: state}.GetOwner()
+	if err := g.Usage.CheckLocalEvent(checked, owner); err != nil {
 		return err
 	}
-	limit, _ := q.selectLimits(body, state.GetCreator())
+	limit, _ := q.selectLimits(body, owner)
 	switch {
 	case limit == q.getOrdinaryLimit():
 		limit = q.getModerationLimit()

@@ -21,7 +21,7 @@ type Quota int
 const UnitSize = 1 << 10
 
 // An honest server stops well below its quota, since a restored disk may not know all that it wrote.
-// Moderation has a reserve. Its last three parts are for the creator's settings, for the creator's bans and
+// Moderation has a reserve. Its last three parts are for the owner's settings, for the owner's bans and
 // removals, and for leaves. One user gets a small share of each other part.
 func (q Quota) getLeaveLimit() int      { return int(q) / 16 * 15 }
 func (q Quota) getReserveLimit() int    { return int(q) / 8 * 7 }
@@ -132,10 +132,10 @@ func (u *Usage) IsRefused(checked event.Stream) bool {
 }
 
 // CheckLocalEvent refuses a control event of this server that would exceed one of its own limits.
-func (u *Usage) CheckLocalEvent(checked *event.Event, creator string) error {
+func (u *Usage) CheckLocalEvent(checked *event.Event, owner string) error {
 	body, unitCount := checked.Body, CountUnits(checked)
 	writer, usedCount := body.Origin, u.GetUnitCount(body.Origin)
-	limit, userLimit := u.quota.selectLimits(body, creator)
+	limit, userLimit := u.quota.selectLimits(body, owner)
 	if userCount := u.userUnitCounts[body.Sender]; userCount+unitCount > userLimit {
 		writer, usedCount, limit = body.Sender, userCount, userLimit
 	}
@@ -147,7 +147,7 @@ func (u *Usage) CheckLocalEvent(checked *event.Event, creator string) error {
 }
 
 // selectLimits returns the usage of the server and of the sender up to which body may be written.
-func (q Quota) selectLimits(body *pb.Event, creator string) (serverLimit, userLimit int) {
+func (q Quota) selectLimits(body *pb.Event, owner string) (serverLimit, userLimit int) {
 	member, removal := body.GetMember(), body.GetCallRemoval()
 	isLeaveOrBan := member.GetMembership() >= pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE
 	isSetting := body.GetPowerLevels() != nil || body.GetJoinRules() != nil
@@ -159,9 +159,9 @@ func (q Quota) selectLimits(body *pb.Event, creator string) (serverLimit, userLi
 		return q.getOrdinaryLimit(), q.getUserLimit()
 	case member.GetUserId() == body.Sender: // A user cannot repeat a leave without a join or an invite.
 		return q.getLeaveLimit(), q.getLeaveLimit()
-	case body.Sender == creator && isSetting:
+	case body.Sender == owner && isSetting:
 		return q.getSettingsLimit(), q.getSettingsLimit()
-	case body.Sender == creator: // Nobody outranks the creator.
+	case body.Sender == owner: // Nobody outranks the owner.
 		return q.getReserveLimit(), q.getReserveLimit()
 	}
 	return q.getModerationLimit(), q.getModeratorLimit()

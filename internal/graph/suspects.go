@@ -23,8 +23,8 @@ func (s *proofSet) isPlausible(index proofIndex, checked *event.Event) bool {
 	if s.source.IsRelayed || !s.isEligible(index, checked) {
 		return false // A server relays only what it has proved.
 	}
-	if s.nodes.At(index).isExclusion && (checked.Stream.Origin != s.source.ServerName ||
-		checked.Body.GetMember().GetUserId() == state.GetCreator() || checked.Body.GetCallRemoval().GetUserId() == state.GetCreator()) {
+	if owner := (room.Ownership{Graph: state.Graph}).GetOwner(); s.nodes.At(index).isExclusion && (checked.Stream.Origin != s.source.ServerName ||
+		checked.Body.GetMember().GetUserId() == owner || checked.Body.GetCallRemoval().GetUserId() == owner) {
 		return false
 	}
 	promotion := s.nodes.At(index).auth[room.RolePromotion]

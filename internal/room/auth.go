@@ -37,6 +37,10 @@ func (g *Graph) authorizeAt(checked *action, parents []nodeIndex, state stateSet
 	if hasOtherRules, err := (Retirements{g}).authorizeByKey(checked, auth, state); !hasOtherRules {
 		return auth, err
 	}
+	checked, err := Ownership{g}.adaptLevelChange(checked, state)
+	if err != nil {
+		return auth, err
+	}
 	if err := cmp.Or(g.CheckVersion(), g.checkRules(checked, auth, g.isVersion3(state)), checkVersion4(g, checked, auth, state)); err != nil {
 		return auth, err
 	}

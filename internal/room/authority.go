@@ -47,7 +47,7 @@ func (g *Graph) ListAuthEvents(listed *event.Event) [][]byte {
 	if described.membership == membershipJoin && (g.readJoinRule(auth[authJoinRules]) == pb.JoinRule_JOIN_RULE_PUBLIC || Attendance{g}.isKeptBy(auth[authJoinRules], described.sender)) {
 		named[RoleJoinRules] = auth[authJoinRules]
 	}
-	if sender, levels := described.sender, auth[authPowerLevels]; sender != g.creator && sender != described.keyName {
+	if sender, levels := described.sender, auth[authPowerLevels]; sender != described.keyName {
 		named[RolePromotion] = g.findPromotion(levels, sender)
 		if target := described.getSubject(); target != sender && needsRank(listed.Body) {
 			named[RoleDemotion] = g.findDemotion(described.selectTargetLevels(auth, isVersion3), target, g.readUserLevel(levels, sender))

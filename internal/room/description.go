@@ -9,12 +9,12 @@ import (
 func DescribeRoom(g *Graph) *pb.RoomDescription {
 	state := &pb.RoomState{
 		Name: g.GetName(), Creator: g.creator, JoinRule: g.GetEnforcedJoinRule(), RoomVersion: g.GetVersion(), Settings: Settings{g}.ListValues(),
-		ModeratorLevels: map[string]int64{g.creator: creatorLevel},
+		ModeratorLevels: map[string]int64{}, Owner: Ownership{g}.GetOwner(),
 	}
 	description := &pb.RoomDescription{State: state, LocalLevels: map[string]int64{}}
-	for userID, level := range g.GetPowerLevels().Users {
+	for userID, level := range readAllLevels(g).content.Users {
 		switch {
-		case userID == g.creator || level == 0:
+		case level == 0:
 		case level >= ModeratorLevel:
 			state.ModeratorLevels[userID] = level
 		case event.GetServerName(userID) == g.LocalServer:

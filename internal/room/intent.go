@@ -16,6 +16,9 @@ import (
 
 // BuildLevelChange returns the content and the intent of power levels that give userID level in the resolved state.
 func (g *Graph) BuildLevelChange(userID string, level int64) *pb.Event {
+	if userID == g.creator {
+		return Ownership{g}.buildLevelChange(userID, level)
+	}
 	content := g.GetPowerLevels()
 	if previousLevel, isListed := content.Users[userID]; isListed && len(content.Users) > limits.MaxPowerLevelCount {
 		content.Users = map[string]int64{userID: previousLevel} // See checkRepeatedLevels.

@@ -32,6 +32,7 @@ type historyEvent struct {
 	sender, target int
 	level          int64
 	isBaseline     bool
+	isVersion4     bool
 	// ancestors has a bit for each ancestor's index, and values is the state at the parents.
 	ancestors uint64
 	values    roomValues
@@ -59,7 +60,6 @@ func (e *historyEvent) getEffect() (key int, value int64) {
 
 // isPermitted is the table of permissions in docs/rooms.md.
 func (e *historyEvent) isPermitted(values roomValues) bool {
-	values[levelOffset] = 1000
 	sender, target := pb.RoomMembership(values[e.sender]), pb.RoomMembership(values[e.target])
 	senderLevel, targetLevel := values[levelOffset+e.sender], values[levelOffset+e.target]
 	isInside, isModerator := sender == membershipJoin || sender == membershipInvite, sender == membershipJoin && senderLevel >= 50
@@ -69,14 +69,17 @@ func (e *historyEvent) isPermitted(values roomValues) bool {
 	case opLeave:
 		return isInside
 	case opInvite:
-		return sender == membershipJoin && target != membershipJoin && target != membershipBan
+		return sender == membershipJoin && target != membershipJoin && target != membershipBan && (isModerator || !e.isVersion4)
 	case opKick, opUnban:
 		return isModerator && senderLevel > targetLevel && (target == membershipBan) == (e.operation == opUnban)
 	case opBan:
 		return isModerator && senderLevel > targetLevel
 	case opLevel:
 		mayChange := e.level <= senderLevel && (e.sender == e.target || targetLevel < senderLevel)
-		return isModerator && e.target != 0 && (mayChange || e.level == targetLevel)
+		if isTransfer := e.level > maxLevel; senderLevel > maxLevel {
+			mayChange = e.sender != e.target && (mayChange && !isTransfer || isTransfer && e.level <= senderLevel+2 && targetLevel <= senderLevel)
+		}
+		return isModerator && (e.target != 0 || e.isVersion4) && (mayChange || e.level == targetLevel)
 	case opUpgrade:
 		return sender == membershipJoin
 	}
@@ -128,7 +131,7 @@ func (h *history) addStep(step historyEvent, createdAtMs int64, parents []int) i
 	for _, parent := range parents {
 		ids = append(ids, h.events[parent].ID)
 	}
-	step.ancestors = h.collectAncestors(parents)
+	step.ancestors, step.isVersion4 = h.collectAncestors(parents), h.roomVersion == event.RoomVersion4
 	view := h.buildView(step.ancestors)
 	step.values = readValues(view)
 	sender, target := historyUsers[step.sender], historyUsers[step.target]
@@ -174,7 +177,7 @@ func (h *history) buildView(set uint64) *Graph {
 }
 
 func readValues(graph *Graph) (values roomValues) {
-	levels := graph.GetPowerLevels().Users
+	levels := readAllLevels(graph).content.Users
 	for user, userID := range historyUsers {
 		values[user], values[levelOffset+user] = int64(graph.GetMembership(userID)), levels[userID]
 	}
@@ -203,6 +206,12 @@ func (h *history) generateSteps(random *rand.Rand, heads []int, stepCount int) {
 			}
 			if step.operation == opJoin || step.operation == opLeave {
 				step.target = step.sender
+			}
+			if step.isVersion4 = h.roomVersion == event.RoomVersion4; step.isVersion4 && random.IntN(2) == 0 && values[levelOffset+step.sender] > maxLevel {
+				step.operation, step.level = opLevel, values[levelOffset+step.sender]+transferStep
+				if step.sender != 0 && values[levelOffset] > maxLevel {
+					step.target, step.level = 0, pick[int64](random, 0, 50)
+				}
 			}
 			if step.sender%len(heads) == server && step.isPermitted(values) {
 				heads[server] = h.addStep(step, createdAtMs, parents)

@@ -2,6 +2,7 @@ package room
 
 import (
 	"hash/maphash"
+	"slices"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -54,6 +55,9 @@ func (g *Graph) indexLevelChange(index, replaced nodeIndex, userID string) {
 		root = g.levelChanges.Append(change) + 1
 		if nextLevel >= defaultModeratorLevel {
 			g.keys.At(change.user).wasModerator = true
+		}
+		if nextLevel > maxLevel && !slices.Contains(g.version4.ownerKeys, change.user) {
+			g.version4.ownerKeys = append(g.version4.ownerKeys, change.user)
 		}
 	}
 	g.nodes.At(index).lastLevelChange = root

@@ -24,7 +24,9 @@ func (g *Graph) findLevelEvent(state stateSet, userID string) nodeIndex {
 func (g *Graph) collectPowerLevels(state stateSet) *pb.PowerLevels {
 	levels := powerLevels{content: &pb.PowerLevels{}}
 	for _, key := range g.levelKeys {
-		g.copyLevel(&levels, g.findKeyEvent(state, key), strings.TrimPrefix(g.copyKeyName(key), formatLevelKey("")))
+		if index := g.findKeyEvent(state, key); index != noNode {
+			g.copyLevel(&levels, index, strings.TrimPrefix(g.copyKeyName(key), formatLevelKey("")))
+		}
 	}
 	return levels.content
 }
@@ -37,9 +39,9 @@ func (g *Graph) combineLevels(senderEvent nodeIndex, sender string, targetEvent 
 	return levels
 }
 
-// copyLevel lists in levels the level that the event at index states for userID, unless that is 0.
+// copyLevel lists in levels the level that the event at index states for userID, unless that is 0. It always lists the creator.
 func (g *Graph) copyLevel(levels *powerLevels, index nodeIndex, userID string) {
-	if level := g.readPartialLevels(index, userID).GetUsers()[userID]; level != 0 {
+	if level := g.readUserLevel(index, userID); level != 0 || userID == g.creator {
 		levels.setUserLevel(userID, level)
 	}
 }
@@ -50,7 +52,8 @@ func (g *Graph) selectLevelUser(added *action, auth authEvents, isVersion3 bool)
 	userID := added.intentUserID
 	isPermitted := added.intent != pb.Intent_INTENT_UNSPECIFIED || userID == added.sender ||
 		g.readUserLevel(auth[authPowerLevels], added.sender) > g.readUserLevel(added.selectTargetLevels(auth, isVersion3), userID)
-	if !isPermitted || userID == g.creator || event.ValidateUserID(userID) != nil {
+	repeatsCreatorLevel := userID == g.creator && added.intent == pb.Intent_INTENT_UNSPECIFIED && auth[authTargetLevel] == noNode
+	if !isPermitted || repeatsCreatorLevel || event.ValidateUserID(userID) != nil {
 		return ""
 	}
 	return userID
@@ -117,7 +120,7 @@ func (s *authState) checkVersion3Rules(checked action) error {
 	case kindPowerLevels:
 		next := powerLevels{content: proto.CloneOf(s.content)}
 		delete(next.content.Users, checked.intentUserID)
-		if level := checked.content.(*pb.PowerLevels).Users[checked.intentUserID]; level != 0 {
+		if level := checked.content.(*pb.PowerLevels).Users[checked.intentUserID]; level != 0 || checked.intentUserID == s.creator {
 			next.setUserLevel(checked.intentUserID, level)
 		}
 		checked.content = next.content

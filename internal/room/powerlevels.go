@@ -3,7 +3,6 @@ package room
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -14,8 +13,8 @@ const (
 	defaultModeratorLevel = 50
 	// maxLevel is the greatest magnitude of a level, as in Matrix's canonical JSON.
 	maxLevel = 1<<53 - 1
-	// creatorLevel is above every level that an event can state.
-	creatorLevel = math.MaxInt64
+	// creatorLevel is the creator's until a later owner changes it. Only a transfer gives a higher one; see ownership.go.
+	creatorLevel = maxLevel + 1
 )
 
 // powerLevels reads a power levels event with its defaults.
@@ -54,7 +53,7 @@ func (g *Graph) readSenderLevel(source *node) int64 {
 }
 
 func (p powerLevels) getUserLevel(userID string) int64 {
-	if userID == p.creator {
+	if _, isListed := p.content.GetUsers()[userID]; userID == p.creator && !isListed {
 		return creatorLevel
 	}
 	return p.getStatedLevel(userID)
@@ -100,19 +99,28 @@ func (p powerLevels) checkLevel(sender, operation string, required int64) error 
 }
 
 func (p powerLevels) checkRank(sender, target string) error {
-	if target == p.creator {
-		return newForbiddenError("%s created the room, so no power level is higher than theirs", target)
-	}
-	if senderLevel, targetLevel := p.getUserLevel(sender), p.getUserLevel(target); senderLevel <= targetLevel {
+	switch senderLevel, targetLevel := p.getUserLevel(sender), p.getUserLevel(target); {
+	case senderLevel > targetLevel:
+		return nil
+	case targetLevel > maxLevel:
+		return newForbiddenError("%s created the room or was given it, so only a later owner outranks them", target)
+	default:
 		return newForbiddenError("%s has power level %d, which is not above the level %d of %s", sender, senderLevel, targetLevel, target)
 	}
-	return nil
 }
 
 // checkReplacement checks the changes that sender makes by replacing p with next.
 func (p powerLevels) checkReplacement(sender string, next *pb.PowerLevels) error {
-	if _, isListed := next.Users[p.creator]; isListed {
+	// Only combineLevels lists the creator, so version 2 refuses that and has no transfer.
+	_, wasCreatorListed := p.content.GetUsers()[p.creator]
+	if _, isListed := next.Users[p.creator]; isListed && !wasCreatorListed {
 		return newForbiddenError("power levels must not list the room's creator %s", p.creator)
+	}
+	changedIDs := listChangedNames(p.content.GetUsers(), next.Users)
+	if len(changedIDs) == 1 {
+		if isDecided, err := p.checkOwnerChange(sender, changedIDs[0], next.Users[changedIDs[0]]); isDecided {
+			return err
+		}
 	}
 	senderLevel := p.getUserLevel(sender)
 	if p.content == nil {
@@ -125,7 +133,7 @@ func (p powerLevels) checkReplacement(sender string, next *pb.PowerLevels) error
 	); err != nil {
 		return err
 	}
-	for _, userID := range listChangedNames(p.content.GetUsers(), next.Users) {
+	for _, userID := range changedIDs {
 		if _, wasListed := p.content.GetUsers()[userID]; wasListed && userID != sender {
 			if err := p.checkRank(sender, userID); err != nil {
 				return err

@@ -35,7 +35,7 @@ func (s Settings) GetValue(setting *Setting) string {
 	return setting.formatValue(s.findCurrent(setting.Name))
 }
 
-// GetUserLevel returns the power level of userID. That of the creator is above every level that an event can state.
+// GetUserLevel returns the power level of userID.
 func (s Settings) GetUserLevel(userID string) int64 {
 	return s.Graph.readCurrentLevels(&action{sender: userID}).getUserLevel(userID)
 }

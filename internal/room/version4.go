@@ -4,13 +4,15 @@ import (
 	"github.com/rollcall/rollcall/internal/event"
 )
 
-// Version 4 has the state resolution of version 3. It adds settings (settings.go) and attendees (attendance.go). Its upgrade is
+// Version 4 has the state resolution of version 3. It adds settings (settings.go), attendees (attendance.go) and transfers (ownership.go). Its upgrade is
 // never dropped and changes no value, so its parents do not matter.
 
 // version4Index has the keys that version 4 adds. Each is noKey until an event of it is accepted.
 type version4Index struct {
 	upgradeKey, inviteLevelKey keyIndex
 	settingKeys                []keyIndex
+	// ownerKeys has the member key of each target of an accepted transfer.
+	ownerKeys []keyIndex
 	// unsupportedKeys has the settings of the resolved state that are critical, and that this release cannot apply.
 	unsupportedKeys map[keyIndex]bool
 }

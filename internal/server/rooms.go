@@ -111,6 +111,13 @@ func (s roomService) SetPowerLevel(ctx context.Context, request *pb.SetPowerLeve
 	})
 }
 
+func (s roomService) TransferRoom(ctx context.Context, request *pb.TransferRoomRequest) (*pb.TransferRoomResponse, error) {
+	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.TransferRoomResponse, error) {
+		receipt, err := e.TransferRoom(ctx, request.RoomId, userID, request.UserId)
+		return &pb.TransferRoomResponse{Receipt: receipt}, err
+	})
+}
+
 func (s roomService) SetRoomSetting(ctx context.Context, request *pb.SetRoomSettingRequest) (*pb.SetRoomSettingResponse, error) {
 	return callAsUser(ctx, s, func(e *core.Engine, userID string) (*pb.SetRoomSettingResponse, error) {
 		receipt, err := e.SetRoomSetting(ctx, request.RoomId, userID, request.Name, request.Value)

@@ -6,21 +6,23 @@ import { JoinRule } from "./generated/rollcall/v1/event_pb.js";
 export interface RoomState {
   readonly name: string;
   readonly creator: string;
+  /** The creator, until a transfer. */
+  readonly owner: string;
   /** Only members, invitees and the attendees that the lock keeps may join. */
   readonly isLocked: boolean;
   /** The room version. Before version 4 there are no `settings`. */
   readonly version: number;
   /** As in `getRoom` of the room service. */
   readonly settings: Readonly<Record<string, string>>;
-  /** The power levels from 50 on, by user ID. That of the creator is `Infinity`. */
+  /** The power levels from 50 on, by user ID. Those of the owner and of former owners are 2 ** 53 or more. */
   readonly moderatorLevels: Readonly<Record<string, number>>;
-  /** The power level of the device's user. That of the creator is `Infinity`. */
+  /** The power level of the device's user. */
   readonly ownLevel: number;
 }
 
-/** Returns a power level as a number. Only the creator's is not a safe integer. */
+/** Returns a power level as a number. It is exact, since the levels above the safe integers are even. */
 export function decodeLevel(level: bigint): number {
-  return level > Number.MAX_SAFE_INTEGER ? Infinity : Number(level);
+  return Number(level);
 }
 
 /** Keeps the same `state` object until the room changes. */
@@ -37,6 +39,7 @@ export class RoomStateHolder {
     this.state = {
       name: message.name,
       creator: message.creator,
+      owner: message.owner,
       isLocked: message.joinRule === JoinRule.INVITE,
       version: message.roomVersion,
       settings: { ...message.settings },

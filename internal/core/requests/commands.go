@@ -253,9 +253,9 @@ func (s *Service) SetJoinRule(ctx context.Context, roomID, userID string, joinRu
 func (s *Service) SetPowerLevel(ctx context.Context, roomID, userID, typedID string, level int64) (*pb.Receipt, error) {
 	return s.commitModeration(ctx, roomID, userID, typedID, anyRelation, func(r *Room, targetID string) (*pb.Event, error) {
 		body := r.GetState().BuildLevelChange(targetID, level)
-		switch {
-		case targetID == r.GetState().GetCreator():
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s created the room, so their power level cannot be changed", targetID)
+		switch err := r.getOwnership().CheckLevelChange(userID, targetID, level); {
+		case err != nil:
+			return nil, err
 		case event.IsServerUserID(targetID):
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "%s stands for the attendees of its server, and can have no power level", targetID)
 		case len(body.GetPowerLevels().GetUsers()) > limits.MaxPowerLevelCount:

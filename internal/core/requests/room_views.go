@@ -63,6 +63,7 @@ func describeSettings(r *Room) *pb.GetRoomResponse {
 	return &pb.GetRoomResponse{
 		Name:        r.GetState().GetName(),
 		Creator:     r.GetState().GetCreator(),
+		Owner:       r.getOwnership().GetOwner(),
 		JoinRule:    r.GetState().GetEnforcedJoinRule(),
 		PowerLevels: r.GetState().GetPowerLevels(),
 		Servers:     r.GetState().ListServers(),

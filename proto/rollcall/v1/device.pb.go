@@ -2035,10 +2035,12 @@ type RoomState struct {
 	JoinRule    JoinRule          `protobuf:"varint,3,opt,name=join_rule,json=joinRule,proto3,enum=rollcall.v1.JoinRule" json:"join_rule,omitempty"`
 	RoomVersion uint32            `protobuf:"varint,4,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	Settings    map[string]string `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// The power levels from 50 on, by user ID. The creator is not listed.
+	// The power levels from 50 on, by user ID.
 	ModeratorLevels map[string]int64 `protobuf:"bytes,6,rep,name=moderator_levels,json=moderatorLevels,proto3" json:"moderator_levels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The power level of the device's user. That of the creator is the greatest int64.
-	OwnLevel      int64 `protobuf:"varint,7,opt,name=own_level,json=ownLevel,proto3" json:"own_level,omitempty"`
+	// The power level of the device's user.
+	OwnLevel int64 `protobuf:"varint,7,opt,name=own_level,json=ownLevel,proto3" json:"own_level,omitempty"`
+	// As in GetRoomResponse.
+	Owner         string `protobuf:"bytes,15,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2120,6 +2122,13 @@ func (x *RoomState) GetOwnLevel() int64 {
 		return x.OwnLevel
 	}
 	return 0
+}
+
+func (x *RoomState) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 // ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
@@ -4012,7 +4021,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\fhas_messages\x18I \x01(\bR\vhasMessages\x12\x1b\n" +
 	"\thas_stage\x18- \x01(\bR\bhasStage\"'\n" +
 	"\bNodeList\x12\x1b\n" +
-	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\xc8\x03\n" +
+	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\xde\x03\n" +
 	"\tRoomState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x122\n" +
@@ -4020,7 +4029,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\froom_version\x18\x04 \x01(\rR\vroomVersion\x12@\n" +
 	"\bsettings\x18\x05 \x03(\v2$.rollcall.v1.RoomState.SettingsEntryR\bsettings\x12V\n" +
 	"\x10moderator_levels\x18\x06 \x03(\v2+.rollcall.v1.RoomState.ModeratorLevelsEntryR\x0fmoderatorLevels\x12\x1b\n" +
-	"\town_level\x18\a \x01(\x03R\bownLevel\x1a;\n" +
+	"\town_level\x18\a \x01(\x03R\bownLevel\x12\x14\n" +
+	"\x05owner\x18\x0f \x01(\tR\x05owner\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aB\n" +

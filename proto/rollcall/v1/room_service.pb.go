@@ -1088,6 +1088,103 @@ func (x *SetPowerLevelResponse) GetReceipt() *Receipt {
 	return nil
 }
 
+type TransferRoomRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	UserId        string                 `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferRoomRequest) Reset() {
+	*x = TransferRoomRequest{}
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferRoomRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferRoomRequest) ProtoMessage() {}
+
+func (x *TransferRoomRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferRoomRequest.ProtoReflect.Descriptor instead.
+func (*TransferRoomRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TransferRoomRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *TransferRoomRequest) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+type TransferRoomResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has no event ID if that user was the owner already.
+	Receipt       *Receipt `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferRoomResponse) Reset() {
+	*x = TransferRoomResponse{}
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferRoomResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferRoomResponse) ProtoMessage() {}
+
+func (x *TransferRoomResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferRoomResponse.ProtoReflect.Descriptor instead.
+func (*TransferRoomResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *TransferRoomResponse) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type SetRoomSettingRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
@@ -1101,7 +1198,7 @@ type SetRoomSettingRequest struct {
 
 func (x *SetRoomSettingRequest) Reset() {
 	*x = SetRoomSettingRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1210,7 @@ func (x *SetRoomSettingRequest) String() string {
 func (*SetRoomSettingRequest) ProtoMessage() {}
 
 func (x *SetRoomSettingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[20]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1223,7 @@ func (x *SetRoomSettingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoomSettingRequest.ProtoReflect.Descriptor instead.
 func (*SetRoomSettingRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetRoomSettingRequest) GetRoomId() string {
@@ -1159,7 +1256,7 @@ type SetRoomSettingResponse struct {
 
 func (x *SetRoomSettingResponse) Reset() {
 	*x = SetRoomSettingResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1268,7 @@ func (x *SetRoomSettingResponse) String() string {
 func (*SetRoomSettingResponse) ProtoMessage() {}
 
 func (x *SetRoomSettingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[21]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1281,7 @@ func (x *SetRoomSettingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRoomSettingResponse.ProtoReflect.Descriptor instead.
 func (*SetRoomSettingResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetRoomSettingResponse) GetReceipt() *Receipt {
@@ -1203,7 +1300,7 @@ type UpgradeRoomRequest struct {
 
 func (x *UpgradeRoomRequest) Reset() {
 	*x = UpgradeRoomRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1312,7 @@ func (x *UpgradeRoomRequest) String() string {
 func (*UpgradeRoomRequest) ProtoMessage() {}
 
 func (x *UpgradeRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[22]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1325,7 @@ func (x *UpgradeRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRoomRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRoomRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UpgradeRoomRequest) GetRoomId() string {
@@ -1248,7 +1345,7 @@ type UpgradeRoomResponse struct {
 
 func (x *UpgradeRoomResponse) Reset() {
 	*x = UpgradeRoomResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1357,7 @@ func (x *UpgradeRoomResponse) String() string {
 func (*UpgradeRoomResponse) ProtoMessage() {}
 
 func (x *UpgradeRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[23]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1370,7 @@ func (x *UpgradeRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRoomResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeRoomResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpgradeRoomResponse) GetReceipt() *Receipt {
@@ -1295,7 +1392,7 @@ type RemoveFromCallRequest struct {
 
 func (x *RemoveFromCallRequest) Reset() {
 	*x = RemoveFromCallRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1404,7 @@ func (x *RemoveFromCallRequest) String() string {
 func (*RemoveFromCallRequest) ProtoMessage() {}
 
 func (x *RemoveFromCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[24]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1417,7 @@ func (x *RemoveFromCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveFromCallRequest.ProtoReflect.Descriptor instead.
 func (*RemoveFromCallRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveFromCallRequest) GetRoomId() string {
@@ -1353,7 +1450,7 @@ type RemoveFromCallResponse struct {
 
 func (x *RemoveFromCallResponse) Reset() {
 	*x = RemoveFromCallResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1462,7 @@ func (x *RemoveFromCallResponse) String() string {
 func (*RemoveFromCallResponse) ProtoMessage() {}
 
 func (x *RemoveFromCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[25]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1475,7 @@ func (x *RemoveFromCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveFromCallResponse.ProtoReflect.Descriptor instead.
 func (*RemoveFromCallResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveFromCallResponse) GetReceipt() *Receipt {
@@ -1399,7 +1496,7 @@ type EndCallRequest struct {
 
 func (x *EndCallRequest) Reset() {
 	*x = EndCallRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1508,7 @@ func (x *EndCallRequest) String() string {
 func (*EndCallRequest) ProtoMessage() {}
 
 func (x *EndCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[26]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1521,7 @@ func (x *EndCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCallRequest.ProtoReflect.Descriptor instead.
 func (*EndCallRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndCallRequest) GetRoomId() string {
@@ -1450,7 +1547,7 @@ type EndCallResponse struct {
 
 func (x *EndCallResponse) Reset() {
 	*x = EndCallResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1559,7 @@ func (x *EndCallResponse) String() string {
 func (*EndCallResponse) ProtoMessage() {}
 
 func (x *EndCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[27]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1572,7 @@ func (x *EndCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndCallResponse.ProtoReflect.Descriptor instead.
 func (*EndCallResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EndCallResponse) GetReceipt() *Receipt {
@@ -1495,7 +1592,7 @@ type GetRoomRequest struct {
 
 func (x *GetRoomRequest) Reset() {
 	*x = GetRoomRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1604,7 @@ func (x *GetRoomRequest) String() string {
 func (*GetRoomRequest) ProtoMessage() {}
 
 func (x *GetRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[28]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1617,7 @@ func (x *GetRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoomRequest.ProtoReflect.Descriptor instead.
 func (*GetRoomRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRoomRequest) GetRoomId() string {
@@ -1556,14 +1653,17 @@ type GetRoomResponse struct {
 	RoomVersion uint32 `protobuf:"varint,9,opt,name=room_version,json=roomVersion,proto3" json:"room_version,omitempty"`
 	// From room version 4 on: every setting that the server knows, with its value or default, and up to 64 unknown ones.
 	// A level is a decimal integer.
-	Settings      map[string]string `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Settings map[string]string `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The user with the highest level. That of the creator is 2^53 unless `power_levels` lists it, and each transfer adds 2.
+	// Empty from release 0.3.
+	Owner         string `protobuf:"bytes,73,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRoomResponse) Reset() {
 	*x = GetRoomResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1675,7 @@ func (x *GetRoomResponse) String() string {
 func (*GetRoomResponse) ProtoMessage() {}
 
 func (x *GetRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[29]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1688,7 @@ func (x *GetRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoomResponse.ProtoReflect.Descriptor instead.
 func (*GetRoomResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRoomResponse) GetName() string {
@@ -1661,6 +1761,13 @@ func (x *GetRoomResponse) GetSettings() map[string]string {
 	return nil
 }
 
+func (x *GetRoomResponse) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type RosterEntry struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	MembershipId    []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
@@ -1686,7 +1793,7 @@ type RosterEntry struct {
 
 func (x *RosterEntry) Reset() {
 	*x = RosterEntry{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1805,7 @@ func (x *RosterEntry) String() string {
 func (*RosterEntry) ProtoMessage() {}
 
 func (x *RosterEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[30]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1818,7 @@ func (x *RosterEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterEntry.ProtoReflect.Descriptor instead.
 func (*RosterEntry) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RosterEntry) GetMembershipId() []byte {
@@ -1807,7 +1914,7 @@ type GetRosterRequest struct {
 
 func (x *GetRosterRequest) Reset() {
 	*x = GetRosterRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1926,7 @@ func (x *GetRosterRequest) String() string {
 func (*GetRosterRequest) ProtoMessage() {}
 
 func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[31]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1939,7 @@ func (x *GetRosterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterRequest.ProtoReflect.Descriptor instead.
 func (*GetRosterRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetRosterRequest) GetRoomId() string {
@@ -1855,7 +1962,7 @@ type GetRosterResponse struct {
 
 func (x *GetRosterResponse) Reset() {
 	*x = GetRosterResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1974,7 @@ func (x *GetRosterResponse) String() string {
 func (*GetRosterResponse) ProtoMessage() {}
 
 func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[32]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1987,7 @@ func (x *GetRosterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRosterResponse.ProtoReflect.Descriptor instead.
 func (*GetRosterResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetRosterResponse) GetEntries() []*RosterEntry {
@@ -1906,7 +2013,7 @@ type CompareRostersRequest struct {
 
 func (x *CompareRostersRequest) Reset() {
 	*x = CompareRostersRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2025,7 @@ func (x *CompareRostersRequest) String() string {
 func (*CompareRostersRequest) ProtoMessage() {}
 
 func (x *CompareRostersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[33]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2038,7 @@ func (x *CompareRostersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRostersRequest.ProtoReflect.Descriptor instead.
 func (*CompareRostersRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CompareRostersRequest) GetRoomId() string {
@@ -1951,7 +2058,7 @@ type CompareRostersResponse struct {
 
 func (x *CompareRostersResponse) Reset() {
 	*x = CompareRostersResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2070,7 @@ func (x *CompareRostersResponse) String() string {
 func (*CompareRostersResponse) ProtoMessage() {}
 
 func (x *CompareRostersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[34]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2083,7 @@ func (x *CompareRostersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRostersResponse.ProtoReflect.Descriptor instead.
 func (*CompareRostersResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CompareRostersResponse) GetDigests() []*RosterDigest {
@@ -1999,7 +2106,7 @@ type RosterDigest struct {
 
 func (x *RosterDigest) Reset() {
 	*x = RosterDigest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[35]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2118,7 @@ func (x *RosterDigest) String() string {
 func (*RosterDigest) ProtoMessage() {}
 
 func (x *RosterDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[35]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2131,7 @@ func (x *RosterDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDigest.ProtoReflect.Descriptor instead.
 func (*RosterDigest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RosterDigest) GetServerName() string {
@@ -2067,7 +2174,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2186,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[36]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2199,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListEventsRequest) GetRoomId() string {
@@ -2132,7 +2239,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2251,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[37]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2264,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEventsResponse) GetEvents() []*HistoryEvent {
@@ -2204,7 +2311,7 @@ type HistoryEvent struct {
 
 func (x *HistoryEvent) Reset() {
 	*x = HistoryEvent{}
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2323,7 @@ func (x *HistoryEvent) String() string {
 func (*HistoryEvent) ProtoMessage() {}
 
 func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_room_service_proto_msgTypes[38]
+	mi := &file_rollcall_v1_room_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2336,7 @@ func (x *HistoryEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryEvent.ProtoReflect.Descriptor instead.
 func (*HistoryEvent) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_room_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HistoryEvent) GetEventId() []byte {
@@ -2328,6 +2435,11 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x14\n" +
 	"\x05level\x18\x03 \x01(\x03R\x05level\"G\n" +
 	"\x15SetPowerLevelResponse\x12.\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"G\n" +
+	"\x13TransferRoomRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
+	"\auser_id\x18\x02 \x01(\tR\x06userId\"F\n" +
+	"\x14TransferRoomResponse\x12.\n" +
 	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"Z\n" +
 	"\x15SetRoomSettingRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x12\n" +
@@ -2353,7 +2465,7 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"T\n" +
 	"\x0eGetRoomRequest\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12)\n" +
-	"\x04view\x18\x02 \x01(\x0e2\x15.rollcall.v1.RoomViewR\x04view\"\xfe\x03\n" +
+	"\x04view\x18\x02 \x01(\x0e2\x15.rollcall.v1.RoomViewR\x04view\"\x94\x04\n" +
 	"\x0fGetRoomResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acreator\x18\x02 \x01(\tR\acreator\x122\n" +
@@ -2365,7 +2477,8 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\ris_restricted\x18\b \x01(\bR\fisRestricted\x12!\n" +
 	"\froom_version\x18\t \x01(\rR\vroomVersion\x12F\n" +
 	"\bsettings\x18\n" +
-	" \x03(\v2*.rollcall.v1.GetRoomResponse.SettingsEntryR\bsettings\x1a;\n" +
+	" \x03(\v2*.rollcall.v1.GetRoomResponse.SettingsEntryR\bsettings\x12\x14\n" +
+	"\x05owner\x18I \x01(\tR\x05owner\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x03\n" +
@@ -2419,7 +2532,7 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\bRoomView\x12\x19\n" +
 	"\x15ROOM_VIEW_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ROOM_VIEW_SETTINGS\x10\x01\x12\x1e\n" +
-	"\x1aROOM_VIEW_INVITES_AND_BANS\x10\x022\xa1\v\n" +
+	"\x1aROOM_VIEW_INVITES_AND_BANS\x10\x022\xf6\v\n" +
 	"\vRoomService\x12M\n" +
 	"\n" +
 	"CreateRoom\x12\x1e.rollcall.v1.CreateRoomRequest\x1a\x1f.rollcall.v1.CreateRoomResponse\x12G\n" +
@@ -2432,7 +2545,8 @@ const file_rollcall_v1_room_service_proto_rawDesc = "" +
 	"\tUnbanUser\x12\x1d.rollcall.v1.UnbanUserRequest\x1a\x1e.rollcall.v1.UnbanUserResponse\x12P\n" +
 	"\vSetRoomName\x12\x1f.rollcall.v1.SetRoomNameRequest\x1a .rollcall.v1.SetRoomNameResponse\x12P\n" +
 	"\vSetJoinRule\x12\x1f.rollcall.v1.SetJoinRuleRequest\x1a .rollcall.v1.SetJoinRuleResponse\x12V\n" +
-	"\rSetPowerLevel\x12!.rollcall.v1.SetPowerLevelRequest\x1a\".rollcall.v1.SetPowerLevelResponse\x12Y\n" +
+	"\rSetPowerLevel\x12!.rollcall.v1.SetPowerLevelRequest\x1a\".rollcall.v1.SetPowerLevelResponse\x12S\n" +
+	"\fTransferRoom\x12 .rollcall.v1.TransferRoomRequest\x1a!.rollcall.v1.TransferRoomResponse\x12Y\n" +
 	"\x0eSetRoomSetting\x12\".rollcall.v1.SetRoomSettingRequest\x1a#.rollcall.v1.SetRoomSettingResponse\x12P\n" +
 	"\vUpgradeRoom\x12\x1f.rollcall.v1.UpgradeRoomRequest\x1a .rollcall.v1.UpgradeRoomResponse\x12Y\n" +
 	"\x0eRemoveFromCall\x12\".rollcall.v1.RemoveFromCallRequest\x1a#.rollcall.v1.RemoveFromCallResponse\x12D\n" +
@@ -2457,7 +2571,7 @@ func file_rollcall_v1_room_service_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_room_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_room_service_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_rollcall_v1_room_service_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_rollcall_v1_room_service_proto_goTypes = []any{
 	(RoomView)(0),                  // 0: rollcall.v1.RoomView
 	(*CreateRoomRequest)(nil),      // 1: rollcall.v1.CreateRoomRequest
@@ -2480,109 +2594,114 @@ var file_rollcall_v1_room_service_proto_goTypes = []any{
 	(*SetJoinRuleResponse)(nil),    // 18: rollcall.v1.SetJoinRuleResponse
 	(*SetPowerLevelRequest)(nil),   // 19: rollcall.v1.SetPowerLevelRequest
 	(*SetPowerLevelResponse)(nil),  // 20: rollcall.v1.SetPowerLevelResponse
-	(*SetRoomSettingRequest)(nil),  // 21: rollcall.v1.SetRoomSettingRequest
-	(*SetRoomSettingResponse)(nil), // 22: rollcall.v1.SetRoomSettingResponse
-	(*UpgradeRoomRequest)(nil),     // 23: rollcall.v1.UpgradeRoomRequest
-	(*UpgradeRoomResponse)(nil),    // 24: rollcall.v1.UpgradeRoomResponse
-	(*RemoveFromCallRequest)(nil),  // 25: rollcall.v1.RemoveFromCallRequest
-	(*RemoveFromCallResponse)(nil), // 26: rollcall.v1.RemoveFromCallResponse
-	(*EndCallRequest)(nil),         // 27: rollcall.v1.EndCallRequest
-	(*EndCallResponse)(nil),        // 28: rollcall.v1.EndCallResponse
-	(*GetRoomRequest)(nil),         // 29: rollcall.v1.GetRoomRequest
-	(*GetRoomResponse)(nil),        // 30: rollcall.v1.GetRoomResponse
-	(*RosterEntry)(nil),            // 31: rollcall.v1.RosterEntry
-	(*GetRosterRequest)(nil),       // 32: rollcall.v1.GetRosterRequest
-	(*GetRosterResponse)(nil),      // 33: rollcall.v1.GetRosterResponse
-	(*CompareRostersRequest)(nil),  // 34: rollcall.v1.CompareRostersRequest
-	(*CompareRostersResponse)(nil), // 35: rollcall.v1.CompareRostersResponse
-	(*RosterDigest)(nil),           // 36: rollcall.v1.RosterDigest
-	(*ListEventsRequest)(nil),      // 37: rollcall.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),     // 38: rollcall.v1.ListEventsResponse
-	(*HistoryEvent)(nil),           // 39: rollcall.v1.HistoryEvent
-	nil,                            // 40: rollcall.v1.GetRoomResponse.SettingsEntry
-	(JoinRule)(0),                  // 41: rollcall.v1.JoinRule
-	(*Receipt)(nil),                // 42: rollcall.v1.Receipt
-	(*timestamppb.Timestamp)(nil),  // 43: google.protobuf.Timestamp
-	(*PowerLevels)(nil),            // 44: rollcall.v1.PowerLevels
-	(*RoomMember)(nil),             // 45: rollcall.v1.RoomMember
-	(MemberKind)(0),                // 46: rollcall.v1.MemberKind
-	(StageRole)(0),                 // 47: rollcall.v1.StageRole
-	(*SignedEvent)(nil),            // 48: rollcall.v1.SignedEvent
-	(*Event)(nil),                  // 49: rollcall.v1.Event
+	(*TransferRoomRequest)(nil),    // 21: rollcall.v1.TransferRoomRequest
+	(*TransferRoomResponse)(nil),   // 22: rollcall.v1.TransferRoomResponse
+	(*SetRoomSettingRequest)(nil),  // 23: rollcall.v1.SetRoomSettingRequest
+	(*SetRoomSettingResponse)(nil), // 24: rollcall.v1.SetRoomSettingResponse
+	(*UpgradeRoomRequest)(nil),     // 25: rollcall.v1.UpgradeRoomRequest
+	(*UpgradeRoomResponse)(nil),    // 26: rollcall.v1.UpgradeRoomResponse
+	(*RemoveFromCallRequest)(nil),  // 27: rollcall.v1.RemoveFromCallRequest
+	(*RemoveFromCallResponse)(nil), // 28: rollcall.v1.RemoveFromCallResponse
+	(*EndCallRequest)(nil),         // 29: rollcall.v1.EndCallRequest
+	(*EndCallResponse)(nil),        // 30: rollcall.v1.EndCallResponse
+	(*GetRoomRequest)(nil),         // 31: rollcall.v1.GetRoomRequest
+	(*GetRoomResponse)(nil),        // 32: rollcall.v1.GetRoomResponse
+	(*RosterEntry)(nil),            // 33: rollcall.v1.RosterEntry
+	(*GetRosterRequest)(nil),       // 34: rollcall.v1.GetRosterRequest
+	(*GetRosterResponse)(nil),      // 35: rollcall.v1.GetRosterResponse
+	(*CompareRostersRequest)(nil),  // 36: rollcall.v1.CompareRostersRequest
+	(*CompareRostersResponse)(nil), // 37: rollcall.v1.CompareRostersResponse
+	(*RosterDigest)(nil),           // 38: rollcall.v1.RosterDigest
+	(*ListEventsRequest)(nil),      // 39: rollcall.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 40: rollcall.v1.ListEventsResponse
+	(*HistoryEvent)(nil),           // 41: rollcall.v1.HistoryEvent
+	nil,                            // 42: rollcall.v1.GetRoomResponse.SettingsEntry
+	(JoinRule)(0),                  // 43: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 44: rollcall.v1.Receipt
+	(*timestamppb.Timestamp)(nil),  // 45: google.protobuf.Timestamp
+	(*PowerLevels)(nil),            // 46: rollcall.v1.PowerLevels
+	(*RoomMember)(nil),             // 47: rollcall.v1.RoomMember
+	(MemberKind)(0),                // 48: rollcall.v1.MemberKind
+	(StageRole)(0),                 // 49: rollcall.v1.StageRole
+	(*SignedEvent)(nil),            // 50: rollcall.v1.SignedEvent
+	(*Event)(nil),                  // 51: rollcall.v1.Event
 }
 var file_rollcall_v1_room_service_proto_depIdxs = []int32{
-	41, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
-	42, // 1: rollcall.v1.CreateRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 2: rollcall.v1.JoinRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 3: rollcall.v1.LeaveRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	43, // 4: rollcall.v1.InviteUserRequest.ring_until:type_name -> google.protobuf.Timestamp
-	42, // 5: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 6: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 7: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 8: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 9: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
-	41, // 10: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
-	42, // 11: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 12: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 13: rollcall.v1.SetRoomSettingResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 14: rollcall.v1.UpgradeRoomResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 15: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	42, // 16: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
-	0,  // 17: rollcall.v1.GetRoomRequest.view:type_name -> rollcall.v1.RoomView
-	41, // 18: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
-	44, // 19: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
-	45, // 20: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
-	31, // 21: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
-	40, // 22: rollcall.v1.GetRoomResponse.settings:type_name -> rollcall.v1.GetRoomResponse.SettingsEntry
-	43, // 23: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
-	46, // 24: rollcall.v1.RosterEntry.kind:type_name -> rollcall.v1.MemberKind
-	47, // 25: rollcall.v1.RosterEntry.stage_role:type_name -> rollcall.v1.StageRole
-	31, // 26: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
-	36, // 27: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
-	39, // 28: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
-	48, // 29: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
-	49, // 30: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
-	1,  // 31: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
-	3,  // 32: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
-	5,  // 33: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
-	7,  // 34: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
-	9,  // 35: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
-	11, // 36: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
-	13, // 37: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
-	15, // 38: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
-	17, // 39: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
-	19, // 40: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
-	21, // 41: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
-	23, // 42: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
-	25, // 43: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
-	27, // 44: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
-	29, // 45: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
-	32, // 46: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
-	34, // 47: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
-	37, // 48: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
-	2,  // 49: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
-	4,  // 50: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
-	6,  // 51: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
-	8,  // 52: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
-	10, // 53: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
-	12, // 54: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
-	14, // 55: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
-	16, // 56: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
-	18, // 57: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
-	20, // 58: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
-	22, // 59: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
-	24, // 60: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
-	26, // 61: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
-	28, // 62: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
-	30, // 63: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
-	33, // 64: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
-	35, // 65: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
-	38, // 66: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
-	49, // [49:67] is the sub-list for method output_type
-	31, // [31:49] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	43, // 0: rollcall.v1.CreateRoomRequest.join_rule:type_name -> rollcall.v1.JoinRule
+	44, // 1: rollcall.v1.CreateRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 2: rollcall.v1.JoinRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 3: rollcall.v1.LeaveRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	45, // 4: rollcall.v1.InviteUserRequest.ring_until:type_name -> google.protobuf.Timestamp
+	44, // 5: rollcall.v1.InviteUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 6: rollcall.v1.KickUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 7: rollcall.v1.BanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 8: rollcall.v1.UnbanUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 9: rollcall.v1.SetRoomNameResponse.receipt:type_name -> rollcall.v1.Receipt
+	43, // 10: rollcall.v1.SetJoinRuleRequest.join_rule:type_name -> rollcall.v1.JoinRule
+	44, // 11: rollcall.v1.SetJoinRuleResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 12: rollcall.v1.SetPowerLevelResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 13: rollcall.v1.TransferRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 14: rollcall.v1.SetRoomSettingResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 15: rollcall.v1.UpgradeRoomResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 16: rollcall.v1.RemoveFromCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	44, // 17: rollcall.v1.EndCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	0,  // 18: rollcall.v1.GetRoomRequest.view:type_name -> rollcall.v1.RoomView
+	43, // 19: rollcall.v1.GetRoomResponse.join_rule:type_name -> rollcall.v1.JoinRule
+	46, // 20: rollcall.v1.GetRoomResponse.power_levels:type_name -> rollcall.v1.PowerLevels
+	47, // 21: rollcall.v1.GetRoomResponse.members:type_name -> rollcall.v1.RoomMember
+	33, // 22: rollcall.v1.GetRoomResponse.entries:type_name -> rollcall.v1.RosterEntry
+	42, // 23: rollcall.v1.GetRoomResponse.settings:type_name -> rollcall.v1.GetRoomResponse.SettingsEntry
+	45, // 24: rollcall.v1.RosterEntry.expires_at:type_name -> google.protobuf.Timestamp
+	48, // 25: rollcall.v1.RosterEntry.kind:type_name -> rollcall.v1.MemberKind
+	49, // 26: rollcall.v1.RosterEntry.stage_role:type_name -> rollcall.v1.StageRole
+	33, // 27: rollcall.v1.GetRosterResponse.entries:type_name -> rollcall.v1.RosterEntry
+	38, // 28: rollcall.v1.CompareRostersResponse.digests:type_name -> rollcall.v1.RosterDigest
+	41, // 29: rollcall.v1.ListEventsResponse.events:type_name -> rollcall.v1.HistoryEvent
+	50, // 30: rollcall.v1.HistoryEvent.signed_event:type_name -> rollcall.v1.SignedEvent
+	51, // 31: rollcall.v1.HistoryEvent.event:type_name -> rollcall.v1.Event
+	1,  // 32: rollcall.v1.RoomService.CreateRoom:input_type -> rollcall.v1.CreateRoomRequest
+	3,  // 33: rollcall.v1.RoomService.JoinRoom:input_type -> rollcall.v1.JoinRoomRequest
+	5,  // 34: rollcall.v1.RoomService.LeaveRoom:input_type -> rollcall.v1.LeaveRoomRequest
+	7,  // 35: rollcall.v1.RoomService.InviteUser:input_type -> rollcall.v1.InviteUserRequest
+	9,  // 36: rollcall.v1.RoomService.KickUser:input_type -> rollcall.v1.KickUserRequest
+	11, // 37: rollcall.v1.RoomService.BanUser:input_type -> rollcall.v1.BanUserRequest
+	13, // 38: rollcall.v1.RoomService.UnbanUser:input_type -> rollcall.v1.UnbanUserRequest
+	15, // 39: rollcall.v1.RoomService.SetRoomName:input_type -> rollcall.v1.SetRoomNameRequest
+	17, // 40: rollcall.v1.RoomService.SetJoinRule:input_type -> rollcall.v1.SetJoinRuleRequest
+	19, // 41: rollcall.v1.RoomService.SetPowerLevel:input_type -> rollcall.v1.SetPowerLevelRequest
+	21, // 42: rollcall.v1.RoomService.TransferRoom:input_type -> rollcall.v1.TransferRoomRequest
+	23, // 43: rollcall.v1.RoomService.SetRoomSetting:input_type -> rollcall.v1.SetRoomSettingRequest
+	25, // 44: rollcall.v1.RoomService.UpgradeRoom:input_type -> rollcall.v1.UpgradeRoomRequest
+	27, // 45: rollcall.v1.RoomService.RemoveFromCall:input_type -> rollcall.v1.RemoveFromCallRequest
+	29, // 46: rollcall.v1.RoomService.EndCall:input_type -> rollcall.v1.EndCallRequest
+	31, // 47: rollcall.v1.RoomService.GetRoom:input_type -> rollcall.v1.GetRoomRequest
+	34, // 48: rollcall.v1.RoomService.GetRoster:input_type -> rollcall.v1.GetRosterRequest
+	36, // 49: rollcall.v1.RoomService.CompareRosters:input_type -> rollcall.v1.CompareRostersRequest
+	39, // 50: rollcall.v1.RoomService.ListEvents:input_type -> rollcall.v1.ListEventsRequest
+	2,  // 51: rollcall.v1.RoomService.CreateRoom:output_type -> rollcall.v1.CreateRoomResponse
+	4,  // 52: rollcall.v1.RoomService.JoinRoom:output_type -> rollcall.v1.JoinRoomResponse
+	6,  // 53: rollcall.v1.RoomService.LeaveRoom:output_type -> rollcall.v1.LeaveRoomResponse
+	8,  // 54: rollcall.v1.RoomService.InviteUser:output_type -> rollcall.v1.InviteUserResponse
+	10, // 55: rollcall.v1.RoomService.KickUser:output_type -> rollcall.v1.KickUserResponse
+	12, // 56: rollcall.v1.RoomService.BanUser:output_type -> rollcall.v1.BanUserResponse
+	14, // 57: rollcall.v1.RoomService.UnbanUser:output_type -> rollcall.v1.UnbanUserResponse
+	16, // 58: rollcall.v1.RoomService.SetRoomName:output_type -> rollcall.v1.SetRoomNameResponse
+	18, // 59: rollcall.v1.RoomService.SetJoinRule:output_type -> rollcall.v1.SetJoinRuleResponse
+	20, // 60: rollcall.v1.RoomService.SetPowerLevel:output_type -> rollcall.v1.SetPowerLevelResponse
+	22, // 61: rollcall.v1.RoomService.TransferRoom:output_type -> rollcall.v1.TransferRoomResponse
+	24, // 62: rollcall.v1.RoomService.SetRoomSetting:output_type -> rollcall.v1.SetRoomSettingResponse
+	26, // 63: rollcall.v1.RoomService.UpgradeRoom:output_type -> rollcall.v1.UpgradeRoomResponse
+	28, // 64: rollcall.v1.RoomService.RemoveFromCall:output_type -> rollcall.v1.RemoveFromCallResponse
+	30, // 65: rollcall.v1.RoomService.EndCall:output_type -> rollcall.v1.EndCallResponse
+	32, // 66: rollcall.v1.RoomService.GetRoom:output_type -> rollcall.v1.GetRoomResponse
+	35, // 67: rollcall.v1.RoomService.GetRoster:output_type -> rollcall.v1.GetRosterResponse
+	37, // 68: rollcall.v1.RoomService.CompareRosters:output_type -> rollcall.v1.CompareRostersResponse
+	40, // 69: rollcall.v1.RoomService.ListEvents:output_type -> rollcall.v1.ListEventsResponse
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_room_service_proto_init() }
@@ -2598,7 +2717,7 @@ func file_rollcall_v1_room_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_room_service_proto_rawDesc), len(file_rollcall_v1_room_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -54,6 +54,9 @@ const (
 	// RoomServiceSetPowerLevelProcedure is the fully-qualified name of the RoomService's SetPowerLevel
 	// RPC.
 	RoomServiceSetPowerLevelProcedure = "/rollcall.v1.RoomService/SetPowerLevel"
+	// RoomServiceTransferRoomProcedure is the fully-qualified name of the RoomService's TransferRoom
+	// RPC.
+	RoomServiceTransferRoomProcedure = "/rollcall.v1.RoomService/TransferRoom"
 	// RoomServiceSetRoomSettingProcedure is the fully-qualified name of the RoomService's
 	// SetRoomSetting RPC.
 	RoomServiceSetRoomSettingProcedure = "/rollcall.v1.RoomService/SetRoomSetting"
@@ -89,6 +92,9 @@ type RoomServiceClient interface {
 	// SetJoinRule locks a room with JOIN_RULE_INVITE and unlocks it with JOIN_RULE_PUBLIC.
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
+	// TransferRoom makes a member the owner. It needs room version 4, and the caller must be the owner. The caller then ranks
+	// below the new owner and above all others, until the new owner changes its level.
+	TransferRoom(context.Context, *v1.TransferRoomRequest) (*v1.TransferRoomResponse, error)
 	// SetRoomSetting needs room version 4 and the power level of a moderator. GetRoom returns the settings.
 	SetRoomSetting(context.Context, *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error)
 	// UpgradeRoom moves a room to version 4. It needs the power level of a moderator, and a directory with that minimum version.
@@ -177,6 +183,12 @@ func NewRoomServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(roomServiceMethods.ByName("SetPowerLevel")),
 			connect.WithClientOptions(opts...),
 		),
+		transferRoom: connect.NewClient[v1.TransferRoomRequest, v1.TransferRoomResponse](
+			httpClient,
+			baseURL+RoomServiceTransferRoomProcedure,
+			connect.WithSchema(roomServiceMethods.ByName("TransferRoom")),
+			connect.WithClientOptions(opts...),
+		),
 		setRoomSetting: connect.NewClient[v1.SetRoomSettingRequest, v1.SetRoomSettingResponse](
 			httpClient,
 			baseURL+RoomServiceSetRoomSettingProcedure,
@@ -240,6 +252,7 @@ type roomServiceClient struct {
 	setRoomName    *connect.Client[v1.SetRoomNameRequest, v1.SetRoomNameResponse]
 	setJoinRule    *connect.Client[v1.SetJoinRuleRequest, v1.SetJoinRuleResponse]
 	setPowerLevel  *connect.Client[v1.SetPowerLevelRequest, v1.SetPowerLevelResponse]
+	transferRoom   *connect.Client[v1.TransferRoomRequest, v1.TransferRoomResponse]
 	setRoomSetting *connect.Client[v1.SetRoomSettingRequest, v1.SetRoomSettingResponse]
 	upgradeRoom    *connect.Client[v1.UpgradeRoomRequest, v1.UpgradeRoomResponse]
 	removeFromCall *connect.Client[v1.RemoveFromCallRequest, v1.RemoveFromCallResponse]
@@ -340,6 +353,15 @@ func (c *roomServiceClient) SetPowerLevel(ctx context.Context, req *v1.SetPowerL
 	return nil, err
 }
 
+// TransferRoom calls rollcall.v1.RoomService.TransferRoom.
+func (c *roomServiceClient) TransferRoom(ctx context.Context, req *v1.TransferRoomRequest) (*v1.TransferRoomResponse, error) {
+	response, err := c.transferRoom.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetRoomSetting calls rollcall.v1.RoomService.SetRoomSetting.
 func (c *roomServiceClient) SetRoomSetting(ctx context.Context, req *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error) {
 	response, err := c.setRoomSetting.CallUnary(ctx, connect.NewRequest(req))
@@ -426,6 +448,9 @@ type RoomServiceHandler interface {
 	// SetJoinRule locks a room with JOIN_RULE_INVITE and unlocks it with JOIN_RULE_PUBLIC.
 	SetJoinRule(context.Context, *v1.SetJoinRuleRequest) (*v1.SetJoinRuleResponse, error)
 	SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error)
+	// TransferRoom makes a member the owner. It needs room version 4, and the caller must be the owner. The caller then ranks
+	// below the new owner and above all others, until the new owner changes its level.
+	TransferRoom(context.Context, *v1.TransferRoomRequest) (*v1.TransferRoomResponse, error)
 	// SetRoomSetting needs room version 4 and the power level of a moderator. GetRoom returns the settings.
 	SetRoomSetting(context.Context, *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error)
 	// UpgradeRoom moves a room to version 4. It needs the power level of a moderator, and a directory with that minimum version.
@@ -510,6 +535,12 @@ func NewRoomServiceHandler(svc RoomServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(roomServiceMethods.ByName("SetPowerLevel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	roomServiceTransferRoomHandler := connect.NewUnaryHandlerSimple(
+		RoomServiceTransferRoomProcedure,
+		svc.TransferRoom,
+		connect.WithSchema(roomServiceMethods.ByName("TransferRoom")),
+		connect.WithHandlerOptions(opts...),
+	)
 	roomServiceSetRoomSettingHandler := connect.NewUnaryHandlerSimple(
 		RoomServiceSetRoomSettingProcedure,
 		svc.SetRoomSetting,
@@ -580,6 +611,8 @@ func NewRoomServiceHandler(svc RoomServiceHandler, opts ...connect.HandlerOption
 			roomServiceSetJoinRuleHandler.ServeHTTP(w, r)
 		case RoomServiceSetPowerLevelProcedure:
 			roomServiceSetPowerLevelHandler.ServeHTTP(w, r)
+		case RoomServiceTransferRoomProcedure:
+			roomServiceTransferRoomHandler.ServeHTTP(w, r)
 		case RoomServiceSetRoomSettingProcedure:
 			roomServiceSetRoomSettingHandler.ServeHTTP(w, r)
 		case RoomServiceUpgradeRoomProcedure:
@@ -643,6 +676,10 @@ func (UnimplementedRoomServiceHandler) SetJoinRule(context.Context, *v1.SetJoinR
 
 func (UnimplementedRoomServiceHandler) SetPowerLevel(context.Context, *v1.SetPowerLevelRequest) (*v1.SetPowerLevelResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.RoomService.SetPowerLevel is not implemented"))
+}
+
+func (UnimplementedRoomServiceHandler) TransferRoom(context.Context, *v1.TransferRoomRequest) (*v1.TransferRoomResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.RoomService.TransferRoom is not implemented"))
 }
 
 func (UnimplementedRoomServiceHandler) SetRoomSetting(context.Context, *v1.SetRoomSettingRequest) (*v1.SetRoomSettingResponse, error) {

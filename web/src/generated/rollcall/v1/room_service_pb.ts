@@ -16,7 +16,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/room_service.proto.
  */
 export const file_rollcall_v1_room_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch5yb2xsY2FsbC92MS9yb29tX3NlcnZpY2UucHJvdG8SC3JvbGxjYWxsLnYxImEKEUNyZWF0ZVJvb21SZXF1ZXN0EgwKBG5hbWUYASABKAkSKAoJam9pbl9ydWxlGAIgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUSFAoMcm9vbV92ZXJzaW9uGAMgASgNIkwKEkNyZWF0ZVJvb21SZXNwb25zZRIPCgdyb29tX2lkGAEgASgJEiUKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IiIKD0pvaW5Sb29tUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIjkKEEpvaW5Sb29tUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiIwoQTGVhdmVSb29tUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIjoKEUxlYXZlUm9vbVJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0ImUKEUludml0ZVVzZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCRIuCgpyaW5nX3VudGlsGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCJWChJJbnZpdGVVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQSGQoRaXNfcmluZ19kZWxpdmVyZWQYAiABKAgiXAoPS2lja1VzZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCRIOCgZyZWFzb24YAyABKAkSFwoPb25seV9pZl9pbnZpdGVkGAQgASgIIjkKEEtpY2tVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiQgoOQmFuVXNlclJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEg4KBnJlYXNvbhgDIAEoCSI4Cg9CYW5Vc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiNAoQVW5iYW5Vc2VyUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEg8KB3VzZXJfaWQYAiABKAkiOgoRVW5iYW5Vc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiMwoSU2V0Um9vbU5hbWVSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCSI8ChNTZXRSb29tTmFtZVJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0Ik8KElNldEpvaW5SdWxlUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEigKCWpvaW5fcnVsZRgCIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIjwKE1NldEpvaW5SdWxlUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiRwoUU2V0UG93ZXJMZXZlbFJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEg0KBWxldmVsGAMgASgDIj4KFVNldFBvd2VyTGV2ZWxSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJFChVTZXRSb29tU2V0dGluZ1JlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg0KBXZhbHVlGAMgASgJIj8KFlNldFJvb21TZXR0aW5nUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiJQoSVXBncmFkZVJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiPAoTVXBncmFkZVJvb21SZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJMChVSZW1vdmVGcm9tQ2FsbFJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEhEKCWRldmljZV9pZBgDIAEoCSI/ChZSZW1vdmVGcm9tQ2FsbFJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IjYKDkVuZENhbGxSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSEwoLY2xvc2VzX2NhbGwYAiABKAgiOAoPRW5kQ2FsbFJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IkYKDkdldFJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSIwoEdmlldxgCIAEoDjIVLnJvbGxjYWxsLnYxLlJvb21WaWV3IowDCg9HZXRSb29tUmVzcG9uc2USDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEi4KDHBvd2VyX2xldmVscxgEIAEoCzIYLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzEigKB21lbWJlcnMYBSADKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyEg8KB3NlcnZlcnMYBiADKAkSKQoHZW50cmllcxgHIAMoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckVudHJ5EhUKDWlzX3Jlc3RyaWN0ZWQYCCABKAgSFAoMcm9vbV92ZXJzaW9uGAkgASgNEjwKCHNldHRpbmdzGAogAygLMioucm9sbGNhbGwudjEuR2V0Um9vbVJlc3BvbnNlLlNldHRpbmdzRW50cnkaLwoNU2V0dGluZ3NFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIssCCgtSb3N0ZXJFbnRyeRIVCg1tZW1iZXJzaGlwX2lkGAEgASgMEg8KB3VzZXJfaWQYAiABKAkSEQoJZGV2aWNlX2lkGAMgASgJEhIKCnB1YmxpY19rZXkYBCABKAwSFAoMaWRlbnRpdHlfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEi4KCmV4cGlyZXNfYXQYCCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEgwKBG5hbWUYDiABKAkSJQoEa2luZBgPIAEoDjIXLnJvbGxjYWxsLnYxLk1lbWJlcktpbmQSKgoKc3RhZ2Vfcm9sZRgtIAEoDjIWLnJvbGxjYWxsLnYxLlN0YWdlUm9sZRIZChFoYW5kX3JhaXNlZF9hdF91cxguIAEoAyIjChBHZXRSb3N0ZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiTQoRR2V0Um9zdGVyUmVzcG9uc2USKQoHZW50cmllcxgBIAMoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckVudHJ5Eg0KBWhlYWRzGAIgAygMIigKFUNvbXBhcmVSb3N0ZXJzUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIkQKFkNvbXBhcmVSb3N0ZXJzUmVzcG9uc2USKgoHZGlnZXN0cxgBIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCJfCgxSb3N0ZXJEaWdlc3QSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaGFzX2Fuc3dlcmVkGAIgASgIEhQKDG1lbWJlcl9jb3VudBgDIAEoDRIOCgZkaWdlc3QYBCABKAwiSwoRTGlzdEV2ZW50c1JlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoDCKLAQoSTGlzdEV2ZW50c1Jlc3BvbnNlEikKBmV2ZW50cxgBIAMoCzIZLnJvbGxjYWxsLnYxLkhpc3RvcnlFdmVudBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAwSFQoNaXNfcmVzdHJpY3RlZBgDIAEoCBIaChJoYXNfZGVsZXRlZF9ldmVudHMYBCABKAgiqAEKDEhpc3RvcnlFdmVudBIQCghldmVudF9pZBgBIAEoDBIuCgxzaWduZWRfZXZlbnQYAiABKAsyGC5yb2xsY2FsbC52MS5TaWduZWRFdmVudBIhCgVldmVudBgDIAEoCzISLnJvbGxjYWxsLnYxLkV2ZW50EhUKDW1lbWJlcnNoaXBfaWQYBCABKAwSHAoUaXNfZGVsZXRlZF9ieV9vcmlnaW4YBSABKAgqXQoIUm9vbVZpZXcSGQoVUk9PTV9WSUVXX1VOU1BFQ0lGSUVEEAASFgoSUk9PTV9WSUVXX1NFVFRJTkdTEAESHgoaUk9PTV9WSUVXX0lOVklURVNfQU5EX0JBTlMQAjKhCwoLUm9vbVNlcnZpY2USTQoKQ3JlYXRlUm9vbRIeLnJvbGxjYWxsLnYxLkNyZWF0ZVJvb21SZXF1ZXN0Gh8ucm9sbGNhbGwudjEuQ3JlYXRlUm9vbVJlc3BvbnNlEkcKCEpvaW5Sb29tEhwucm9sbGNhbGwudjEuSm9pblJvb21SZXF1ZXN0Gh0ucm9sbGNhbGwudjEuSm9pblJvb21SZXNwb25zZRJKCglMZWF2ZVJvb20SHS5yb2xsY2FsbC52MS5MZWF2ZVJvb21SZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGVhdmVSb29tUmVzcG9uc2USTQoKSW52aXRlVXNlchIeLnJvbGxjYWxsLnYxLkludml0ZVVzZXJSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuSW52aXRlVXNlclJlc3BvbnNlEkcKCEtpY2tVc2VyEhwucm9sbGNhbGwudjEuS2lja1VzZXJSZXF1ZXN0Gh0ucm9sbGNhbGwudjEuS2lja1VzZXJSZXNwb25zZRJECgdCYW5Vc2VyEhsucm9sbGNhbGwudjEuQmFuVXNlclJlcXVlc3QaHC5yb2xsY2FsbC52MS5CYW5Vc2VyUmVzcG9uc2USSgoJVW5iYW5Vc2VyEh0ucm9sbGNhbGwudjEuVW5iYW5Vc2VyUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlVuYmFuVXNlclJlc3BvbnNlElAKC1NldFJvb21OYW1lEh8ucm9sbGNhbGwudjEuU2V0Um9vbU5hbWVSZXF1ZXN0GiAucm9sbGNhbGwudjEuU2V0Um9vbU5hbWVSZXNwb25zZRJQCgtTZXRKb2luUnVsZRIfLnJvbGxjYWxsLnYxLlNldEpvaW5SdWxlUmVxdWVzdBogLnJvbGxjYWxsLnYxLlNldEpvaW5SdWxlUmVzcG9uc2USVgoNU2V0UG93ZXJMZXZlbBIhLnJvbGxjYWxsLnYxLlNldFBvd2VyTGV2ZWxSZXF1ZXN0GiIucm9sbGNhbGwudjEuU2V0UG93ZXJMZXZlbFJlc3BvbnNlElkKDlNldFJvb21TZXR0aW5nEiIucm9sbGNhbGwudjEuU2V0Um9vbVNldHRpbmdSZXF1ZXN0GiMucm9sbGNhbGwudjEuU2V0Um9vbVNldHRpbmdSZXNwb25zZRJQCgtVcGdyYWRlUm9vbRIfLnJvbGxjYWxsLnYxLlVwZ3JhZGVSb29tUmVxdWVzdBogLnJvbGxjYWxsLnYxLlVwZ3JhZGVSb29tUmVzcG9uc2USWQoOUmVtb3ZlRnJvbUNhbGwSIi5yb2xsY2FsbC52MS5SZW1vdmVGcm9tQ2FsbFJlcXVlc3QaIy5yb2xsY2FsbC52MS5SZW1vdmVGcm9tQ2FsbFJlc3BvbnNlEkQKB0VuZENhbGwSGy5yb2xsY2FsbC52MS5FbmRDYWxsUmVxdWVzdBocLnJvbGxjYWxsLnYxLkVuZENhbGxSZXNwb25zZRJECgdHZXRSb29tEhsucm9sbGNhbGwudjEuR2V0Um9vbVJlcXVlc3QaHC5yb2xsY2FsbC52MS5HZXRSb29tUmVzcG9uc2USSgoJR2V0Um9zdGVyEh0ucm9sbGNhbGwudjEuR2V0Um9zdGVyUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkdldFJvc3RlclJlc3BvbnNlElkKDkNvbXBhcmVSb3N0ZXJzEiIucm9sbGNhbGwudjEuQ29tcGFyZVJvc3RlcnNSZXF1ZXN0GiMucm9sbGNhbGwudjEuQ29tcGFyZVJvc3RlcnNSZXNwb25zZRJNCgpMaXN0RXZlbnRzEh4ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1JlcXVlc3QaHy5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVzcG9uc2ViBnByb3RvMw", [file_google_protobuf_timestamp, file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Ch5yb2xsY2FsbC92MS9yb29tX3NlcnZpY2UucHJvdG8SC3JvbGxjYWxsLnYxImEKEUNyZWF0ZVJvb21SZXF1ZXN0EgwKBG5hbWUYASABKAkSKAoJam9pbl9ydWxlGAIgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUSFAoMcm9vbV92ZXJzaW9uGAMgASgNIkwKEkNyZWF0ZVJvb21SZXNwb25zZRIPCgdyb29tX2lkGAEgASgJEiUKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IiIKD0pvaW5Sb29tUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIjkKEEpvaW5Sb29tUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiIwoQTGVhdmVSb29tUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIjoKEUxlYXZlUm9vbVJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0ImUKEUludml0ZVVzZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCRIuCgpyaW5nX3VudGlsGAMgASgLMhouZ29vZ2xlLnByb3RvYnVmLlRpbWVzdGFtcCJWChJJbnZpdGVVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQSGQoRaXNfcmluZ19kZWxpdmVyZWQYAiABKAgiXAoPS2lja1VzZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCRIOCgZyZWFzb24YAyABKAkSFwoPb25seV9pZl9pbnZpdGVkGAQgASgIIjkKEEtpY2tVc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiQgoOQmFuVXNlclJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEg4KBnJlYXNvbhgDIAEoCSI4Cg9CYW5Vc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiNAoQVW5iYW5Vc2VyUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEg8KB3VzZXJfaWQYAiABKAkiOgoRVW5iYW5Vc2VyUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiMwoSU2V0Um9vbU5hbWVSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDAoEbmFtZRgCIAEoCSI8ChNTZXRSb29tTmFtZVJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0Ik8KElNldEpvaW5SdWxlUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEigKCWpvaW5fcnVsZRgCIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlIjwKE1NldEpvaW5SdWxlUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiRwoUU2V0UG93ZXJMZXZlbFJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEg0KBWxldmVsGAMgASgDIj4KFVNldFBvd2VyTGV2ZWxSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCI3ChNUcmFuc2ZlclJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCSI9ChRUcmFuc2ZlclJvb21SZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJFChVTZXRSb29tU2V0dGluZ1JlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIMCgRuYW1lGAIgASgJEg0KBXZhbHVlGAMgASgJIj8KFlNldFJvb21TZXR0aW5nUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiJQoSVXBncmFkZVJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiPAoTVXBncmFkZVJvb21SZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCJMChVSZW1vdmVGcm9tQ2FsbFJlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIPCgd1c2VyX2lkGAIgASgJEhEKCWRldmljZV9pZBgDIAEoCSI/ChZSZW1vdmVGcm9tQ2FsbFJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IjYKDkVuZENhbGxSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSEwoLY2xvc2VzX2NhbGwYAiABKAgiOAoPRW5kQ2FsbFJlc3BvbnNlEiUKB3JlY2VpcHQYASABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0IkYKDkdldFJvb21SZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSIwoEdmlldxgCIAEoDjIVLnJvbGxjYWxsLnYxLlJvb21WaWV3IpsDCg9HZXRSb29tUmVzcG9uc2USDAoEbmFtZRgBIAEoCRIPCgdjcmVhdG9yGAIgASgJEigKCWpvaW5fcnVsZRgDIAEoDjIVLnJvbGxjYWxsLnYxLkpvaW5SdWxlEi4KDHBvd2VyX2xldmVscxgEIAEoCzIYLnJvbGxjYWxsLnYxLlBvd2VyTGV2ZWxzEigKB21lbWJlcnMYBSADKAsyFy5yb2xsY2FsbC52MS5Sb29tTWVtYmVyEg8KB3NlcnZlcnMYBiADKAkSKQoHZW50cmllcxgHIAMoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckVudHJ5EhUKDWlzX3Jlc3RyaWN0ZWQYCCABKAgSFAoMcm9vbV92ZXJzaW9uGAkgASgNEjwKCHNldHRpbmdzGAogAygLMioucm9sbGNhbGwudjEuR2V0Um9vbVJlc3BvbnNlLlNldHRpbmdzRW50cnkSDQoFb3duZXIYSSABKAkaLwoNU2V0dGluZ3NFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBIssCCgtSb3N0ZXJFbnRyeRIVCg1tZW1iZXJzaGlwX2lkGAEgASgMEg8KB3VzZXJfaWQYAiABKAkSEQoJZGV2aWNlX2lkGAMgASgJEhIKCnB1YmxpY19rZXkYBCABKAwSFAoMaWRlbnRpdHlfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEi4KCmV4cGlyZXNfYXQYCCABKAsyGi5nb29nbGUucHJvdG9idWYuVGltZXN0YW1wEgwKBG5hbWUYDiABKAkSJQoEa2luZBgPIAEoDjIXLnJvbGxjYWxsLnYxLk1lbWJlcktpbmQSKgoKc3RhZ2Vfcm9sZRgtIAEoDjIWLnJvbGxjYWxsLnYxLlN0YWdlUm9sZRIZChFoYW5kX3JhaXNlZF9hdF91cxguIAEoAyIjChBHZXRSb3N0ZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiTQoRR2V0Um9zdGVyUmVzcG9uc2USKQoHZW50cmllcxgBIAMoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckVudHJ5Eg0KBWhlYWRzGAIgAygMIigKFUNvbXBhcmVSb3N0ZXJzUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJIkQKFkNvbXBhcmVSb3N0ZXJzUmVzcG9uc2USKgoHZGlnZXN0cxgBIAMoCzIZLnJvbGxjYWxsLnYxLlJvc3RlckRpZ2VzdCJfCgxSb3N0ZXJEaWdlc3QSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaGFzX2Fuc3dlcmVkGAIgASgIEhQKDG1lbWJlcl9jb3VudBgDIAEoDRIOCgZkaWdlc3QYBCABKAwiSwoRTGlzdEV2ZW50c1JlcXVlc3QSDwoHcm9vbV9pZBgBIAEoCRIRCglwYWdlX3NpemUYAiABKA0SEgoKcGFnZV90b2tlbhgDIAEoDCKLAQoSTGlzdEV2ZW50c1Jlc3BvbnNlEikKBmV2ZW50cxgBIAMoCzIZLnJvbGxjYWxsLnYxLkhpc3RvcnlFdmVudBIXCg9uZXh0X3BhZ2VfdG9rZW4YAiABKAwSFQoNaXNfcmVzdHJpY3RlZBgDIAEoCBIaChJoYXNfZGVsZXRlZF9ldmVudHMYBCABKAgiqAEKDEhpc3RvcnlFdmVudBIQCghldmVudF9pZBgBIAEoDBIuCgxzaWduZWRfZXZlbnQYAiABKAsyGC5yb2xsY2FsbC52MS5TaWduZWRFdmVudBIhCgVldmVudBgDIAEoCzISLnJvbGxjYWxsLnYxLkV2ZW50EhUKDW1lbWJlcnNoaXBfaWQYBCABKAwSHAoUaXNfZGVsZXRlZF9ieV9vcmlnaW4YBSABKAgqXQoIUm9vbVZpZXcSGQoVUk9PTV9WSUVXX1VOU1BFQ0lGSUVEEAASFgoSUk9PTV9WSUVXX1NFVFRJTkdTEAESHgoaUk9PTV9WSUVXX0lOVklURVNfQU5EX0JBTlMQAjL2CwoLUm9vbVNlcnZpY2USTQoKQ3JlYXRlUm9vbRIeLnJvbGxjYWxsLnYxLkNyZWF0ZVJvb21SZXF1ZXN0Gh8ucm9sbGNhbGwudjEuQ3JlYXRlUm9vbVJlc3BvbnNlEkcKCEpvaW5Sb29tEhwucm9sbGNhbGwudjEuSm9pblJvb21SZXF1ZXN0Gh0ucm9sbGNhbGwudjEuSm9pblJvb21SZXNwb25zZRJKCglMZWF2ZVJvb20SHS5yb2xsY2FsbC52MS5MZWF2ZVJvb21SZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGVhdmVSb29tUmVzcG9uc2USTQoKSW52aXRlVXNlchIeLnJvbGxjYWxsLnYxLkludml0ZVVzZXJSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuSW52aXRlVXNlclJlc3BvbnNlEkcKCEtpY2tVc2VyEhwucm9sbGNhbGwudjEuS2lja1VzZXJSZXF1ZXN0Gh0ucm9sbGNhbGwudjEuS2lja1VzZXJSZXNwb25zZRJECgdCYW5Vc2VyEhsucm9sbGNhbGwudjEuQmFuVXNlclJlcXVlc3QaHC5yb2xsY2FsbC52MS5CYW5Vc2VyUmVzcG9uc2USSgoJVW5iYW5Vc2VyEh0ucm9sbGNhbGwudjEuVW5iYW5Vc2VyUmVxdWVzdBoeLnJvbGxjYWxsLnYxLlVuYmFuVXNlclJlc3BvbnNlElAKC1NldFJvb21OYW1lEh8ucm9sbGNhbGwudjEuU2V0Um9vbU5hbWVSZXF1ZXN0GiAucm9sbGNhbGwudjEuU2V0Um9vbU5hbWVSZXNwb25zZRJQCgtTZXRKb2luUnVsZRIfLnJvbGxjYWxsLnYxLlNldEpvaW5SdWxlUmVxdWVzdBogLnJvbGxjYWxsLnYxLlNldEpvaW5SdWxlUmVzcG9uc2USVgoNU2V0UG93ZXJMZXZlbBIhLnJvbGxjYWxsLnYxLlNldFBvd2VyTGV2ZWxSZXF1ZXN0GiIucm9sbGNhbGwudjEuU2V0UG93ZXJMZXZlbFJlc3BvbnNlElMKDFRyYW5zZmVyUm9vbRIgLnJvbGxjYWxsLnYxLlRyYW5zZmVyUm9vbVJlcXVlc3QaIS5yb2xsY2FsbC52MS5UcmFuc2ZlclJvb21SZXNwb25zZRJZCg5TZXRSb29tU2V0dGluZxIiLnJvbGxjYWxsLnYxLlNldFJvb21TZXR0aW5nUmVxdWVzdBojLnJvbGxjYWxsLnYxLlNldFJvb21TZXR0aW5nUmVzcG9uc2USUAoLVXBncmFkZVJvb20SHy5yb2xsY2FsbC52MS5VcGdyYWRlUm9vbVJlcXVlc3QaIC5yb2xsY2FsbC52MS5VcGdyYWRlUm9vbVJlc3BvbnNlElkKDlJlbW92ZUZyb21DYWxsEiIucm9sbGNhbGwudjEuUmVtb3ZlRnJvbUNhbGxSZXF1ZXN0GiMucm9sbGNhbGwudjEuUmVtb3ZlRnJvbUNhbGxSZXNwb25zZRJECgdFbmRDYWxsEhsucm9sbGNhbGwudjEuRW5kQ2FsbFJlcXVlc3QaHC5yb2xsY2FsbC52MS5FbmRDYWxsUmVzcG9uc2USRAoHR2V0Um9vbRIbLnJvbGxjYWxsLnYxLkdldFJvb21SZXF1ZXN0Ghwucm9sbGNhbGwudjEuR2V0Um9vbVJlc3BvbnNlEkoKCUdldFJvc3RlchIdLnJvbGxjYWxsLnYxLkdldFJvc3RlclJlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRSb3N0ZXJSZXNwb25zZRJZCg5Db21wYXJlUm9zdGVycxIiLnJvbGxjYWxsLnYxLkNvbXBhcmVSb3N0ZXJzUmVxdWVzdBojLnJvbGxjYWxsLnYxLkNvbXBhcmVSb3N0ZXJzUmVzcG9uc2USTQoKTGlzdEV2ZW50cxIeLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1Jlc3BvbnNlYgZwcm90bzM", [file_google_protobuf_timestamp, file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.CreateRoomRequest
@@ -449,6 +449,47 @@ export const SetPowerLevelResponseSchema: GenMessage<SetPowerLevelResponse> = /*
   messageDesc(file_rollcall_v1_room_service, 19);
 
 /**
+ * @generated from message rollcall.v1.TransferRoomRequest
+ */
+export type TransferRoomRequest = Message<"rollcall.v1.TransferRoomRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+
+  /**
+   * @generated from field: string user_id = 2;
+   */
+  userId: string;
+};
+
+/**
+ * Describes the message rollcall.v1.TransferRoomRequest.
+ * Use `create(TransferRoomRequestSchema)` to create a new message.
+ */
+export const TransferRoomRequestSchema: GenMessage<TransferRoomRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_room_service, 20);
+
+/**
+ * @generated from message rollcall.v1.TransferRoomResponse
+ */
+export type TransferRoomResponse = Message<"rollcall.v1.TransferRoomResponse"> & {
+  /**
+   * It has no event ID if that user was the owner already.
+   *
+   * @generated from field: rollcall.v1.Receipt receipt = 1;
+   */
+  receipt?: Receipt | undefined;
+};
+
+/**
+ * Describes the message rollcall.v1.TransferRoomResponse.
+ * Use `create(TransferRoomResponseSchema)` to create a new message.
+ */
+export const TransferRoomResponseSchema: GenMessage<TransferRoomResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_room_service, 21);
+
+/**
  * @generated from message rollcall.v1.SetRoomSettingRequest
  */
 export type SetRoomSettingRequest = Message<"rollcall.v1.SetRoomSettingRequest"> & {
@@ -477,7 +518,7 @@ export type SetRoomSettingRequest = Message<"rollcall.v1.SetRoomSettingRequest">
  * Use `create(SetRoomSettingRequestSchema)` to create a new message.
  */
 export const SetRoomSettingRequestSchema: GenMessage<SetRoomSettingRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 20);
+  messageDesc(file_rollcall_v1_room_service, 22);
 
 /**
  * @generated from message rollcall.v1.SetRoomSettingResponse
@@ -494,7 +535,7 @@ export type SetRoomSettingResponse = Message<"rollcall.v1.SetRoomSettingResponse
  * Use `create(SetRoomSettingResponseSchema)` to create a new message.
  */
 export const SetRoomSettingResponseSchema: GenMessage<SetRoomSettingResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 21);
+  messageDesc(file_rollcall_v1_room_service, 23);
 
 /**
  * @generated from message rollcall.v1.UpgradeRoomRequest
@@ -511,7 +552,7 @@ export type UpgradeRoomRequest = Message<"rollcall.v1.UpgradeRoomRequest"> & {
  * Use `create(UpgradeRoomRequestSchema)` to create a new message.
  */
 export const UpgradeRoomRequestSchema: GenMessage<UpgradeRoomRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 22);
+  messageDesc(file_rollcall_v1_room_service, 24);
 
 /**
  * @generated from message rollcall.v1.UpgradeRoomResponse
@@ -530,7 +571,7 @@ export type UpgradeRoomResponse = Message<"rollcall.v1.UpgradeRoomResponse"> & {
  * Use `create(UpgradeRoomResponseSchema)` to create a new message.
  */
 export const UpgradeRoomResponseSchema: GenMessage<UpgradeRoomResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 23);
+  messageDesc(file_rollcall_v1_room_service, 25);
 
 /**
  * @generated from message rollcall.v1.RemoveFromCallRequest
@@ -559,7 +600,7 @@ export type RemoveFromCallRequest = Message<"rollcall.v1.RemoveFromCallRequest">
  * Use `create(RemoveFromCallRequestSchema)` to create a new message.
  */
 export const RemoveFromCallRequestSchema: GenMessage<RemoveFromCallRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 24);
+  messageDesc(file_rollcall_v1_room_service, 26);
 
 /**
  * @generated from message rollcall.v1.RemoveFromCallResponse
@@ -576,7 +617,7 @@ export type RemoveFromCallResponse = Message<"rollcall.v1.RemoveFromCallResponse
  * Use `create(RemoveFromCallResponseSchema)` to create a new message.
  */
 export const RemoveFromCallResponseSchema: GenMessage<RemoveFromCallResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 25);
+  messageDesc(file_rollcall_v1_room_service, 27);
 
 /**
  * @generated from message rollcall.v1.EndCallRequest
@@ -600,7 +641,7 @@ export type EndCallRequest = Message<"rollcall.v1.EndCallRequest"> & {
  * Use `create(EndCallRequestSchema)` to create a new message.
  */
 export const EndCallRequestSchema: GenMessage<EndCallRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 26);
+  messageDesc(file_rollcall_v1_room_service, 28);
 
 /**
  * @generated from message rollcall.v1.EndCallResponse
@@ -617,7 +658,7 @@ export type EndCallResponse = Message<"rollcall.v1.EndCallResponse"> & {
  * Use `create(EndCallResponseSchema)` to create a new message.
  */
 export const EndCallResponseSchema: GenMessage<EndCallResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 27);
+  messageDesc(file_rollcall_v1_room_service, 29);
 
 /**
  * @generated from message rollcall.v1.GetRoomRequest
@@ -639,7 +680,7 @@ export type GetRoomRequest = Message<"rollcall.v1.GetRoomRequest"> & {
  * Use `create(GetRoomRequestSchema)` to create a new message.
  */
 export const GetRoomRequestSchema: GenMessage<GetRoomRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 28);
+  messageDesc(file_rollcall_v1_room_service, 30);
 
 /**
  * GetRoomResponse is the resolved state. Apart from `expires_at`, it depends on the graph alone.
@@ -709,6 +750,14 @@ export type GetRoomResponse = Message<"rollcall.v1.GetRoomResponse"> & {
    * @generated from field: map<string, string> settings = 10;
    */
   settings: { [key: string]: string };
+
+  /**
+   * The user with the highest level. That of the creator is 2^53 unless `power_levels` lists it, and each transfer adds 2.
+   * Empty from release 0.3.
+   *
+   * @generated from field: string owner = 73;
+   */
+  owner: string;
 };
 
 /**
@@ -716,7 +765,7 @@ export type GetRoomResponse = Message<"rollcall.v1.GetRoomResponse"> & {
  * Use `create(GetRoomResponseSchema)` to create a new message.
  */
 export const GetRoomResponseSchema: GenMessage<GetRoomResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 29);
+  messageDesc(file_rollcall_v1_room_service, 31);
 
 /**
  * @generated from message rollcall.v1.RosterEntry
@@ -797,7 +846,7 @@ export type RosterEntry = Message<"rollcall.v1.RosterEntry"> & {
  * Use `create(RosterEntrySchema)` to create a new message.
  */
 export const RosterEntrySchema: GenMessage<RosterEntry> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 30);
+  messageDesc(file_rollcall_v1_room_service, 32);
 
 /**
  * @generated from message rollcall.v1.GetRosterRequest
@@ -814,7 +863,7 @@ export type GetRosterRequest = Message<"rollcall.v1.GetRosterRequest"> & {
  * Use `create(GetRosterRequestSchema)` to create a new message.
  */
 export const GetRosterRequestSchema: GenMessage<GetRosterRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 31);
+  messageDesc(file_rollcall_v1_room_service, 33);
 
 /**
  * @generated from message rollcall.v1.GetRosterResponse
@@ -841,7 +890,7 @@ export type GetRosterResponse = Message<"rollcall.v1.GetRosterResponse"> & {
  * Use `create(GetRosterResponseSchema)` to create a new message.
  */
 export const GetRosterResponseSchema: GenMessage<GetRosterResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 32);
+  messageDesc(file_rollcall_v1_room_service, 34);
 
 /**
  * @generated from message rollcall.v1.CompareRostersRequest
@@ -858,7 +907,7 @@ export type CompareRostersRequest = Message<"rollcall.v1.CompareRostersRequest">
  * Use `create(CompareRostersRequestSchema)` to create a new message.
  */
 export const CompareRostersRequestSchema: GenMessage<CompareRostersRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 33);
+  messageDesc(file_rollcall_v1_room_service, 35);
 
 /**
  * @generated from message rollcall.v1.CompareRostersResponse
@@ -877,7 +926,7 @@ export type CompareRostersResponse = Message<"rollcall.v1.CompareRostersResponse
  * Use `create(CompareRostersResponseSchema)` to create a new message.
  */
 export const CompareRostersResponseSchema: GenMessage<CompareRostersResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 34);
+  messageDesc(file_rollcall_v1_room_service, 36);
 
 /**
  * @generated from message rollcall.v1.RosterDigest
@@ -911,7 +960,7 @@ export type RosterDigest = Message<"rollcall.v1.RosterDigest"> & {
  * Use `create(RosterDigestSchema)` to create a new message.
  */
 export const RosterDigestSchema: GenMessage<RosterDigest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 35);
+  messageDesc(file_rollcall_v1_room_service, 37);
 
 /**
  * @generated from message rollcall.v1.ListEventsRequest
@@ -940,7 +989,7 @@ export type ListEventsRequest = Message<"rollcall.v1.ListEventsRequest"> & {
  * Use `create(ListEventsRequestSchema)` to create a new message.
  */
 export const ListEventsRequestSchema: GenMessage<ListEventsRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 36);
+  messageDesc(file_rollcall_v1_room_service, 38);
 
 /**
  * ListEventsResponse lists events by stream and sequence, which is not time order.
@@ -980,7 +1029,7 @@ export type ListEventsResponse = Message<"rollcall.v1.ListEventsResponse"> & {
  * Use `create(ListEventsResponseSchema)` to create a new message.
  */
 export const ListEventsResponseSchema: GenMessage<ListEventsResponse> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 37);
+  messageDesc(file_rollcall_v1_room_service, 39);
 
 /**
  * @generated from message rollcall.v1.HistoryEvent
@@ -1023,7 +1072,7 @@ export type HistoryEvent = Message<"rollcall.v1.HistoryEvent"> & {
  * Use `create(HistoryEventSchema)` to create a new message.
  */
 export const HistoryEventSchema: GenMessage<HistoryEvent> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_room_service, 38);
+  messageDesc(file_rollcall_v1_room_service, 40);
 
 /**
  * RoomView selects the `members` and `entries` of a GetRoomResponse.
@@ -1149,6 +1198,17 @@ export const RoomService: GenService<{
     methodKind: "unary";
     input: typeof SetPowerLevelRequestSchema;
     output: typeof SetPowerLevelResponseSchema;
+  },
+  /**
+   * TransferRoom makes a member the owner. It needs room version 4, and the caller must be the owner. The caller then ranks
+   * below the new owner and above all others, until the new owner changes its level.
+   *
+   * @generated from rpc rollcall.v1.RoomService.TransferRoom
+   */
+  transferRoom: {
+    methodKind: "unary";
+    input: typeof TransferRoomRequestSchema;
+    output: typeof TransferRoomResponseSchema;
   },
   /**
    * SetRoomSetting needs room version 4 and the power level of a moderator. GetRoom returns the settings.
