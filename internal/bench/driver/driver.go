@@ -86,6 +86,8 @@ type Options struct {
 // Driver runs a set of calls.
 type Driver struct {
 	Options
+	// Timeline is that of the calls' checkers.
+	Timeline              *check.Timeline
 	duration, measureFrom time.Duration
 	lastFaultEnd          time.Duration
 	// admissionDeadline ends every wait at JoinLimiter.
@@ -120,6 +122,7 @@ func New(options Options) (*Driver, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.Timeline = timeline
 	for _, group := range s.CallGroups {
 		d.result.getGroup(group.Name)
 	}

@@ -33,6 +33,7 @@ type deviceOptions struct {
 	server, nodeIndex  int
 	id, user, hostName string
 	isListener         bool
+	prefersSummary     bool
 	// latency replaces deviceLatency, unless it is zero.
 	latency    time.Duration
 	wallOffset time.Duration
@@ -102,7 +103,7 @@ func (f *fixture) startDevice(options deviceOptions) *device {
 		d.useLobby(lobby)
 	}
 	var err error
-	d.Call, err = d.client.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, Observer: &client.Observer{
+	d.Call, err = d.client.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, PrefersSummary: d.prefersSummary, Observer: &client.Observer{
 		KeyReceived:   func(key client.Key) { appendLocked(&d.mutex, &d.observed.keys, key) },
 		RosterChanged: func(change client.RosterChange) { appendLocked(&d.mutex, &d.observed.changes, change) },
 		JoinSent: func(client.MembershipID, bool) {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	"github.com/rollcall/rollcall/internal/bench/driver"
 	"github.com/rollcall/rollcall/internal/bench/fault"
@@ -74,6 +75,8 @@ type Federation struct {
 	Network *memnet.Network
 	// Clock is the time of the run. Its start is set by whoever plays one.
 	Clock runclock.Clock
+	// OnStart is nil, or runs at time 0 of Play.
+	OnStart func(*check.Timeline)
 
 	hasLowThresholds  bool
 	loadDuration      time.Duration

@@ -42,6 +42,9 @@ func (f *Federation) Play(ctx context.Context, s *scenario.Scenario) (*driver.Re
 	}
 
 	f.Clock.SetStart(time.Now())
+	if f.OnStart != nil {
+		f.OnStart(calls.Timeline)
+	}
 	var injectors errgroup.Group
 	injectors.Go(func() error { return schedule.SelectTargets(ctx, f.findLeader, f.Clock.WaitUntil, func(int, int) {}) })
 	var earlier []fault.Node

@@ -1,0 +1,236 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
+	"github.com/rollcall/rollcall/internal/bench/scenario"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// A town hall is a public room with a stage that runs beside the small calls of a random scenario, under its faults. Two moderators on
+// different servers and the residents take random actions, and every device that can encrypt sends frames to all others.
+
+const (
+	hallActionInterval, hallFrameInterval, hallRequestTimeout = 3 * time.Second, 500 * time.Millisecond, 5 * time.Second
+	// hallSettleTimeout is the catch-up allowance and P3's limit.
+	hallSettleTimeout = 20 * time.Second
+)
+
+// hallAction runs on a goroutine of its own, and may fail because of a fault.
+type hallAction struct {
+	weight int
+	run    func(h *townHall, random *rand.Rand)
+}
+
+// Each feature has its actions, and its checks after the faults, in a file of its own.
+var (
+	hallActions     = slices.Concat(stageActions)
+	hallFinalChecks = []func(*townHall){verifyFinalStage}
+)
+
+func TestTownHallSchedules(t *testing.T) { simulateTownHalls(t, SingleDisk) }
+
+func TestTownHallNodeSchedules(t *testing.T) { simulateTownHalls(t, SeveralNodes) }
+
+// simulateTownHalls plays at most 4 seeds without the flag -seed-count.
+func simulateTownHalls(t *testing.T, profile Profile) {
+	t.Parallel()
+	count := min(*seedCount, 4)
+	flag.Visit(func(set *flag.Flag) {
+		if set.Name == "seed-count" {
+			count = *seedCount
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			s := GenerateScenario(seed, profile)
+			AddDeviceNodes(s)
+			simulateTownHall(t, s, nil, func(h *townHall, report *check.Report) {
+				for _, example := range report.Examples {
+					h.Errorf("%s at %.3f s: %s\n%s", example.Rule, example.AtS, example.Message, strings.Join(example.Timeline, "\n"))
+				}
+				for _, verify := range hallFinalChecks {
+					verify(h)
+				}
+			})
+		})
+	}
+}
+
+type townHall struct {
+	*fixture
+	// moderators begins with the creator. The first of residents ignores the stage.
+	moderators, residents []*hallUser
+	stage                 *check.Stage
+	// ctx ends with the hall's devices.
+	ctx context.Context
+}
+
+// hallUser keeps one device in the call, and joins again whenever its call ends.
+type hallUser struct {
+	deviceOptions
+	userID   string
+	services *client.Services
+
+	mutex   sync.Mutex // guards the fields below
+	current *device
+	// joinCount names the host of each device.
+	joinCount int
+}
+
+// getDevice returns nil before the first join.
+func (u *hallUser) getDevice() *device {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.current
+}
+
+// simulateTownHall calls verify once the faults of s are over. filterFrame is nil, or applies to every honest device.
+func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.ServerFrame) bool, verify func(*townHall, *check.Report)) {
+	s.CallGroups = s.CallGroups[len(s.CallGroups)-1:]
+	simulate(t, Options{Seed: s.Seed, ServerCount: s.Servers.Count, NodeCounts: s.Servers.NodeCounts, EdgeCounts: s.Servers.EdgeCounts, Scenario: s}, func(f *fixture) {
+		defer func() {
+			if f.Failed() {
+				f.Log(FormatScenario(s))
+			}
+		}()
+		var goroutines sync.WaitGroup
+		defer goroutines.Wait()
+		ctx, cancel := context.WithCancel(f.Context())
+		defer cancel()
+		h, random := &townHall{fixture: f, ctx: ctx}, rand.New(rand.NewPCG(uint64(s.Seed), 0x57a9e))
+		h.openHall(random, filterFrame)
+		for _, user := range h.listUsers() {
+			goroutines.Go(func() { h.attendCall(user) })
+		}
+		h.waitUntil(hallSettleTimeout, h.verifyAllJoined)
+
+		var script sync.WaitGroup
+		f.OnStart = func(timeline *check.Timeline) {
+			h.stage = check.NewStage(timeline)
+			script.Go(func() { h.playActions(s.Duration.ToDuration(), random) })
+			script.Go(func() { h.sendFrames(s.Duration.ToDuration() + hallSettleTimeout) })
+		}
+		_, err := f.Play(f.Context(), s)
+		script.Wait()
+		f.requireNoError(err)
+		time.Sleep(hallSettleTimeout)
+		verify(h, h.stage.Finish())
+	})
+}
+
+func (h *townHall) newUser(options deviceOptions) *hallUser {
+	nodes := h.Servers[options.server].Nodes
+	return &hallUser{deviceOptions: options, userID: "@" + options.id + ":" + nodes[0].Name, services: h.newUserServices(options.server, options.id)}
+}
+
+// newUserServices returns clients that know every node of server.
+func (f *fixture) newUserServices(server int, user string) *client.Services {
+	endpoint := f.GetEndpoint(server)
+	services, err := client.NewServices(client.Options{
+		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Token: client.NewStaticToken(f.issueToken(server, user)), Dial: f.Servers[server].dialAPI,
+	})
+	f.requireNoError(err)
+	f.Cleanup(services.Close)
+	return services
+}
+
+func (h *townHall) openHall(random *rand.Rand, filterFrame func(*pb.ServerFrame) bool) {
+	h.createRoom()
+	h.moderators = []*hallUser{h.newUser(deviceOptions{server: serverA, id: creatorName}), h.newUser(deviceOptions{server: serverB, id: "deputy", prefersSummary: true, isListener: true})}
+	rooms := h.moderators[0].services.Rooms
+	_, err := h.moderators[1].services.Rooms.JoinRoom(h.ctx, &pb.JoinRoomRequest{RoomId: h.roomID})
+	h.requireNoError(err)
+	_, err = rooms.SetPowerLevel(h.ctx, &pb.SetPowerLevelRequest{RoomId: h.roomID, UserId: h.moderators[1].userID, Level: 50})
+	h.requireNoError(err)
+	h.setSetting("send_level", "50")
+	for index := range len(h.Servers) + 2 {
+		// Every server has a resident. The one who ignores the stage is on any of them.
+		options := deviceOptions{server: index % len(h.Servers), id: fmt.Sprint("resident", index), isListener: true, prefersSummary: random.IntN(2) == 0, filterFrame: filterFrame}
+		if index == 0 {
+			options = newIntruderOptions(random.IntN(len(h.Servers)), options.id)
+		} else if index == len(h.Servers) {
+			options.isListener = false
+		}
+		options.nodeIndex = random.IntN(len(h.Servers[options.server].Nodes))
+		h.residents = append(h.residents, h.newUser(options))
+	}
+}
+
+func (h *townHall) listUsers() []*hallUser { return slices.Concat(h.moderators, h.residents) }
+
+func (h *townHall) verifyAllJoined() error {
+	for _, user := range h.listUsers() {
+		if d := user.getDevice(); d == nil || d.GetState().Phase != client.Joined || d.GetRosterSize().MemberCount < len(h.moderators)+len(h.residents) {
+			return fmt.Errorf("%s is not in the call with everyone else", user.userID)
+		}
+	}
+	return nil
+}
+
+// attendCall prepares and speaks whenever the device's role permits it.
+func (h *townHall) attendCall(user *hallUser) {
+	for h.ctx.Err() == nil {
+		user.mutex.Lock()
+		options := user.deviceOptions
+		user.joinCount++
+		options.hostName = fmt.Sprint(user.id, "-", user.joinCount)
+		d := h.startDevice(options)
+		user.current = d
+		user.mutex.Unlock()
+		if _, err := d.WaitJoined(h.ctx); err == nil {
+			for stage := range d.WatchStage(h.ctx) {
+				if stage.MaySend() {
+					_ = d.StartSpeaking(h.ctx) // It fails if the role changes again.
+				} else if stage.Role == pb.StageRole_STAGE_ROLE_NEXT {
+					_ = d.PrepareToSpeak(h.ctx)
+				}
+			}
+		}
+		d.Close()
+		time.Sleep(2 * time.Second)
+	}
+}
+
+func (h *townHall) playActions(duration time.Duration, random *rand.Rand) {
+	var weighted []hallAction
+	for _, action := range hallActions {
+		weighted = append(weighted, slices.Repeat([]hallAction{action}, action.weight)...)
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	for h.Clock.GetElapsed() < duration {
+		action, own := selectRandom(random, weighted), rand.New(rand.NewPCG(random.Uint64(), 0))
+		running.Go(func() { action.run(h, own) })
+		time.Sleep(time.Duration(random.ExpFloat64() * float64(hallActionInterval)))
+	}
+}
+
+func selectRandom[Value any](random *rand.Rand, values []Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+// sendFrames hands each resident's frames to every other device, across every partition.
+func (h *townHall) sendFrames(duration time.Duration) {
+	for ; h.Clock.GetElapsed() < duration; time.Sleep(hallFrameInterval) {
+		for _, sender := range h.residents {
+			sentAt := h.Clock.GetElapsed()
+			frame, err := sender.getDevice().Encrypt(nil)
+			for _, receiver := range h.listUsers() {
+				if d := receiver.getDevice(); err == nil && receiver != sender && receiver != h.residents[0] {
+					h.receiveFrame(d, frame, check.StageFrame{SenderUserID: sender.userID, ReceiverUserID: receiver.userID, ReceiverServer: receiver.server, SentAt: sentAt})
+				}
+			}
+		}
+	}
+}
