@@ -532,8 +532,8 @@ type Join struct {
 	IdentitySignature []byte                 `protobuf:"bytes,4,opt,name=identity_signature,json=identitySignature,proto3" json:"identity_signature,omitempty"`
 	IsSender          bool                   `protobuf:"varint,5,opt,name=is_sender,json=isSender,proto3" json:"is_sender,omitempty"`
 	ApplicationData   []byte                 `protobuf:"bytes,6,opt,name=application_data,json=applicationData,proto3" json:"application_data,omitempty"`
-	// Set once the device has had a snapshot for this membership. A resume never creates a
-	// membership and never joins the room.
+	// Set once the device has had a snapshot for this membership. A resume creates no membership,
+	// except that a server restores the one whose join its disk has lost, under the checks of a rejoin.
 	IsResume bool `protobuf:"varint,7,opt,name=is_resume,json=isResume,proto3" json:"is_resume,omitempty"`
 	// Set on an automatic rejoin. It never joins the room, so it cannot undo a kick.
 	IsRejoin bool `protobuf:"varint,8,opt,name=is_rejoin,json=isRejoin,proto3" json:"is_rejoin,omitempty"`
@@ -2700,8 +2700,8 @@ type RosterDelta struct {
 	// Answers a resume in place of a snapshot. The delta starts from the Join's roster_version, all handles
 	// stay valid, and every key that the device has not acknowledged follows.
 	IsResume bool `protobuf:"varint,5,opt,name=is_resume,json=isResume,proto3" json:"is_resume,omitempty"`
-	// The membership's last keep-alive or Join that the server has applied, on the server's clock. The lease lasts at least
-	// 20 s from then. It is usually the one before the keep-alive that this delta answers. Zero if it has not changed.
+	// A time on the server's clock from which the lease lasts at least 20 s. It is usually 0.5 s before the keep-alive that
+	// this delta answers, or 4 s in release 0.3. It may be zero if it has not changed.
 	KeepAliveAtUs int64 `protobuf:"varint,6,opt,name=keep_alive_at_us,json=keepAliveAtUs,proto3" json:"keep_alive_at_us,omitempty"`
 	// After a summary: the size of the whole roster. Zero if it has not changed.
 	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`

@@ -251,8 +251,8 @@ export type Join = Message<"rollcall.v1.Join"> & {
   applicationData: Uint8Array;
 
   /**
-   * Set once the device has had a snapshot for this membership. A resume never creates a
-   * membership and never joins the room.
+   * Set once the device has had a snapshot for this membership. A resume creates no membership,
+   * except that a server restores the one whose join its disk has lost, under the checks of a rejoin.
    *
    * @generated from field: bool is_resume = 7;
    */
@@ -1409,8 +1409,8 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
   isResume: boolean;
 
   /**
-   * The membership's last keep-alive or Join that the server has applied, on the server's clock. The lease lasts at least
-   * 20 s from then. It is usually the one before the keep-alive that this delta answers. Zero if it has not changed.
+   * A time on the server's clock from which the lease lasts at least 20 s. It is usually 0.5 s before the keep-alive that
+   * this delta answers, or 4 s in release 0.3. It may be zero if it has not changed.
    *
    * @generated from field: int64 keep_alive_at_us = 6;
    */
