@@ -64,11 +64,14 @@ func TestWatchLeavesAFailedNode(t *testing.T) {
 					services := f.newFollowerServices(f.nodes[0].identity.Secrets.AdminToken)
 					ctx, cancel := context.WithTimeout(f.Context(), max(delay, -delay)+8*time.Second)
 					defer cancel()
-					results := make(chan error, 1)
+					results, expectedCount := make(chan error, 1), 2 // One is on the failed node, and one on another.
+					if name == "pause" && delay < 0 {
+						expectedCount = 1 // The SDK moves a request that has no response.
+					}
 					time.AfterFunc(max(-delay, 0), func() {
 						streamCount, err := waitForWatchedDevice(ctx, services, "joiner")
-						if err == nil && streamCount != 2 {
-							f.Errorf("the watch took %d streams, expected one on the failed node and one on another", streamCount)
+						if err == nil && streamCount != expectedCount {
+							f.Errorf("the watch took %d streams, expected %d", streamCount, expectedCount)
 						}
 						results <- err
 					})
