@@ -14,7 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/rollcall/rollcall/client/internal/transport"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
@@ -28,13 +31,15 @@ const (
 )
 
 // Services are the Connect clients of one server, which share a connection pool. Admin needs the
-// server's admin token, and the others a user's token.
+// server's admin token, Events that or its events token, and the others a user's token.
 type Services struct {
-	Rooms  rollcallv1connect.RoomServiceClient
-	SFU    rollcallv1connect.SfuServiceClient
-	Stage  rollcallv1connect.StageServiceClient
-	Guests rollcallv1connect.GuestServiceClient
-	Admin  rollcallv1connect.AdminServiceClient
+	Rooms   rollcallv1connect.RoomServiceClient
+	SFU     rollcallv1connect.SfuServiceClient
+	Stage   rollcallv1connect.StageServiceClient
+	Guests  rollcallv1connect.GuestServiceClient
+	MyRooms rollcallv1connect.MyRoomsServiceClient
+	Events  rollcallv1connect.EventServiceClient
+	Admin   rollcallv1connect.AdminServiceClient
 
 	authorized *authorizedClient
 }
@@ -59,6 +64,8 @@ func NewServices(options Options) (*Services, error) {
 		SFU:        rollcallv1connect.NewSfuServiceClient(authorized, baseURL),
 		Stage:      rollcallv1connect.NewStageServiceClient(authorized, baseURL),
 		Guests:     rollcallv1connect.NewGuestServiceClient(authorized, baseURL),
+		MyRooms:    rollcallv1connect.NewMyRoomsServiceClient(authorized, baseURL),
+		Events:     rollcallv1connect.NewEventServiceClient(authorized, baseURL),
 		Admin:      rollcallv1connect.NewAdminServiceClient(authorized, baseURL),
 		authorized: authorized,
 	}, nil
@@ -155,6 +162,10 @@ func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.R
 			break
 		}
 	}
+	if err == nil && response.StatusCode == http.StatusMethodNotAllowed { // The pages of release 0.3 answer an unknown service.
+		response.Body.Close()
+		return nil, false, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("the server lacks %s, as release 0.3 does; upgrade it", request.URL.Path))
+	}
 	return response, wasConnected, convertTransportError(request.Context(), err)
 }
 
@@ -218,7 +229,7 @@ func (a *authorizedClient) sendRequest(pool *http.Transport, request *http.Reque
 	}
 	copied.Host = ""
 	var response *http.Response
-	if request.URL.Path != rollcallv1connect.AdminServiceWatchRostersProcedure {
+	if !limits.IsWatch(request.URL.Path) {
 		response, err = a.sendWithProbes(pool, copied, serverURL)
 	} else if response, err = a.openWatch(pool, copied, serverURL); err == nil {
 		response, err = prepareBody(ctx, response)

@@ -10,7 +10,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// Limits on the wait for the first response of WatchRosters.
+// Limits on the wait for the first response of a watch.
 const (
 	// watchStartTimeout covers the start of a server, which answers once it is ready.
 	watchStartTimeout = 15 * time.Second
@@ -19,9 +19,9 @@ const (
 	watchFailoverTimeout = 5 * time.Second
 )
 
-var errSilentWatch = errors.New("the server has sent nothing on the WatchRosters stream, not even the keep-alive of release 0.3 and later")
+var errSilentWatch = errors.New("the server has sent nothing on the stream, not even the keep-alive of release 0.3 and later")
 
-// openWatch is RoundTrip for a WatchRosters stream, which fails as UNAVAILABLE when its server is silent. It can also end with errLostNode.
+// openWatch is RoundTrip for a watch, which fails as UNAVAILABLE when its server is silent. It can also end with errLostNode.
 func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request, serverURL string) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	timer := startSilenceTimer(watchFailoverTimeout, func() { cancel(errSilentWatch) })
@@ -38,7 +38,7 @@ func (a *authorizedClient) openWatch(pool *http.Transport, request *http.Request
 		return nil, convertSilence(ctx, err)
 	}
 	response.Body = guardedBody{ReadCloser: response.Body, ctx: ctx, startTimer: func() (stopTimer func()) {
-		timer.Reset(limits.WatchTimeout)
+		timer.Reset(limits.GetWatchTimeout(request.URL.Path))
 		return timer.Stop
 	}}
 	response.Body = observedBody{response.Body, func() { cancel(nil) }}

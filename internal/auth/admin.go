@@ -16,6 +16,7 @@ type Scope string
 const (
 	ScopeAdmin   Scope = "admin"
 	ScopeMetrics Scope = "metrics"
+	ScopeEvents  Scope = "events"
 	ScopeRoster  Scope = "roster"
 )
 

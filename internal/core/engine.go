@@ -186,7 +186,11 @@ func New(options Options) (*Engine, error) {
 	e.accounts = account.New(account.Options{
 		State:           e.loop,
 		MaxRoomsPerUser: options.Limits.MaxRoomsPerUser, GetLogDepth: options.GetLogDepth,
-		EnforceAccess: func(userID string) { e.calls.RecheckUser(userID); e.calls.DisconnectDeniedDevices(userID) },
+		EnforceAccess: func(userID string) {
+			e.calls.RecheckUser(userID)
+			e.calls.DisconnectDeniedDevices(userID)
+			e.rooms.Listings.NotifyUser(userID, store.RoomHash{})
+		},
 	}, rules)
 	e.erasures = account.NewErasures(account.ErasureOptions{ServerName: options.ServerName, Directory: options.Directory, Replication: e.replication, Pipeline: e.loop.Pipeline}, erasures)
 	e.rooms = rooms.New(rooms.Options{
@@ -200,6 +204,9 @@ func New(options Options) (*Engine, error) {
 		PendingRemovals: pendingRemovals, IsProbed: e.isProbed,
 	})
 	e.calls = e.rooms.Calls
+	if err := loadDerivedTables(e); err != nil {
+		return nil, err
+	}
 	e.options.InheritedLeases = nil // It has an element for each membership.
 	e.Service, e.requestHooks = requests.New(e.rooms, requestHost{e})
 	e.rooms.Deferred.SetRooms(active)

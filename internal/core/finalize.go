@@ -27,12 +27,14 @@ func (e *Engine) finalizeBatch() {
 	e.replication.ResumeExchanges()
 	e.visitDirtyRooms(e.finalizeRoom)
 	e.replication.ClearDirtyRooms()
+	finalizeDerivedTables(e)
 	var position *pb.BatchPosition
 	if open := e.loop.Pipeline.GetPosition(); open.RunID != 0 {
 		position = &pb.BatchPosition{RunId: open.RunID, Number: open.Number}
 	}
 	e.sendEdgeBatches(e.calls.TakeBatches(position, e.replication.ListRenewals, func() *pb.LeaseUpdate { return e.recovery.NewLeaseUpdate(e.loop.Now) }))
 	e.loop.ApplyWrites()
+	e.rooms.Notices.MarkApplied()
 	if isRenewing {
 		e.replication.SendRenewals(e.getRenewalKind(), e.loop.Pipeline.GetMirrorIndex(), e.calls.IsOverloaded())
 	}

@@ -62,6 +62,7 @@ func (e *Engine) HandleLinkUp(link federation.Link) {
 		p.link, p.ProtocolVersion, p.AcknowledgesKeys = link, new(federation.GetProtocolVersion(link)), federation.AcknowledgesKeys(link)
 		e.replication.HandleLinkUp(p.Peer)
 		e.erasures.RepeatRequests(p.Peer)
+		e.rooms.Notices.HandleLinkUp(p.Name)
 		e.options.Metrics.refusedEvents.WithLabelValues(p.Name) // Alerts miss the first increment of an absent series.
 		return nil
 	})

@@ -80,6 +80,10 @@ func (from *sender) applyInput(input inbound.Input) error {
 		from.engine.erasures.HandleRequest(from.Peer, body.ErasureRequest)
 	case *pb.ReplicationMessage_ErasureConfirmation:
 		from.engine.erasures.HandleConfirmation(from.Peer, body.ErasureConfirmation)
+	case *pb.ReplicationMessage_Notices:
+		if from.peer.link == from.link {
+			from.engine.rooms.Notices.HandleMessage(from.Name, body.Notices, input.Dating.WrittenAt)
+		}
 	case inbound.OwnRoom:
 		_, _ = from.engine.rooms.EnsureRoom(input.Message.RoomId) // The next input waits for a load.
 	default:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
@@ -115,7 +116,7 @@ func (g *Gateway) forwardToLeader(local http.Handler) http.Handler {
 // bufferUnaryResponse lets the loss of the leader in a response's body be answered with an error. Once the proxy has sent
 // the headers, it can only reset the stream.
 func bufferUnaryResponse(response *http.Response) error {
-	if path := response.Request.URL.Path; path == rollcallv1connect.AdminServiceWatchRostersProcedure || path == rollcallv1connect.AdminServiceCreateBackupProcedure {
+	if path := response.Request.URL.Path; limits.IsWatch(path) || path == rollcallv1connect.AdminServiceCreateBackupProcedure {
 		return nil
 	}
 	return bufferBody(&response.Body)

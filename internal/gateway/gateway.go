@@ -27,7 +27,7 @@ import (
 	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
-// Options configures a Gateway. Only Nodes, Guests, SFU and Registerer may be nil.
+// Options configures a Gateway. Only Nodes, Registerer and the services other than Rooms and Admin may be nil.
 type Options struct {
 	// Config supplies the server name, the TLS files and the limits.
 	Config        config.Config
@@ -36,6 +36,8 @@ type Options struct {
 	SFU           rollcallv1connect.SfuServiceHandler
 	Stage         rollcallv1connect.StageServiceHandler
 	Guests        rollcallv1connect.GuestServiceHandler
+	MyRooms       rollcallv1connect.MyRoomsServiceHandler
+	Events        rollcallv1connect.EventServiceHandler
 	Admin         rollcallv1connect.AdminServiceHandler
 	Authenticator *auth.Authenticator
 	// MarkSecret is the secret from which the keys of resume marks are derived. It must survive a restart.

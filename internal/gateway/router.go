@@ -47,7 +47,7 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 		MaxAge:         int(2 * time.Hour / time.Second),
 	})
 	addUserService := func(path string, service http.Handler) {
-		router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.forwardToLeader(g.attachWriteEpoch(service)), maxRoomRequestSize))))
+		router.Handle(path, crossOrigin.Handler(g.requireUser(limitBody(g.limitUserWatch(g.forwardToLeader(g.attachWriteEpoch(service))), maxRoomRequestSize))))
 	}
 	addUserService(rollcallv1connect.NewRoomServiceHandler(g.options.Rooms, g.newServiceOptions(maxRoomRequestSize)))
 	if g.options.SFU != nil {
@@ -58,6 +58,13 @@ func (g *Gateway) newRouter(ctx context.Context) http.Handler {
 	}
 	if g.options.Guests != nil {
 		g.addGuestService(router, crossOrigin.Handler)
+	}
+	if g.options.MyRooms != nil {
+		addUserService(rollcallv1connect.NewMyRoomsServiceHandler(g.options.MyRooms, g.newServiceOptions(maxRoomRequestSize)))
+	}
+	if g.options.Events != nil {
+		path, events := rollcallv1connect.NewEventServiceHandler(g.options.Events, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
+		router.Handle(path, crossOrigin.Handler(g.requireScope(auth.ScopeEvents, limitBody(g.forwardToLeader(events), maxAdminRequestSize))))
 	}
 	path, admin := rollcallv1connect.NewAdminServiceHandler(g.options.Admin, g.newServiceOptions(maxAdminRequestSize), connect.WithInterceptors(auditInterceptor{g.options.Logger}))
 	admin = limitBody(g.forwardToLeader(announceKeepAlives(g.attachWriteEpoch(admin))), maxAdminRequestSize)

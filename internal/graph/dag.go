@@ -214,6 +214,7 @@ func (d *dag) finishAttachment(resolved *event.Event, index waitingIndex) {
 	}
 	if d.isActive {
 		d.owner.exclusions.observeAttached(resolved)
+		d.owner.update.AttachedIDs = append(d.owner.update.AttachedIDs, resolved.ID)
 	}
 }
 

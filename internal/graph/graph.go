@@ -56,6 +56,8 @@ type Graph struct {
 type Update struct {
 	// Changes has those of the resolved state, and one of TypeCallRemoval if the exclusions have changed.
 	Changes []room.Change
+	// AttachedIDs has the events that were attached, as accepted or as rejected.
+	AttachedIDs []event.ID
 	// IsRebuilt is set if any server may have joined or left. Changes then covers only the local users.
 	IsRebuilt bool
 	// IsRelayDue is set if BuildRelayPage may have a new page.
@@ -73,7 +75,7 @@ type Request struct {
 }
 
 func (u *Update) isEmpty() bool {
-	return len(u.Changes)+len(u.Writes)+len(u.Requests) == 0 && !u.IsRebuilt && !u.IsRelayDue
+	return len(u.Changes)+len(u.AttachedIDs)+len(u.Writes)+len(u.Requests) == 0 && !u.IsRebuilt && !u.IsRelayDue
 }
 
 // Source is how an event reached the server.

@@ -26,7 +26,9 @@ func (s *server) runRetention(ctx context.Context, r *run) error {
 		worker.NewGroupPurgeCheck = r.leadership.NewPurgeCheck
 	}
 	var group errgroup.Group
-	group.Go(func() error { return worker.Run(ctx) })
+	trimContext, stopTrimming := context.WithCancel(ctx)
+	group.Go(func() error { defer stopTrimming(); return worker.Run(ctx) })
+	group.Go(func() error { return eventService{s}.trimIndex(trimContext, r) })
 	if r.leadership == nil { // Each node of several purges its own store.
 		group.Go(func() error { return r.store.RunPurges(ctx, s.Clock, nil) })
 	}
@@ -128,6 +130,9 @@ func (s adminService) ListUserEvents(ctx context.Context, request *pb.ListUserEv
 	}
 	page, err := s.listUserEvents(ctx, userIDs, request.PageToken)
 	response := &pb.ListUserEventsResponse{NextPageToken: page.NextToken, SimilarUserId: page.SimilarUserID}
+	if err == nil && len(request.PageToken) == 0 {
+		response.Notices, err = myRoomsService(s).listNotices(userIDs)
+	}
 	for _, listed := range page.Events {
 		response.Events = append(response.Events, listed.GetPublicForm())
 		if page.IsDeletedByOrigin[listed.MembershipID] {

@@ -55,6 +55,9 @@ func (s roomService) InviteUser(ctx context.Context, request *pb.InviteUserReque
 	if err := s.checkInviteeServer(request.UserId); err != nil {
 		return nil, err
 	}
+	if request.RingUntil != nil {
+		return myRoomsService(s).inviteAndRing(ctx, request)
+	}
 	receipt, err := s.changeMember(ctx, request.RoomId, request.UserId, requests.ActionInvite, "")
 	return &pb.InviteUserResponse{Receipt: receipt}, err
 }

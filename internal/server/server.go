@@ -168,6 +168,8 @@ func (s *server) serve(ctx context.Context) error {
 		SFU:            sfuService{s},
 		Stage:          stageService{roomService{s}},
 		Guests:         newGuestService(s),
+		MyRooms:        myRoomsService{s},
+		Events:         eventService{s},
 		Admin:          adminService{s},
 		Authenticator:  authenticator,
 		MarkSecret:     s.Secrets.StorageSecret,

@@ -36,6 +36,7 @@ const (
 // purgedPrefixes has the first byte of every key whose row describes a stay.
 var purgedPrefixes = []byte{
 	nodeEntryPrefix[0], FetchedRecords[0], prefixEvent, arrivalPrefix[0], prefixUserEvent, prefixJoinRecord, prefixTombstone, prefixLive, logRecordPrefix, prefixLeave, prefixExpiry, prefixKnockDecision,
+	noticePrefix[0],
 }
 
 // RequestPurge asks every node to purge what is deleted up to this batch.

@@ -22,6 +22,8 @@ const minUploadRate = 4 << 10;
 const maxUploadDurationMs = 60_000;
 /** Three of the server's keep-alive intervals. */
 const watchTimeoutMs = 3_000;
+/** The same for the other watches, whose keep-alives are 3 s apart. */
+const quietWatchTimeoutMs = 9_000;
 const staleHeader = "Rollcall-Stale-Epoch";
 /** Writes that change nothing if their request is empty, but whose epoch the server records. */
 const roomFencePath = "/rollcall.v1.RoomService/SetRoomName";
@@ -98,10 +100,13 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
   const avoidUrl = () => urls.avoid(serverUrl);
   const timeoutMs = urls.count > 1 ? responseFailoverTimeoutMs : responseTimeoutMs;
   let detectSilence: SilenceDetector | undefined;
-  if (path.endsWith("/WatchRosters")) {
+  if (path.includes("Service/Watch")) {
     // The status is 200 even if the body has only an error. Connect aborts `init.signal` at any end of the call.
     init.signal?.addEventListener("abort", avoidUrl, { once: true });
-    detectSilence = createWatchDetector(timeoutMs);
+    detectSilence = createWatchDetector(
+      timeoutMs,
+      path.endsWith("/WatchRosters") ? watchTimeoutMs : quietWatchTimeoutMs,
+    );
   } else if (!new Headers(init.headers).has("Connect-Timeout-Ms")) {
     detectSilence = createProbingDetector(serverUrl, timeoutMs + getUploadDurationMs(init));
   }
@@ -112,6 +117,14 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
     const pooledInit = { ...init, credentials: selectPool(serverUrl) };
     const response = await fetchUntilSilent(serverUrl + path, pooledInit, avoidUrl, detectSilence, watchNode);
     if (unavailableStatuses.includes(response.status) && !response.headers.has(staleHeader)) avoidUrl();
+    // The pages of release 0.3 answer an unknown service.
+    if (response.status === 405) {
+      void response.body?.cancel();
+      throw new ConnectError(
+        `the server lacks ${path.split("?")[0]}, as release 0.3 does; upgrade it`,
+        Code.Unimplemented,
+      );
+    }
     clearTimeout(failoverTimer);
     // A failure in the body of a unary response counts as one before its headers.
     return isStream(response) || !response.body ? response : new Response(await readBody(response.body), response);
@@ -143,10 +156,10 @@ function startSilenceTimer(timeoutMs: number, onTimeout: () => void): () => void
   return () => clearTimeout(timer);
 }
 
-function createWatchDetector(startTimeoutMs: number): SilenceDetector {
+function createWatchDetector(startTimeoutMs: number, silenceTimeoutMs: number): SilenceDetector {
   return (onSilence, response) => {
-    const timeoutMs = response ? watchTimeoutMs : startTimeoutMs;
-    const message = `the server has sent nothing on the WatchRosters stream for ${timeoutMs} ms, not even the keep-alive of release 0.3 and later`;
+    const timeoutMs = response ? silenceTimeoutMs : startTimeoutMs;
+    const message = `the server has sent nothing on the stream for ${timeoutMs} ms, not even the keep-alive of release 0.3 and later`;
     return startSilenceTimer(timeoutMs, () => onSilence(message));
   };
 }

@@ -44,6 +44,7 @@ export { decodeMembershipId, encodeMembershipId, generateIdentityKey, type Membe
 export { formatKeyIndex, getGeneration, type KeyIndex } from "./keyring/media-key.js";
 export type { Preview } from "./lobby-room.js";
 export type { Lobby } from "./lobby.js";
+export { type MyRoom, type MyRooms, type MyRoomsEvents, watchMyRooms } from "./my-rooms.js";
 export type { RoomState } from "./room-state.js";
 export type { MessageResult, MessageStatus, ReceivedMessage, SendOptions } from "./messages.js";
 export type { Member, RosterChange } from "./roster.js";
@@ -51,6 +52,8 @@ export type { RosterPage, RosterQuery } from "./roster-queries.js";
 export { createServices, type ServerOptions, type Services } from "./services.js";
 export type { SfuTicket, SfuTicketOptions } from "./sfu-ticket.js";
 export { decodeStageRole, type Stage, type StageRole } from "./stage.js";
+export type { WatchedEvent, WatchEventsResponse } from "./generated/rollcall/v1/event_service_pb.js";
+export { watchEvents, type WatchOptions } from "./watches.js";
 export {
   type AttachOptions,
   attachReceiver,

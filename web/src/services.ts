@@ -11,6 +11,8 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { createFailoverFetch, placeholderUrl } from "./failover-fetch.js";
 import { AdminService } from "./generated/rollcall/v1/admin_service_pb.js";
 import { GuestService } from "./generated/rollcall/v1/guest_service_pb.js";
+import { EventService } from "./generated/rollcall/v1/event_service_pb.js";
+import { MyRoomsService } from "./generated/rollcall/v1/my_rooms_service_pb.js";
 import { RoomService } from "./generated/rollcall/v1/room_service_pb.js";
 import { SfuService } from "./generated/rollcall/v1/sfu_service_pb.js";
 import { StageService } from "./generated/rollcall/v1/stage_service_pb.js";
@@ -28,12 +30,14 @@ export interface ServerOptions {
   readonly token: string | (() => string | Promise<string>);
 }
 
-/** The Connect clients of one server. `admin` needs the admin token, and the others a user's token. */
+/** The Connect clients of one server. `admin` needs the admin token, `events` that or the events token, and the others a user's token. */
 export interface Services {
   readonly rooms: Client<typeof RoomService>;
   readonly sfu: Client<typeof SfuService>;
   readonly stage: Client<typeof StageService>;
   readonly guests: Client<typeof GuestService>;
+  readonly myRooms: Client<typeof MyRoomsService>;
+  readonly events: Client<typeof EventService>;
   readonly admin: Client<typeof AdminService>;
 }
 
@@ -55,6 +59,8 @@ export function createServices(options: ServerOptions): Services {
     sfu: createCopyingClient(SfuService, transport),
     stage: createCopyingClient(StageService, transport),
     guests: createCopyingClient(GuestService, transport),
+    myRooms: createCopyingClient(MyRoomsService, transport),
+    events: createCopyingClient(EventService, transport),
     admin: createCopyingClient(AdminService, transport),
   };
 }

@@ -51,6 +51,8 @@ type Erasures struct {
 	askedDirectory *directory.Directory
 	// oldestArrivalMs is the result of TakeOldestArrivalMs.
 	oldestArrivalMs *int64
+	// EraseNotices is nil, or deletes the invitations and rings for a user of origin.
+	EraseNotices func(origin string, user retention.UserHash)
 	// Started is raised by each new erasure. Any goroutine may read it.
 	Started chan struct{}
 }
@@ -174,6 +176,9 @@ func (t *Erasures) ApplyErasure(requested *pb.Erasure) bool {
 	t.addErasure(erasure)
 	t.askServers(erasure)
 	t.options.Pipeline.GetWrites().PutErasure(erasure)
+	if t.EraseNotices != nil {
+		t.EraseNotices(erasure.Origin, retention.UserHash(erasure.UserHash))
+	}
 	clock.RaiseSignal(t.Started)
 	return true
 }

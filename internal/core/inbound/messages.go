@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/core/notices"
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/resync"
 	"github.com/rollcall/rollcall/internal/event"
@@ -43,6 +44,9 @@ func (r *receiver) handleMessage(message *pb.ReplicationMessage) error {
 		err = validateErasure(body.ErasureRequest)
 	case *pb.ReplicationMessage_ErasureConfirmation:
 		err = validateErasure(body.ErasureConfirmation)
+	case *pb.ReplicationMessage_Notices:
+		r.Quota.ChargeWork(len(body.Notices.GetPage().GetNotices()))
+		err = notices.ValidateMessage(body.Notices, r.PeerName, r.ServerName)
 	default:
 		return r.handleRoomMessage(message)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/rooms"
@@ -24,7 +25,7 @@ const maxWatchBacklog = 500_000
 var (
 	errSlowReader    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the reader fell more than %d roster changes behind", maxWatchBacklog)
 	errLateCommit    = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server was stalled, and the roster changes that it had not sent are out of date")
-	errStalledCommit = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "a write has not become durable within %v, so the server can report no roster change", limits.LinkTimeout)
+	errStalledCommit = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "a write has not become durable within %v, so the server can report no change", limits.LinkTimeout)
 )
 
 // watcher is the queue between the commit pipeline and one WatchRosters call.
@@ -104,7 +105,7 @@ func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequ
 		if err := send(response); err != nil {
 			return err
 		}
-		if err := s.waitForChanges(ctx, w); err != nil {
+		if err := s.waitForChanges(ctx, w.available, limits.WatchKeepAliveInterval); err != nil {
 			return err
 		}
 		w.mu.Lock()
@@ -119,10 +120,10 @@ func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequ
 
 // waitForChanges also returns nil when a keep-alive is due. That says that the watcher is current, so it fails instead
 // while a stalled commit may hold changes back.
-func (s *Service) waitForChanges(ctx context.Context, w *watcher) error {
-	waitContext, cancel := context.WithTimeout(ctx, limits.WatchKeepAliveInterval)
+func (s *Service) waitForChanges(ctx context.Context, changed <-chan struct{}, keepAliveInterval time.Duration) error {
+	waitContext, cancel := context.WithTimeout(ctx, keepAliveInterval)
 	defer cancel()
-	if err := s.host.Wait(waitContext, w.available); !errors.Is(err, context.DeadlineExceeded) {
+	if err := s.host.Wait(waitContext, changed); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
 	if s.rooms.Pipeline.GetSyncDuration(s.rooms.Clock.Now()) >= limits.LinkTimeout {

@@ -206,6 +206,9 @@ func (r *Room) storeEvent(stored *event.Event, source graph.Source) {
 	if stored.Stream.Class == event.ClassCall && !stored.Body.IsDateConfirmed {
 		r.table.GetWrites().PutArrival(stored.ID, r.table.GetElapsedTime())
 	}
+	if stored.Stream.Class == event.ClassCall {
+		r.table.observeCallEvent(r, stored, source)
+	}
 	r.table.Erasures.ObserveEvent(stored)
 	r.table.Pipeline.RecordEvent()
 	r.table.Metrics.StoredEvents.Inc()
@@ -239,8 +242,10 @@ func (r *Room) applyContent(writer *replication.Origin, applied *event.Event, so
 }
 
 func (r *Room) addControlEvent(added *event.Event, source graph.Source) {
-	r.Control.Add(added, source)
-	r.ApplyGraphUpdate()
+	r.table.attachments.addEvent(r, added.ID, func() {
+		r.Control.Add(added, source)
+		r.ApplyGraphUpdate()
+	})
 	if source == graph.FromMirror && r.Control.HasWork() {
 		r.StartSync(roomsync.Replay, roomsync.Proofs)
 	}

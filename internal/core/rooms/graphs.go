@@ -54,9 +54,11 @@ func (r *Room) ApplyGraphUpdate() {
 	}
 	if update.IsRebuilt {
 		r.resetParticipants()
+		r.table.Listings.WriteListing(r)
 		r.Call.HasPublishedState = false
 	}
 	r.applyStateChanges(update.Changes)
+	r.table.attachments.observeAttached(r, update.AttachedIDs)
 	if len(update.Changes) > 0 || update.IsRelayDue {
 		r.MarkDirty()
 	}
@@ -97,6 +99,7 @@ func (r *Room) applyStateChanges(changes []roomgraph.Change) {
 		mayExclude = mayExclude || wasJoined
 		r.table.admitEligible(home)
 	}
+	r.table.Listings.observeChanges(r, changes, wasParticipant != r.Own.IsParticipant)
 	if mayExclude {
 		r.applyExclusions()
 	}

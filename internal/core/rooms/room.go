@@ -35,6 +35,7 @@ type Room struct {
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
 	suspectingServers []string
+	listedRoom
 	// IsPublished is set once a finalisation has told the edges of the roster.
 	IsPublished bool
 	// lacksInheritedRoster delays that until the peers have answered, since another edge may show their members.
@@ -101,6 +102,7 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 		r.Stage.Refresh()
 		changes := r.Roster.TakeChanges()
 		notifyWatchers(r.ID, changes)
+		r.table.Listings.observeRoster(r)
 		r.table.Calls.PublishRoom(r.Call, changes, r.TakeOriginChanges())
 	}
 }

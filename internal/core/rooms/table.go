@@ -73,6 +73,7 @@ type Metrics struct {
 // Table is the rooms of one run of a server.
 type Table struct {
 	Options
+	derivedTables
 	Calls      *call.Machine
 	KeyRetirer KeyRetirer
 	// unloadedFetchMarkers has the stored fetch markers of the rooms that are not loaded. It is nil until the first load.
@@ -170,6 +171,7 @@ func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) 
 	}
 	r.Backlog.loadFetchMarkers()
 	r.ApplyGraphUpdate()
+	t.attachments.observeLoad(r)
 	r.fetchMissingParents()
 	return r
 }

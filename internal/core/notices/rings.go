@@ -1,0 +1,127 @@
+package notices
+
+import (
+	"crypto/rand"
+	"maps"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+const (
+	// MaxRingDuration bounds a ring on every server.
+	MaxRingDuration = 2 * time.Minute
+	// One caller may ring one user ringBurstCount times, and then once in each ringInterval.
+	ringInterval, ringBurstCount = 12 * time.Second, 5
+	// expiryInterval is that of the deletion of ended rings. Readers compare the end themselves.
+	expiryInterval = time.Second
+)
+
+type ringTarget struct{ userID, roomID string }
+
+type ringPair struct{ callerID, userID string }
+
+// rings indexes the stored rings, so that a join finds its own without a read.
+type rings struct {
+	endsByTarget map[ringTarget]map[store.NoticeKey]elapsed.Time
+	allowances   map[ringPair]clock.Allowance
+	nextExpiryAt clock.Time
+}
+
+func (t *Table) loadRings() error {
+	t.rings = rings{endsByTarget: map[ringTarget]map[store.NoticeKey]elapsed.Time{}, allowances: map[ringPair]clock.Allowance{}}
+	stored, err := t.rows.ListRings()
+	for _, ring := range stored {
+		t.indexRing(ring.Key, nil, ring.Notice)
+	}
+	return err
+}
+
+// indexRing follows the replacement of previous by next, either of which may be nil.
+func (r *rings) indexRing(key store.NoticeKey, previous, next *pb.Notice) {
+	if next.GetIsRing() {
+		target := ringTarget{next.UserId, next.RoomId}
+		if r.endsByTarget[target] == nil {
+			r.endsByTarget[target] = map[store.NoticeKey]elapsed.Time{}
+		}
+		r.endsByTarget[target][key] = elapsed.Time(next.EndElapsedUs)
+	} else if previous.GetIsRing() {
+		target := ringTarget{previous.UserId, previous.RoomId}
+		if delete(r.endsByTarget[target], key); len(r.endsByTarget[target]) == 0 {
+			delete(r.endsByTarget, target)
+		}
+	}
+}
+
+// AdmitRing charges one ring to the caller, and fails if it is above its rate or the user's server is known to lack rings.
+func (t *Table) AdmitRing(callerID, userID string) error {
+	if err := t.CheckSupport(userID); err != nil {
+		return err
+	}
+	pair := ringPair{callerID, userID}
+	allowance := t.allowances[pair]
+	if overdraft := allowance.Spend(t.options.Now, ringInterval, ringBurstCount*ringInterval); overdraft > 0 {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, overdraft, "%s has rung %s %d times, and may then ring once in %v", callerID, userID, ringBurstCount, ringInterval)
+	}
+	t.allowances[pair] = allowance
+	return nil
+}
+
+// CheckSupport fails if the server of userID is known to run release 0.3.
+func (t *Table) CheckSupport(userID string) error {
+	if serverName := event.GetServerName(userID); !t.isLocal(userID) && t.ensurePeer(serverName).lacksNotices() {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server %s runs release 0.3, which cannot ring its users; upgrade it", serverName)
+	}
+	return nil
+}
+
+// Ring replaces this server's ring of a user in a room. It needs the user, the room and the sender in ring, and takes ownership
+// of it. A duration of zero only deletes. The result is closed once the user's server has the change, or is known to lack rings.
+func (t *Table) Ring(ring *pb.Notice, duration time.Duration) (settled <-chan struct{}) {
+	ring.IsRing, ring.Id, ring.EndElapsedUs = true, make([]byte, len(event.ID{})), int64(t.options.GetElapsedTime().Add(duration))
+	rand.Read(ring.Id)
+	key, isLocal := store.NewNoticeKey(t.options.ServerName, ring), t.isLocal(ring.UserId)
+	if duration == 0 || isLocal && t.options.IsInCall(ring.UserId, ring.RoomId) {
+		ring = nil
+	}
+	t.setNotice(key, ring)
+	if isLocal {
+		return t.options.Pipeline.GetReleased()
+	}
+	return t.ensurePeer(key.UserServer).addWaiter()
+}
+
+// StopRings closes the rings of a user in a room.
+func (t *Table) StopRings(userID, roomID string) {
+	for key := range t.endsByTarget[ringTarget{userID, roomID}] {
+		if ring := t.findNotice(key); ring != nil {
+			t.closeNotice(key, ring)
+		}
+	}
+}
+
+func (t *Table) expireRings() {
+	if t.options.Now < t.nextExpiryAt || len(t.endsByTarget)+len(t.allowances) == 0 {
+		return
+	}
+	t.nextExpiryAt = t.options.Now.Add(expiryInterval)
+	maps.DeleteFunc(t.allowances, func(_ ringPair, allowance clock.Allowance) bool { return allowance.IsFull(t.options.Now) })
+	now := t.options.GetElapsedTime()
+	for _, ends := range t.endsByTarget {
+		for key, end := range ends {
+			if end <= now {
+				t.setNotice(key, nil)
+			}
+		}
+	}
+}
+
+// GetRemainingMs returns the time from now to the end of a stored ring, or 0 after it.
+func GetRemainingMs(ring *pb.Notice, now elapsed.Time) uint32 {
+	return uint32(max(elapsed.Time(ring.EndElapsedUs).Sub(now).Milliseconds(), 0))
+}

@@ -1,0 +1,97 @@
+package rooms
+
+import (
+	"time"
+
+	"github.com/rollcall/rollcall/internal/core/roomlist"
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
+	"github.com/rollcall/rollcall/internal/store"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// callSizeInterval bounds how often the size of a call wakes its members' watchers.
+const callSizeInterval = 500 * time.Millisecond
+
+// listedRoom is a Room's part of Listings.
+type listedRoom struct {
+	listedCallSize int
+	// hasWrittenListing is unset after a load, when the room may be one of release 0.3.
+	hasWrittenListing bool
+}
+
+// Listings maintains what package roomlist reads.
+type Listings struct {
+	table *Table
+	Hub   *roomlist.Hub
+	// changedSizes has the call sizes that Hub lacks. nextSizesAt is when it gets them.
+	changedSizes map[store.RoomHash]int
+	nextSizesAt  clock.Time
+}
+
+// NotifyUser has the watchers of a local user read a room again, once the open batch is durable.
+func (l *Listings) NotifyUser(userID string, room store.RoomHash) {
+	l.table.Pipeline.AddEffect(func() { l.Hub.NotifyUser(userID, room) })
+}
+
+// WriteListing stores the listing of r from its resolved state.
+func (l *Listings) WriteListing(r *Room) {
+	description := roomgraph.DescribeRoom(r.GetState())
+	listing := &pb.RoomListing{RoomId: r.ID, Name: description.State.Name, Levels: description.LocalLevels, IsParticipant: r.Own.IsParticipant}
+	for userID, level := range description.State.ModeratorLevels {
+		if event.GetServerName(userID) == l.table.ServerName {
+			listing.Levels[userID] = level
+		}
+	}
+	hash := r.Hash
+	r.hasWrittenListing = true
+	store.PutRoomListing(l.table.GetWrites(), hash, listing)
+	l.table.Pipeline.AddEffect(func() { l.Hub.NotifyRoom(hash) })
+}
+
+// observeChanges follows changes of the resolved state of r.
+func (l *Listings) observeChanges(r *Room, changes []roomgraph.Change, mayHaveNewListing bool) {
+	const invite, join = pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	for _, change := range changes {
+		if change.Type != roomgraph.TypeMember {
+			mayHaveNewListing = mayHaveNewListing || change.Type != roomgraph.TypeCallRemoval
+			continue
+		}
+		if change.Previous == invite || change.Current == invite {
+			l.table.Notices.ObserveMember(r.GetState(), change.UserID)
+			mayHaveNewListing = mayHaveNewListing || !r.hasWrittenListing
+		}
+		if (change.Previous == join) != (change.Current == join) && event.GetServerName(change.UserID) == l.table.ServerName {
+			l.NotifyUser(change.UserID, r.Hash)
+		}
+	}
+	if mayHaveNewListing {
+		l.WriteListing(r)
+	}
+}
+
+// observeRoster follows each publication of the roster of r.
+func (l *Listings) observeRoster(r *Room) {
+	if size := r.Roster.Len(); size != r.listedCallSize {
+		if l.changedSizes == nil {
+			l.changedSizes = make(map[store.RoomHash]int)
+		}
+		r.listedCallSize, l.changedSizes[r.Hash] = size, size
+	}
+}
+
+// PublishCallSizes passes the changed sizes to Hub with the open batch. Unless isUrgent is set, it does so once in callSizeInterval.
+func (l *Listings) PublishCallSizes(isUrgent bool) {
+	if sizes := l.changedSizes; sizes != nil && (isUrgent || l.table.Now >= l.nextSizesAt) {
+		l.changedSizes, l.nextSizesAt = nil, l.table.Now.Add(callSizeInterval)
+		l.table.Pipeline.AddEffect(func() { l.Hub.SetCallSizes(sizes) })
+	}
+}
+
+// IsInCall reports whether a local user has a device in a room's call.
+func (l *Listings) IsInCall(userID, roomID string) bool {
+	l.table.Deferred.Adopt(roomID)
+	r := l.table.Loaded[roomID]
+	return r != nil && len(l.table.Calls.ListDevices(userID)) > 0 && r.Attendees.IsInCall(userID)
+}
