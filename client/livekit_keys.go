@@ -36,7 +36,8 @@ type LiveKitEngine interface {
 // A LiveKit frame names its key with 8 bits, and its receiver cannot ratchet as SFrame does. So the key index is
 // generation mod 25 × 10 + step, and a receiver installs every step up to 9 in advance. A sender that reaches step s > 0
 // ends the generation within 10 - s seconds. Steps are at least 1 s apart, so it needs no step above 9, and generations
-// are at least 250 ms apart, so an index is not reused within the 5 s of P5.
+// are at least 250 ms apart, so an index is not reused within the 5 s of P5. LiveKit drops a frame that precedes its key,
+// so a sender switches 0.5 s after the members have acknowledged a generation, or at the usual deadline.
 //
 // LiveKit's keys neither expire nor can be deleted. LiveKitKeys overwrites a received key as soon as Decrypt would refuse
 // it, and stops the sending when the own key's validity ends.
@@ -76,7 +77,7 @@ func (k *LiveKitKeys) RequestKey(sender MembershipID) {
 	_, _ = k.call.Decrypt(Frame{Sender: sender, Data: sframe.NewCipher(math.MaxUint32<<16, make([]byte, 32)).Seal(nil, 0, nil, nil)})
 }
 
-// Run updates the engine until ctx or the call ends, and then stops the sending and overwrites the received keys. It returns the
+// Run updates the engine until ctx or the call ends, and then stops the sending and overwrites all keys. It returns the
 // cause. A call can have one Run at a time.
 func (k *LiveKitKeys) Run(ctx context.Context) error {
 	call, changed := k.call, make(chan struct{}, 1)
@@ -140,24 +141,39 @@ func (k *LiveKitKeys) exportSenderKey() *Key {
 	return &key
 }
 
-// setSenderKey returns when key expires.
+// setSenderKey returns when key expires. It overwrites the previous key, because the cryptor of a new track starts at
+// index 0, whatever that holds.
 func (k *LiveKitKeys) setSenderKey(key *Key) clock.Time {
 	previous := k.senderKey.Load()
+	slot, previousSlot := getSenderSlot(key), getSenderSlot(previous)
+	if key != nil && (slot != previousSlot || key.Index != previous.Index) {
+		k.engine.SetKey(slot.member, slot.keyIndex, key.Secret)
+		k.engine.SetSenderKeyIndex(slot.keyIndex)
+	}
+	if k.senderKey.Store(key); (key == nil) != (previous == nil) {
+		k.engine.SetSending(key != nil)
+	}
+	if previous != nil && slot != previousSlot {
+		k.overwriteKey(previousSlot)
+	}
 	if key == nil {
-		if k.senderKey.Store(nil); previous != nil {
-			k.engine.SetSending(false)
-		}
 		return never
 	}
-	if previous == nil || previous.Sender != key.Sender || previous.Index != key.Index {
-		keyIndex := getLiveKitKeyIndex(key.Index)
-		k.engine.SetKey(key.Sender, keyIndex, key.Secret)
-		k.engine.SetSenderKeyIndex(keyIndex)
-	}
-	if k.senderKey.Store(key); previous == nil {
-		k.engine.SetSending(true)
-	}
 	return key.ValidUntil
+}
+
+// getSenderSlot returns zero for nil.
+func getSenderSlot(key *Key) liveKitSlot {
+	if key == nil {
+		return liveKitSlot{}
+	}
+	return liveKitSlot{key.Sender, getLiveKitKeyIndex(key.Index)}
+}
+
+func (k *LiveKitKeys) overwriteKey(slot liveKitSlot) {
+	var secret [32]byte
+	_, _ = rand.Read(secret[:]) // rand.Read never fails.
+	k.engine.SetKey(slot.member, slot.keyIndex, secret)
 }
 
 // setReceiverKeys returns when the first of keys expires. Each sender's newest generation must come first.
@@ -181,9 +197,7 @@ func (k *LiveKitKeys) setReceiverKeys(keys []Key) clock.Time {
 	}
 	for slot := range k.installedIndexes {
 		if indexes[slot] == 0 {
-			var secret [32]byte
-			_, _ = rand.Read(secret[:]) // rand.Read never fails.
-			k.engine.SetKey(slot.member, slot.keyIndex, secret)
+			k.overwriteKey(slot)
 		}
 	}
 	k.installedIndexes = indexes

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 type liveKitDevice struct {
 	testDevice
 	keys *client.LiveKitKeys
+	// isSlow makes a new generation take longer to install than its delivery report takes.
+	isSlow atomic.Bool
 
 	mutex          sync.Mutex
 	keyRings       map[client.MembershipID]*[client.LiveKitKeyRingSize][32]byte
@@ -34,6 +37,9 @@ type liveKitFrame struct {
 }
 
 func (d *liveKitDevice) SetKey(member client.MembershipID, keyIndex int, secret [32]byte) {
+	if d.isSlow.Load() && keyIndex%10 == 0 {
+		time.Sleep(100 * time.Millisecond)
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.keyRings[member] == nil {
@@ -83,7 +89,9 @@ func (f *testFederation) joinLiveKit(serverIndex int, name string, isSender bool
 		keyRings:   map[client.MembershipID]*[client.LiveKitKeyRingSize][32]byte{}, everHeld: map[[32]byte]bool{},
 	}
 	device.keys = client.NewLiveKitKeys(device.Call, device)
-	go func() { _ = device.keys.Run(f.t.Context()) }()
+	var running sync.WaitGroup
+	running.Go(func() { _ = device.keys.Run(f.t.Context()) })
+	f.t.Cleanup(running.Wait)
 	time.Sleep(10 * time.Millisecond)
 	return device
 }
@@ -117,6 +125,8 @@ func TestLiveKitKeysKeepThePromisesThroughJoinsAndLeaves(t *testing.T) {
 			runWithFederation(t, func(t *testing.T, f *testFederation) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
 				sender, stayer := f.joinLiveKit(0, "sender", true), f.joinLiveKit(1, "stayer", false)
+				stayer.isSlow.Store(true)
+				defer stayer.isSlow.Store(false)
 				stop := streamFrames(t, sender, stayer)
 				joinedAt, leftAt := map[*liveKitDevice]time.Time{}, map[*liveKitDevice]time.Time{}
 				var present []*liveKitDevice
@@ -157,12 +167,16 @@ func TestLiveKitKeysStopASenderWhoseServerIsPaused(t *testing.T) {
 		host := f.network.GetHost(f.Servers[0].Name)
 		host.Pause()
 		requireValue(leaver.Leave(t.Context()))
-		if frame, _ := sender.sendFrame(); !leaver.hasEverHeld(frame) {
+		oldFrame, _ := sender.sendFrame()
+		if !leaver.hasEverHeld(oldFrame) {
 			t.Error("the leaver never held the key")
 		}
 		time.Sleep(15 * time.Second)
 		if _, isSent := sender.sendFrame(); isSent || sender.keys.CanSend() {
 			t.Errorf("15 s after the leave, isSent is %v and CanSend is %v", isSent, sender.keys.CanSend())
+		}
+		if sender.canDecrypt(oldFrame) {
+			t.Error("the sender's engine still has the expired key")
 		}
 		host.Resume()
 		time.Sleep(10 * time.Second)

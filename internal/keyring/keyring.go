@@ -109,6 +109,7 @@ type Effects struct {
 
 // Poll applies everything that is due at now.
 func (r *Ring) Poll(now clock.Time) Effects {
+	r.awaitInstallation(now)
 	effects := Effects{WakeAt: Never}
 	if r.IsSender() {
 		// A second round follows if the first finds that all members have the pending key already.

@@ -160,8 +160,11 @@ func (r *Ring) getSwitchTime(now clock.Time) clock.Time {
 		return Never
 	}
 	at := r.getDeadlineSwitchTime()
-	if now >= at || (r.isLasting(r.pending, now) && r.isPendingDelivered()) {
+	if now >= at {
 		return now
+	}
+	if r.isLasting(r.pending, now) && r.isPendingDelivered() {
+		return min(at, max(now, r.pending.installedAt))
 	}
 	at = min(at, r.getEarlySwitchTime(r.pending, now))
 	if r.getOwnOrigin().isFresh(now) && !r.canReplacePending(now) {

@@ -42,6 +42,8 @@ type generation struct {
 
 	// The remaining fields are inputs of the rotation policy only.
 	createdAt, firstDepartureAt, lastDepartureAt clock.Time
+	// installedAt is zero unless the ring is step-limited; see awaitInstallation.
+	installedAt clock.Time
 	// slack is that of the bundle in which it is drawn.
 	slack time.Duration
 	// awaitedSince is the last bundle whose reports the switch to this generation waits for.
@@ -76,6 +78,8 @@ type sender struct {
 	keepAliveAskedAt clock.Time
 	// hasStaleJoiner is true if a member was added under a stale confirmation since keepAliveAskedAt.
 	hasStaleJoiner bool
+	// isStepLimited is true from the first ExportStepLimitedKey.
+	isStepLimited bool
 	// generations is indexed by generation slot.
 	generations [generationSlotCount]generation
 	buckets     bucketTable

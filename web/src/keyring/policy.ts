@@ -40,12 +40,17 @@ export function getRotationTime(state: SenderState, now: number): number {
   return getSuccessorTime(state, state.pending ?? state.current);
 }
 
+export function isPendingDelivered({ current }: SenderState): boolean {
+  return ![...(current?.holdersByOrigin.keys() ?? [])].some((origin) => origin.isReportAwaited);
+}
+
 export function getSwitchTime(state: SenderState, now: number): number {
-  const { table, current, pending } = state;
+  const { table, pending } = state;
   if (!pending) return Infinity;
   const deadline = getSwitchDeadline(state);
-  const isDelivered = ![...(current?.holdersByOrigin.keys() ?? [])].some((origin) => origin.isReportAwaited);
-  if (now >= deadline || (isDelivered && isLasting(state, pending, now))) return now;
+  if (now >= deadline) return now;
+  if (isPendingDelivered(state) && isLasting(state, pending, now))
+    return Math.min(deadline, Math.max(now, pending.installedAt));
   const time = Math.min(deadline, getEarlySwitchTime(state, pending, now));
   if (!table.self?.origin.isFresh(now) || canReplacePending(state, pending, now)) return time;
   return Math.min(

@@ -11,6 +11,7 @@ import {
   getSwitchDeadline,
   getSwitchTime,
   getValidUntil,
+  isPendingDelivered,
   keepAliveAge,
   type SenderState,
   smallCallSize,
@@ -21,6 +22,8 @@ import { Generation, keyValidity, type Origin, type Peer, type PeerTable } from 
 const ratchetInterval = second;
 /** From this step on, a generation is frozen, so it stays within the receivers' look-ahead. */
 const lastUnfrozenStep = 127;
+/** The time that a receiver has to pass an acknowledged key to an engine that cannot hold frames. */
+const installationAllowance = 500 * millisecond;
 /** A larger call asks for urgent delivery reports only after a moderator's removal. */
 const maxReportingCallSize = 1_024;
 
@@ -69,6 +72,7 @@ export class Sender implements SenderState {
   #lastGenerationNumber = 0;
   #lastReportId = 0;
   #keepAliveAskedAt = 0;
+  #isStepLimited = false;
 
   constructor(
     readonly table: PeerTable,
@@ -112,6 +116,7 @@ export class Sender implements SenderState {
 
   /** Freezes a current generation that has ratcheted, so that it ends before it can reach the step `stepCount`. */
   limitSteps(now: number, stepCount: number): void {
+    this.#isStepLimited = true;
     const step = getStep(this.current?.key.index ?? 0n);
     if (step > 0) this.current?.freeze(now + (stepCount - step) * ratchetInterval - keyValidity);
   }
@@ -140,6 +145,9 @@ export class Sender implements SenderState {
   }
 
   poll(now: number): SenderEffects {
+    if (this.#isStepLimited && this.pending) {
+      this.pending.installedAt = isPendingDelivered(this) ? this.pending.installedAt || now + installationAllowance : 0;
+    }
     const bundles: BundlePlan[] = [];
     // A second round follows if the first finds that all members have the pending key already.
     do {

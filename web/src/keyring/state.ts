@@ -96,6 +96,8 @@ export class Generation {
   /** How long the server may delay the bundle in which it is drawn. */
   slack = 0;
   departedCount = 0;
+  /** When the receivers' engines can be assumed to have it. It is 0 unless the sender is step-limited. */
+  installedAt = 0;
   needsUrgentReports = false;
   /** The roster members that this generation was encrypted for. No set is empty. */
   holdersByOrigin = new Map<Origin, Set<Peer>>();

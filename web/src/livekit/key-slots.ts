@@ -28,12 +28,13 @@ export interface SlotEngine {
 interface InstalledKeys {
   readonly indexesBySlot: Map<number, KeyIndex>;
   readonly expiryTimer: Timer;
+  /** Each sender has its own, so that a key does not wait for the later steps of other senders. */
+  readonly queue: TaskQueue;
 }
 
 /** Keeps the slots of `engine` equal to the keys that `call` would use. */
 export class KeySlots {
   readonly #installedBySender = new Map<MembershipId, InstalledKeys>();
-  readonly #receiverQueue: TaskQueue;
   readonly #senderQueue: TaskQueue;
   readonly #senderExpiryTimer: Timer;
   readonly #removeListeners: (() => void)[];
@@ -43,9 +44,8 @@ export class KeySlots {
     private readonly call: Call,
     private readonly engine: SlotEngine,
     private readonly clock: Clock,
-    onError: (error: Error) => void,
+    private readonly onError: (error: Error) => void,
   ) {
-    this.#receiverQueue = new TaskQueue((error) => onError(convertToError(error)));
     this.#senderQueue = new TaskQueue((error) => onError(convertToError(error)));
     this.#senderExpiryTimer = new Timer(clock, () => this.#updateSenderKey());
     this.#removeListeners = [
@@ -89,15 +89,15 @@ export class KeySlots {
   }
 
   #updateReceiverKeys(sender: MembershipId): void {
-    void this.#receiverQueue.add(async () => {
+    const installed = this.#installedBySender.get(sender) ?? {
+      indexesBySlot: new Map<number, KeyIndex>(),
+      expiryTimer: new Timer(this.clock, () => this.#updateReceiverKeys(sender)),
+      queue: new TaskQueue((error) => this.onError(convertToError(error))),
+    };
+    this.#installedBySender.set(sender, installed);
+    void installed.queue.add(async () => {
       const keys = this.#isClosed ? [] : await this.call.exportReceiverKeys(sender);
       const validKeys = keys.filter(({ validForMs }) => validForMs > 0);
-      const installed = this.#installedBySender.get(sender) ?? {
-        indexesBySlot: new Map<number, KeyIndex>(),
-        expiryTimer: new Timer(this.clock, () => this.#updateReceiverKeys(sender)),
-      };
-      if (validKeys.length > 0) this.#installedBySender.set(sender, installed);
-      else this.#installedBySender.delete(sender);
       const validForMs = Math.min(...validKeys.map((key) => key.validForMs));
       if (validForMs < Infinity) installed.expiryTimer.start(validForMs * millisecond);
       else installed.expiryTimer.stop();
@@ -114,6 +114,7 @@ export class KeySlots {
         await this.engine.setReceiverKey(sender, slot, crypto.getRandomValues(new Uint8Array(secretSize)));
         installed.indexesBySlot.delete(slot);
       }
+      if (keysBySlot.size === 0 && installed.queue.length === 1) this.#installedBySender.delete(sender);
     });
   }
 }
