@@ -55,6 +55,8 @@ const (
 	RuleJoinLate             Rule = "P8.join_late"
 	RuleBlockedDeviceRemoved Rule = "P8.blocked_device_removed"
 	RuleKeyInLobby           Rule = "P9.key_in_lobby"
+	RuleWaitingGuestServed   Rule = "P9.waiting_guest_served"
+	RuleGuestTokenAccepted   Rule = "P9.guest_token_accepted"
 )
 
 func (r Rule) getPromise() Promise {

@@ -37,6 +37,7 @@ type call struct {
 	// goroutine uses it.
 	devices map[int]*device
 	lobbies lobbyTable
+	guests  guestTable
 	// lastSteps has, by user, the index of the last step that is no join. Only the script's goroutine uses it.
 	lastSteps map[int]int
 	// occupants holds, for each slot, the device that has a roster and has not departed.
@@ -80,6 +81,9 @@ func (c *call) formatLocalpart(user int) string { return fmt.Sprintf("call%d-use
 func (c *call) formatCreatorLocalpart() string { return fmt.Sprintf("call%d-creator", c.Index) }
 
 func (c *call) formatUserID(stepIndex int) string {
+	if guestID := c.guests.userIDs[c.getDevice(stepIndex).User]; guestID != "" {
+		return guestID
+	}
 	return "@" + c.formatLocalpart(c.getDevice(stepIndex).User) + ":" + c.driver.Environment.GetEndpoint(c.getSlot(stepIndex).Server).Name
 }
 
@@ -104,6 +108,9 @@ func (c *call) prepare(ctx context.Context) (err error) {
 		return err
 	}
 	if err := c.createRoom(ctx); err != nil {
+		return err
+	}
+	if err := c.prepareGuests(ctx); err != nil {
 		return err
 	}
 	return c.addPastAttendees(ctx)
@@ -142,6 +149,9 @@ func (c *call) start() {
 	c.driver.goroutines.Go(c.playScript)
 	if len(c.Group.RoomChanges) > 0 && c.checker != nil {
 		c.driver.goroutines.Go(c.playRoomChanges)
+	}
+	for server := range c.guests.waiting {
+		c.driver.goroutines.Go(func() { c.probeAsWaitingGuest(server) })
 	}
 	if c.Group.Lobby > 0 {
 		c.driver.goroutines.Go(c.playLobbies)

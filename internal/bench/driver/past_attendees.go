@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -66,11 +65,14 @@ func AttendCall(ctx context.Context, environment Environment, server int, localp
 	if err != nil {
 		return err
 	}
-	endpoint := environment.GetEndpoint(server)
-	device, err := client.New(client.Options{
-		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, TLSConfig: endpoint.TLSConfig, Dial: endpoint.HTTPClient.Transport.(*http.Transport).DialContext,
-		Clock: environment.GetDeviceClock(), Token: client.NewStaticToken(token), UserID: "@" + localpart + ":" + endpoint.Name, DeviceID: "device",
-	})
+	return AttendCallWithToken(ctx, environment, server, "@"+localpart+":"+environment.GetEndpoint(server).Name, token, roomID)
+}
+
+// AttendCallWithToken is AttendCall for a user who has a token.
+func AttendCallWithToken(ctx context.Context, environment Environment, server int, userID, token, roomID string) error {
+	options := newAPIOptions(environment, server)
+	options.Token, options.UserID = client.NewStaticToken(token), userID
+	device, err := client.New(options)
 	if err != nil {
 		return err
 	}
@@ -79,7 +81,7 @@ func AttendCall(ctx context.Context, environment Environment, server int, localp
 		_, err = joined.Leave(ctx)
 	}
 	if err != nil {
-		return fmt.Errorf("past attendee %s of server %d: %w", localpart, server, err)
+		return fmt.Errorf("past attendee %s of server %d: %w", userID, server, err)
 	}
 	return nil
 }

@@ -128,6 +128,8 @@ type CallGroup struct {
 	HasSummaryRoster bool `json:",omitempty"`
 	// PastAttendeeCount is the number of other users who have joined and left each call before the run.
 	PastAttendeeCount int `json:",omitempty"`
+	// GuestFraction of the users are guests, whom the creator has admitted before the run.
+	GuestFraction float64 `json:",omitempty"`
 }
 
 // Distribution is a range of integers. A constant has Min equal to Max.

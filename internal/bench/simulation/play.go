@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func (f *Federation) Play(ctx context.Context, s *scenario.Scenario) (*driver.Re
 	defer calls.Close()
 	prepareTimeout := startupTimeout
 	for _, group := range s.CallGroups {
-		prepareTimeout += time.Duration(group.PastAttendeeCount) * time.Second
+		prepareTimeout += time.Duration(group.PastAttendeeCount)*time.Second + time.Duration(math.Ceil(group.GuestFraction))*time.Minute
 	}
 	prepareContext, cancel := context.WithTimeout(ctx, prepareTimeout)
 	defer cancel()
