@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/driver"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -20,30 +20,13 @@ type guestFixture struct {
 }
 
 func newGuestFixture(f *fixture) guestFixture {
-	return guestFixture{f, guestFixture{fixture: f}.newServices(serverA, creatorName)}
-}
-
-// newServiceOptions reach any node of server.
-func (f guestFixture) newServiceOptions(server int) client.Options {
-	endpoint := f.GetEndpoint(server)
-	return client.Options{ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
-		return f.Servers[server].dialAPI(ctx, network, address)
-	}}
-}
-
-func (f guestFixture) newServices(server int, user string) *client.Services {
-	options := f.newServiceOptions(server)
-	options.Token = client.NewStaticToken(f.issueToken(server, user))
-	services, err := client.NewServices(options)
-	f.requireNoError(err)
-	f.Cleanup(services.Close)
-	return services
+	return guestFixture{f, f.newUserServices(serverA, creatorName)}
 }
 
 // addModerator returns the services of a new member with level 50.
 func (f guestFixture) addModerator(server int, user string) *client.Services {
 	f.Helper()
-	services, userID := f.newServices(server, user), f.formatUserID(server, user)
+	services, userID := f.newUserServices(server, user), f.formatUserID(server, user)
 	_, inviteError := f.chair.Rooms.InviteUser(f.Context(), &pb.InviteUserRequest{RoomId: f.roomID, UserId: userID})
 	_, levelError := f.chair.Rooms.SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: userID, Level: 50})
 	_, joinError := services.Rooms.JoinRoom(f.Context(), &pb.JoinRoomRequest{RoomId: f.roomID})
@@ -93,12 +76,11 @@ type knocker struct {
 }
 
 func (f guestFixture) newKnocker(server int, name, user string) *knocker {
-	return &knocker{fixture: f, server: server, name: name, user: user, id: f.formatUserID(server, user), services: f.newServices(server, user)}
+	return &knocker{fixture: f, server: server, name: name, user: user, id: f.formatUserID(server, user), services: f.newUserServices(server, user)}
 }
 
 func (f guestFixture) tryRedeem(link guestLink, name string) (*knocker, error) {
-	options := f.newServiceOptions(link.server)
-	guest, err := client.RedeemGuestLink(f.Context(), options, client.GuestURL{ServerURL: options.ServerURL, RoomID: f.roomID, Secret: link.Secret}, name)
+	guest, err := driver.RedeemGuestLink(f.Context(), f.Federation, link.server, f.roomID, link.Secret, name)
 	if err != nil {
 		return nil, err
 	}

@@ -162,7 +162,7 @@ func TestOnlyModeratorsOfVersion4UseTheWaitingRoom(t *testing.T) {
 		guest, _ := f.addGuest(link, "guest")
 		old, err := f.chair.Rooms.CreateRoom(f.Context(), &pb.CreateRoomRequest{RoomVersion: event.RoomVersion3})
 		f.requireNoError(err)
-		for roomID, caller := range map[string]*client.Services{f.roomID: f.newServices(serverA, "resident"), old.RoomId: f.chair} {
+		for roomID, caller := range map[string]*client.Services{f.roomID: f.newUserServices(serverA, "resident"), old.RoomId: f.chair} {
 			errs := make([]error, 5)
 			_, errs[0] = caller.Guests.CreateGuestLink(f.Context(), &pb.CreateGuestLinkRequest{RoomId: roomID})
 			_, errs[1] = caller.Guests.ListGuestLinks(f.Context(), &pb.ListGuestLinksRequest{RoomId: roomID})
@@ -179,7 +179,7 @@ func TestOnlyModeratorsOfVersion4UseTheWaitingRoom(t *testing.T) {
 		_, errs[0] = f.chair.Rooms.InviteUser(f.Context(), &pb.InviteUserRequest{RoomId: f.roomID, UserId: guest.id})
 		_, errs[1] = f.chair.Rooms.SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: guest.id, Level: 50})
 		_, errs[2] = f.chair.Guests.AdmitKnocks(f.Context(), &pb.AdmitKnocksRequest{RoomId: f.roomID})
-		_, errs[3] = f.newServices(serverA, "anyone").Guests.RedeemGuestLink(f.Context(), &pb.RedeemGuestLinkRequest{RoomId: f.roomID, Secret: link.Secret, Name: "\u200b "})
+		_, errs[3] = f.newUserServices(serverA, "anyone").Guests.RedeemGuestLink(f.Context(), &pb.RedeemGuestLinkRequest{RoomId: f.roomID, Secret: link.Secret, Name: "\u200b "})
 		for index, err := range errs {
 			if getRefusal(err).GetCode() != pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT {
 				f.Errorf("request %d returned %v, expected INVALID_ARGUMENT", index, err)
@@ -439,7 +439,7 @@ func TestFloodOfGuestsIsLimitedAndDelaysNoCall(t *testing.T) {
 	simulateGuests(t, func(f guestFixture) {
 		link, other := f.createChairLink(), f.createChairLink()
 		members := []*device{f.join(serverA, "a"), f.join(serverB, "b")}
-		anyone := f.newServices(serverA, "anyone")
+		anyone := f.newUserServices(serverA, "anyone")
 		ctx, stop := context.WithCancelCause(f.Context())
 		defer stop(nil)
 		for range 200 {

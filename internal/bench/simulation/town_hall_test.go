@@ -34,8 +34,8 @@ type hallAction struct {
 
 // Each feature has its actions, and its checks after the faults, in a file of its own.
 var (
-	hallActions     = slices.Concat(stageActions)
-	hallFinalChecks = []func(*townHall){verifyFinalStage}
+	hallActions     = slices.Concat(stageActions, guestActions)
+	hallFinalChecks = []func(*townHall){verifyFinalGuests, verifyFinalStage}
 )
 
 func TestTownHallSchedules(t *testing.T) { simulateTownHalls(t, SingleDisk) }
@@ -72,6 +72,7 @@ type townHall struct {
 	// moderators begins with the creator. The first of residents ignores the stage.
 	moderators, residents []*hallUser
 	stage                 *check.Stage
+	guests                hallGuests
 	// ctx ends with the hall's devices.
 	ctx context.Context
 }
@@ -109,6 +110,7 @@ func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.S
 		ctx, cancel := context.WithCancel(f.Context())
 		defer cancel()
 		h, random := &townHall{fixture: f, ctx: ctx}, rand.New(rand.NewPCG(uint64(s.Seed), 0x57a9e))
+		defer func() { cancel(); h.guests.visits.Wait() }()
 		h.openHall(random, filterFrame)
 		for _, user := range h.listUsers() {
 			goroutines.Go(func() { h.attendCall(user) })

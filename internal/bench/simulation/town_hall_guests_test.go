@@ -1,0 +1,221 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+var guestActions = []hallAction{
+	{10, startRandomVisit},
+	{6, func(h *townHall, random *rand.Rand) { decideRandomKnocks(h, random, true) }},
+	{1, func(h *townHall, random *rand.Rand) { decideRandomKnocks(h, random, false) }},
+	{2, banRandomGuest},
+	{1, revokeRandomLink},
+	{1, lockAndUnlockRoom},
+}
+
+// hallGuests is what the actions have sent and got back.
+type hallGuests struct {
+	visits sync.WaitGroup
+	mutex  sync.Mutex // guards the fields below, and those of their elements
+	links  []*hallLink
+	guests []*hallGuest
+}
+
+type hallLink struct {
+	guestLink
+	// isRevoked is set once a revocation is mirrored, and mayBeRevoked once one has been sent.
+	isRevoked, mayBeRevoked bool
+}
+
+// hallGuest knocks and joins again whenever its call ends.
+type hallGuest struct {
+	*knocker
+	link   *hallLink
+	device *device
+	// refusal is the answer to the last knock.
+	refusal error
+	// mayBeAdmitted and mayBeBanned are set before the request, and isBanned once it is mirrored.
+	mayBeAdmitted, mayBeBanned, isBanned bool
+}
+
+func (g *hallGuests) update(change func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	change()
+}
+
+func selectLocked[Value any](g *hallGuests, random *rand.Rand, values *[]*Value) (selected *Value) {
+	g.update(func() {
+		if len(*values) > 0 {
+			selected = selectRandom(random, *values)
+		}
+	})
+	return selected
+}
+
+func (h *townHall) newRequestContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(h.ctx, hallRequestTimeout)
+}
+
+func startRandomVisit(h *townHall, random *rand.Rand) {
+	state, link := &h.guests, selectLocked(&h.guests, random, &h.guests.links)
+	if moderator := selectRandom(random, h.moderators); link == nil || random.IntN(3) == 0 {
+		ctx, cancel := h.newRequestContext()
+		defer cancel()
+		created, err := moderator.services.Guests.CreateGuestLink(ctx, &pb.CreateGuestLinkRequest{RoomId: h.roomID})
+		if err != nil || !created.Receipt.IsMirrored {
+			return
+		}
+		link = &hallLink{guestLink: guestLink{created.Link, moderator.server}}
+		state.update(func() { state.links = append(state.links, link) })
+	}
+	var wasRevoked bool
+	state.update(func() { wasRevoked = link.isRevoked })
+	redeemed, err := guestFixture{fixture: h.fixture}.tryRedeem(link.guestLink, fmt.Sprint("guest", random.Uint32()))
+	if err != nil {
+		return
+	}
+	if wasRevoked {
+		h.Errorf("link %s was redeemed after its revocation", link.LinkId)
+	}
+	guest := &hallGuest{knocker: redeemed, link: link}
+	state.update(func() { state.guests = append(state.guests, guest) })
+	state.visits.Go(func() { h.visitCall(guest) })
+}
+
+// visitCall also joins after a refusal, as a modified client would.
+func (h *townHall) visitCall(guest *hallGuest) {
+	for count := 0; h.ctx.Err() == nil; count++ {
+		ctx, cancel := context.WithTimeout(h.ctx, time.Duration(1+count%3*30)*time.Second)
+		refusal := guest.services.WaitForAdmission(ctx, h.roomID, nil)
+		cancel()
+		d := h.startDevice(deviceOptions{server: guest.server, id: guest.name, user: guest.user, hostName: fmt.Sprint(guest.name, "-", count), isListener: true})
+		h.guests.update(func() { guest.device, guest.refusal = d, refusal })
+		_, err := d.WaitJoined(h.ctx)
+		observed := d.getObservations()
+		h.guests.update(func() {
+			if !guest.mayBeAdmitted && (err == nil || len(observed.keys)+len(observed.changes) > 0) {
+				h.Errorf("P9: nobody has admitted %s, whose device has observed %+v", guest.id, observed)
+			}
+		})
+		for state := range d.WatchState(h.ctx) {
+			if state.Phase == client.Ended {
+				break
+			}
+		}
+		d.Close()
+		time.Sleep(2 * time.Second)
+	}
+}
+
+func decideRandomKnocks(h *townHall, random *rand.Rand, isAdmission bool) {
+	ctx, cancel := h.newRequestContext()
+	defer cancel()
+	guests := selectRandom(random, h.moderators).services.Guests
+	listed, _ := guests.ListKnocks(ctx, &pb.ListKnocksRequest{RoomId: h.roomID})
+	var userIDs []string
+	for _, knock := range listed.GetKnocks() {
+		if random.IntN(3) > 0 {
+			userIDs = append(userIDs, knock.UserId)
+		}
+	}
+	if !isAdmission {
+		_, _ = guests.RefuseKnocks(ctx, &pb.RefuseKnocksRequest{RoomId: h.roomID, UserIds: userIDs})
+		return
+	}
+	h.guests.update(func() {
+		for _, guest := range h.guests.guests {
+			guest.mayBeAdmitted = guest.mayBeAdmitted || slices.Contains(userIDs, guest.id)
+		}
+	})
+	_, _ = guests.AdmitKnocks(ctx, &pb.AdmitKnocksRequest{RoomId: h.roomID, UserIds: userIDs})
+}
+
+func banRandomGuest(h *townHall, random *rand.Rand) {
+	if guest := selectLocked(&h.guests, random, &h.guests.guests); guest != nil {
+		ctx, cancel := h.newRequestContext()
+		defer cancel()
+		h.guests.update(func() { guest.mayBeBanned = true })
+		response, _ := selectRandom(random, h.moderators).services.Rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: h.roomID, UserId: guest.id})
+		h.guests.update(func() { guest.isBanned = guest.isBanned || response.GetReceipt().GetIsMirrored() })
+	}
+}
+
+func revokeRandomLink(h *townHall, random *rand.Rand) {
+	if link := selectLocked(&h.guests, random, &h.guests.links); link != nil {
+		ctx, cancel := h.newRequestContext()
+		defer cancel()
+		h.guests.update(func() { link.mayBeRevoked = true })
+		response, _ := h.moderators[link.server].services.Guests.RevokeGuestLink(ctx, &pb.RevokeGuestLinkRequest{RoomId: h.roomID, LinkId: link.LinkId})
+		h.guests.update(func() { link.isRevoked = link.isRevoked || response.GetReceipt().GetIsMirrored() })
+	}
+}
+
+func lockAndUnlockRoom(h *townHall, random *rand.Rand) {
+	for _, rule := range []pb.JoinRule{pb.JoinRule_JOIN_RULE_INVITE, pb.JoinRule_JOIN_RULE_PUBLIC} {
+		ctx, cancel := h.newRequestContext()
+		_, _ = selectRandom(random, h.moderators).services.Rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: h.roomID, JoinRule: rule})
+		cancel()
+		time.Sleep(time.Duration(random.IntN(10_000)) * time.Millisecond)
+	}
+}
+
+// verifyFinalGuests admits every guest whom nothing excludes, and then closes the room to guests.
+func verifyFinalGuests(h *townHall) {
+	chair := guestFixture{h.fixture, h.moderators[0].services}
+	chair.changeJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC)
+	h.setSetting("join_call_level", "")
+	h.guests.update(func() {
+		for _, guest := range h.guests.guests {
+			guest.mayBeAdmitted = true
+		}
+	})
+	// A refusal lasts a minute.
+	h.waitUntil(2*time.Minute, func() error {
+		_, err := h.moderators[1].services.Guests.AdmitKnocks(h.ctx, &pb.AdmitKnocksRequest{RoomId: h.roomID, All: true})
+		h.requireNoError(err)
+		return h.verifyGuestRosters(true)
+	})
+	chair.changeSetting("guest_rule", "refused")
+	h.waitUntil(10*time.Second, func() error { return h.verifyGuestRosters(false) })
+	h.waitUntil(hallSettleTimeout, h.verifyAllJoined)
+}
+
+// verifyGuestRosters checks that the moderators' servers list exactly the guests whose devices are in the call.
+func (h *townHall) verifyGuestRosters(takesGuests bool) (failure error) {
+	var expected []string
+	h.guests.update(func() {
+		for _, guest := range h.guests.guests {
+			isJoined := guest.device != nil && guest.device.GetState().Phase == client.Joined
+			if isJoined {
+				expected = append(expected, guest.id)
+			}
+			if isJoined && (guest.isBanned || !takesGuests) || !isJoined && takesGuests && !guest.mayBeBanned && !guest.link.mayBeRevoked {
+				failure = fmt.Errorf("%s is in the call: %t, is banned: %t, and its last knock has returned %v", guest.id, isJoined, guest.isBanned, guest.refusal)
+			}
+		}
+	})
+	slices.Sort(expected)
+	for _, moderator := range h.moderators {
+		roster, err := moderator.services.Rooms.GetRoster(h.ctx, &pb.GetRosterRequest{RoomId: h.roomID})
+		var actual []string
+		for _, entry := range roster.GetEntries() {
+			if event.IsGuestUserID(entry.UserId) {
+				actual = append(actual, entry.UserId)
+			}
+		}
+		if slices.Sort(actual); err != nil || !slices.Equal(actual, expected) {
+			return fmt.Errorf("server %d lists the guests %v with the error %v, expected %v", moderator.server, actual, err, expected)
+		}
+	}
+	return failure
+}
