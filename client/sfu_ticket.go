@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// ticketRetryDelay is the least wait after a retryable failure of GetSFUTicket.
+// ticketRetryDelay is the wait of GetSFUTicket for the call to learn that its membership has ended.
 const ticketRetryDelay = 250 * time.Millisecond
 
 // SFUTicket proves the device's membership to one SFU for 60 s.
@@ -25,7 +26,7 @@ type SFUTicket struct {
 }
 
 // GetSFUTicket returns a ticket for the SFU at sfuURL, or for "" at the room's setting sfu_url. It waits for the join or a
-// rejoin, and retries until ctx or the call ends.
+// rejoin, and retries until ctx ends. A refusal is a *ServerError.
 func (c *Call) GetSFUTicket(ctx context.Context, sfuURL string) (SFUTicket, error) {
 	options := c.client.options
 	urls := c.client.addresses.ListURLs()
@@ -40,14 +41,13 @@ func (c *Call) GetSFUTicket(ctx context.Context, sfuURL string) (SFUTicket, erro
 			return SFUTicket{}, fmt.Errorf("get SFU ticket: %w", err)
 		}
 		id := c.GetMembershipID()
-		response, err := services.SFU.GetSfuTicket(ctx, &pb.GetSfuTicketRequest{RoomId: c.roomID, MembershipId: id[:], SfuUrl: sfuURL})
-		switch connect.CodeOf(err) {
-		case connect.CodeUnavailable, connect.CodeResourceExhausted, connect.CodeFailedPrecondition:
-			// The last means that the membership has ended, which the call is about to learn.
-			if c.GetState().Phase != Ended && c.clock.Sleep(ctx, ticketRetryDelay) == nil {
-				continue
-			}
-		case connect.CodeUnimplemented:
+		response, err := retryRequest(ctx, services.SFU.GetSfuTicket, &pb.GetSfuTicketRequest{RoomId: c.roomID, MembershipId: id[:], SfuUrl: sfuURL})
+		// The membership has ended, which the call is about to learn.
+		if refusal, _ := errors.AsType[*ServerError](err); refusal != nil && refusal.Code == pb.ErrorCode_ERROR_CODE_NOT_IN_CALL &&
+			c.GetState().Phase != Ended && c.clock.Sleep(ctx, ticketRetryDelay) == nil {
+			continue
+		}
+		if connect.CodeOf(err) == connect.CodeUnimplemented {
 			err = fmt.Errorf("the home server's release issues no tickets: %w", err)
 		}
 		if err != nil {

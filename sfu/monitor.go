@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
 
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -19,15 +20,22 @@ import (
 )
 
 const (
-	// retryDelay separates two watches, and two questions about a membership whose state is unknown.
+	// retryDelay separates two watches, and two requests for the directory.
 	retryDelay = 100 * time.Millisecond
 	// refusalDelay replaces it after a failure that is not UNAVAILABLE, such as a wrong token.
 	refusalDelay = 5 * time.Second
 	// requestTimeout bounds a unary request. It covers a failover.
 	requestTimeout = 5 * time.Second
+	// The delay between two questions of WaitState doubles within this range.
+	minQuestionDelay, maxQuestionDelay = 10 * time.Millisecond, 500 * time.Millisecond
+	// maxQuestionRate is the rate per second, and the burst, of the questions of GetState.
+	maxQuestionRate = 500
 )
 
-var errNotStarted = errors.New("the server has not sent its rosters yet")
+var (
+	errNotStarted   = errors.New("the server has not sent its rosters yet")
+	errQuestionRate = fmt.Errorf("the roster lacks it, and clients are naming over %d such memberships a second", maxQuestionRate)
+)
 
 // MonitorOptions configure a Monitor.
 type MonitorOptions struct {
@@ -46,8 +54,9 @@ type MonitorOptions struct {
 // It reports a membership as Left only if the server has evidence of that. A member that is merely missing from a roster is
 // Unknown: its server may be cut off from this one, or this one may lag, or have no user in the room.
 type Monitor struct {
-	options   MonitorOptions
-	verifiers verifierCache
+	options         MonitorOptions
+	verifiers       verifierCache
+	questionLimiter *rate.Limiter
 
 	mutex sync.Mutex // guards the fields below
 	// watchErr is nil during a watch. listed then has the members of each room, and is nil otherwise.
@@ -84,7 +93,7 @@ func NewMonitor(options MonitorOptions) (*Monitor, error) {
 	if _, err := sfuticket.NormalizeURL(options.SFUURL); err != nil {
 		return nil, fmt.Errorf("option SFUURL: %w", err)
 	}
-	return &Monitor{options: options, watchErr: errNotStarted}, nil
+	return &Monitor{options: options, questionLimiter: rate.NewLimiter(maxQuestionRate, maxQuestionRate), watchErr: errNotStarted}, nil
 }
 
 // Run watches the rosters until ctx ends, and begins a new watch whenever one ends.
@@ -230,18 +239,33 @@ func decodeState(roomID string, response *pb.GetMembershipStatesResponse, encode
 	return state
 }
 
-// WaitState returns the state of a membership once that is not Unknown, or when ctx ends. A device can reach the SFU before
-// its entry reaches the server, so allow 5 s.
+// GetState is GetStates for one membership that a client has named. Its questions to the server have a rate limit, beyond which
+// the state is Unknown, so that no client can load the server through the SFU.
+func (m *Monitor) GetState(ctx context.Context, roomID string, id MembershipID) State {
+	m.mutex.Lock()
+	state := m.listed[roomID][id]
+	m.mutex.Unlock()
+	if state.Status == Listed {
+		return state
+	}
+	if !m.questionLimiter.Allow() {
+		return State{Cause: errQuestionRate}
+	}
+	return m.GetStates(ctx, roomID, []MembershipID{id})[0]
+}
+
+// WaitState repeats GetState until the state is not Unknown, or ctx ends. A device can reach the SFU before its entry reaches the
+// server, so allow 5 s.
 func (m *Monitor) WaitState(ctx context.Context, roomID string, id MembershipID) (state State) {
-	for {
-		next := m.GetStates(ctx, roomID, []MembershipID{id})[0]
+	for delay := minQuestionDelay; ; delay = min(2*delay, maxQuestionDelay) {
+		next := m.GetState(ctx, roomID, id)
 		if next.Status != Unknown {
 			return next
 		}
 		if state.Cause == nil || !hasEnded(ctx) { // The end of ctx explains nothing.
 			state = next
 		}
-		if (clock.System{}).Sleep(ctx, retryDelay) != nil {
+		if (clock.System{}).Sleep(ctx, delay) != nil {
 			return state
 		}
 	}

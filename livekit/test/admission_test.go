@@ -39,7 +39,7 @@ func TestGatewayRefusesBadTickets(t *testing.T) {
 	s.expectRefusal(err, "400", "ticket is empty")
 
 	t.Log("The signalling proxy accepts only LiveKit's tokens, and one identity for each membership.")
-	ticket := s.getTicket(call, "")
+	ticket := runTool(rollcallExecutable, "ticket", s.roomID, call.GetMembershipID().String()[:16], "--as", "bob", "--config", s.Servers[1].ConfigFile)
 	granted, err := s.exchangeTicket(ticket)
 	s.requireNoError(err)
 	for _, token := range []string{"", ticket, granted.Token[:len(granted.Token)-4] + "AAAA"} {

@@ -9,6 +9,7 @@ import (
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/cluster"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/sfu"
 )
 
 func (s *site) banUser(serverIndex int, localpart string) {
@@ -28,7 +29,7 @@ func TestLeaversAreEvictedAndStayOut(t *testing.T) {
 	s := startSite(t, make([]cluster.ServerOptions, 3)...)
 	aliceCall, bobCall, carolCall, daveCall := s.inviteAndJoin(0, "alice"), s.inviteAndJoin(1, "bob"), s.inviteAndJoin(2, "carol"), s.inviteAndJoin(2, "dave")
 	alice, bob, carol, dave := s.connect(aliceCall), s.connect(bobCall), s.connect(carolCall), s.connect(daveCall)
-	alice.waitForPermission(true)
+	alice.requireFirstPermission(true)
 	oldTicket, oldToken := s.getTicket(bobCall, ""), bob.waitForRefreshedToken()
 	s.banUser(1, "bob")
 	bob.waitForEviction()
@@ -61,6 +62,62 @@ func TestLeaversAreEvictedAndStayOut(t *testing.T) {
 	dave.waitForEnd()
 	s.waitForMetric(`participants{status="listed"}`, 1)
 	alice.requireConnected()
+}
+
+func TestGuestIsAdmittedAndEvicted(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, make([]cluster.ServerOptions, 1)...)
+	_, err := s.chair.SetRoomSetting(t.Context(), &pb.SetRoomSettingRequest{RoomId: s.roomID, Name: "guest_rule", Value: "direct"})
+	s.requireNoError(err)
+	created, err := s.chairServices.Guests.CreateGuestLink(t.Context(), &pb.CreateGuestLinkRequest{RoomId: s.roomID})
+	s.requireNoError(err)
+	options := client.Options{ServerURL: s.Servers[0].URL, DeviceID: "phone", TLSConfig: s.NewTLSConfig()}
+	redeemed, err := client.RedeemGuestLink(s.newStepContext(), options, client.GuestURL{ServerURL: options.ServerURL, RoomID: s.roomID, Secret: created.Link.Secret}, "Visitor")
+	s.requireNoError(err)
+	options.Token = client.NewStaticToken(redeemed.Token)
+	device, err := client.New(options)
+	s.requireNoError(err)
+	call, err := device.Join(s.newStepContext(), s.roomID, client.JoinOptions{})
+	s.requireNoError(err)
+	defer call.Close()
+	verifier, err := sfu.NewVerifier(s.Directory.EncodeFile(), s.gatewayURL)
+	s.requireNoError(err)
+	if ticket, err := verifier.VerifyTicket(s.getTicket(call, ""), time.Now()); ticket.UserID != redeemed.UserId || ticket.Name != "Visitor" || ticket.Kind != "guest" {
+		t.Errorf("the ticket is %+v with the error %v, expected one of the guest Visitor", ticket, err)
+	}
+	guest := s.connect(call)
+	_, err = s.chair.BanUser(t.Context(), &pb.BanUserRequest{RoomId: s.roomID, UserId: redeemed.UserId})
+	s.requireNoError(err)
+	guest.waitForEviction()
+}
+
+func TestPublishingFollowsTheRightToSend(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, make([]cluster.ServerOptions, 2)...)
+	_, err := s.chair.SetRoomSetting(t.Context(), &pb.SetRoomSettingRequest{RoomId: s.roomID, Name: "send_level", Value: "50"})
+	s.requireNoError(err)
+	call, userID := s.inviteAndJoin(1, "resident"), s.Servers[1].FormatUserID("resident")
+	resident := s.connect(call)
+	resident.requireFirstPermission(false)
+	_, err = s.chairServices.Stage.GiveFloor(t.Context(), &pb.GiveFloorRequest{RoomId: s.roomID, UserId: userID})
+	s.requireNoError(err)
+	resident.waitForPermission(true)
+	speakerGrant, err := s.exchangeTicket(s.getTicket(call, ""))
+	if s.requireNoError(err); !speakerGrant.MaySend {
+		t.Fatal("the holder of the floor got a token that cannot publish")
+	}
+	_, err = s.chairServices.Stage.TakeFloor(t.Context(), &pb.TakeFloorRequest{RoomId: s.roomID})
+	s.requireNoError(err)
+	resident.waitForPermission(false)
+
+	t.Log("The speaker's token has lost its right at the gateway, and loses it again at LiveKit's own port.")
+	resident, err = s.dialParticipant(s.newStepContext(), formatEndpoint(s.gatewayURL), speakerGrant.Token)
+	s.requireNoError(err)
+	resident.requireFirstPermission(false)
+	resident, err = s.dialParticipant(s.newStepContext(), formatEndpoint(s.liveKitURL), speakerGrant.Token)
+	s.requireNoError(err)
+	resident.waitForPermission(false)
+	resident.requireConnected()
 }
 
 func TestNobodyIsEvictedWhileTheRosterIsUnknown(t *testing.T) {

@@ -30,6 +30,8 @@ type participant struct {
 	mutex  sync.Mutex // guards the fields below
 	info   *livekit.ParticipantInfo
 	roomID string
+	// couldPublish is the permission in the answer to the join.
+	couldPublish bool
 	// token is the last one that LiveKit has sent, or the first one.
 	token       string
 	isRefreshed bool
@@ -122,6 +124,7 @@ func (p *participant) recordSignal(response *livekit.SignalResponse) {
 	switch message := response.Message.(type) {
 	case *livekit.SignalResponse_Join:
 		p.info, p.roomID = message.Join.Participant, message.Join.Room.Name
+		p.couldPublish = p.info.Permission.CanPublish
 	case *livekit.SignalResponse_Update:
 		for _, info := range message.Update.Participants {
 			if info.Sid == p.info.GetSid() && info.Version >= p.info.Version {
@@ -153,6 +156,11 @@ func (p *participant) waitForRefreshedToken() (token string) {
 	p.site.Helper()
 	p.waitForState("a refreshed token", func() bool { token = p.token; return p.isRefreshed })
 	return token
+}
+
+func (p *participant) requireFirstPermission(canPublish bool) {
+	p.site.Helper()
+	p.waitForState(fmt.Sprintf("a join with can_publish %t", canPublish), func() bool { return p.info != nil && p.couldPublish == canPublish })
 }
 
 func (p *participant) waitForPermission(canPublish bool) {

@@ -14,6 +14,7 @@ import (
 	"github.com/rollcall/rollcall/internal/auth"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 	"github.com/rollcall/rollcall/sfu"
 )
 
@@ -40,12 +41,8 @@ type sfuParticipant struct {
 }
 
 func (f *fixture) startSFU() *simulatedSFU {
-	home, endpoint := f.Servers[serverA], f.GetEndpoint(serverA)
-	services, err := client.NewServices(client.Options{
-		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Dial: home.dialAPI,
-		Token: client.NewStaticToken(auth.DeriveToken(home.identity.Secrets, auth.ScopeRoster)),
-	})
-	f.requireNoError(err)
+	services := f.newServerServices(serverA, auth.DeriveToken(f.Servers[serverA].identity.Secrets, auth.ScopeRoster))
+	var err error
 	changes := make(chan struct{}, 1)
 	s := &simulatedSFU{fixture: f, participants: map[sfu.MembershipID]*sfuParticipant{}}
 	s.monitor, err = sfu.NewMonitor(sfu.MonitorOptions{Admin: services.Admin, SFUURL: simulatedSFUURL, HandleChange: func(string) {
@@ -70,7 +67,6 @@ func (f *fixture) startSFU() *simulatedSFU {
 	f.Cleanup(func() {
 		tasks.Wait()
 		time.Sleep(limits.ConvergenceTimeout) // A request for the directory outlives its caller.
-		services.Close()
 	})
 	return s
 }
@@ -131,6 +127,8 @@ func (s *simulatedSFU) verifyParticipants() error {
 		switch {
 		case isInCall && (p.eviction.Status == sfu.Left || p.state.Status != sfu.Listed):
 			return fmt.Errorf("device %s is in the call, and has the state %+v after the eviction %+v", p.device.id, p.state, p.eviction)
+		case isInCall && p.state.MaySend != p.device.GetStage().MaySend():
+			return fmt.Errorf("device %s has the stage %+v, and the state %+v", p.device.id, p.device.GetStage(), p.state)
 		case !isInCall && p.state.Status != sfu.Left:
 			return fmt.Errorf("device %s has left, and has the state %+v", p.device.id, p.state)
 		}
@@ -143,6 +141,8 @@ type sfuSchedule struct {
 	outageSchedule
 	sfu     *simulatedSFU
 	devices []*device
+	// stage is nil for a room without one.
+	stage rollcallv1connect.StageServiceClient
 }
 
 // startFault returns the function that ends it.
@@ -189,6 +189,14 @@ func (s *sfuSchedule) runAction() (err error) {
 	index := s.IntN(len(s.devices))
 	target, owner := s.devices[index], s.newRoomClient(serverA, creatorName)
 	userID := s.formatUserID(target.server, target.user)
+	if s.stage != nil && s.IntN(2) == 0 {
+		if s.IntN(2) == 0 {
+			_, err = s.stage.GiveFloor(ctx, &pb.GiveFloorRequest{RoomId: s.roomID, UserId: userID})
+		} else {
+			_, err = s.stage.TakeFloor(ctx, &pb.TakeFloorRequest{RoomId: s.roomID})
+		}
+		return err
+	}
 	s.devices = slices.Delete(s.devices, index, index+1)
 	switch s.IntN(4) {
 	case 0:
@@ -211,10 +219,16 @@ func TestSFUSchedules(t *testing.T) {
 			simulate(t, options, func(f *fixture) {
 				f.createRoom()
 				s := &sfuSchedule{outageSchedule: outageSchedule{f, rand.New(rand.NewPCG(uint64(seed), 38))}, sfu: f.startSFU()}
+				if options.MinimumRoomVersion == 4 {
+					s.stage = f.newServerServices(serverA, f.issueToken(serverA, creatorName)).Stage
+					_, err := f.newRoomClient(serverA, creatorName).SetRoomSetting(f.Context(), &pb.SetRoomSettingRequest{RoomId: f.roomID, Name: "send_level", Value: "50"})
+					f.requireNoError(err)
+				}
 				for range 3 {
 					for range 6 {
 						f.requireNoError(s.runAction())
-						f.waitUntil(evictionLimit, s.sfu.verifyParticipants)
+						time.Sleep(evictionLimit)
+						f.requireNoError(s.sfu.verifyParticipants())
 					}
 					endFault := s.startFault()
 					for range s.IntN(6) {

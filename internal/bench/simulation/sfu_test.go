@@ -3,11 +3,10 @@ package simulation
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/auth"
@@ -17,15 +16,19 @@ import (
 )
 
 func (f *fixture) newServerServices(server int, token string) *client.Services {
-	services, err := client.NewServices(client.Options{ServerURL: f.Servers[server].URL, Token: client.NewStaticToken(token), Dial: f.Servers[server].dialAPI})
+	endpoint := f.GetEndpoint(server)
+	services, err := client.NewServices(client.Options{
+		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Token: client.NewStaticToken(token), Dial: f.Servers[server].dialAPI,
+	})
 	f.requireNoError(err)
 	f.Cleanup(services.Close)
 	return services
 }
 
-func (f *fixture) expectSFUError(err error, code connect.Code, expectedCause string) {
+func (f *fixture) expectSFUError(err error, code pb.ErrorCode, expectedCause string) {
 	f.Helper()
-	if connect.CodeOf(err) != code || !strings.Contains(err.Error(), expectedCause) {
+	refusal, _ := errors.AsType[*client.ServerError](err)
+	if getRefusal(err).GetCode() != code && (refusal == nil || refusal.Code != code) || !strings.Contains(err.Error(), expectedCause) {
 		f.Errorf("the error is %v, expected %v with %q", err, code, expectedCause)
 	}
 }
@@ -34,19 +37,19 @@ func TestTicketNeedsAnAudienceAndAnOwnLiveMembership(t *testing.T) {
 	simulateMemberRoom(t, 2, func(f *fixture) {
 		a, b := f.join(serverA, "a"), f.join(serverA, "b")
 		_, err := a.GetSFUTicket(f.Context(), "")
-		f.expectSFUError(err, connect.CodeNotFound, "the room has version 3")
+		f.expectSFUError(err, pb.ErrorCode_ERROR_CODE_NOT_FOUND, "the room has version 3")
 		_, err = a.GetSFUTicket(f.Context(), "http://sfu.example.test")
-		f.expectSFUError(err, connect.CodeInvalidArgument, "sfu_url")
+		f.expectSFUError(err, pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "sfu_url")
 		id := b.GetMembershipID()
 		requestTicket := func(user string) error {
 			_, err := f.newServerServices(serverA, f.issueToken(serverA, user)).SFU.GetSfuTicket(f.Context(), &pb.GetSfuTicketRequest{RoomId: f.roomID, MembershipId: id[:], SfuUrl: simulatedSFUURL})
 			return err
 		}
 		f.requireNoError(requestTicket("b"))
-		f.expectSFUError(requestTicket("a"), connect.CodeFailedPrecondition, "has no membership")
-		f.expectSFUError(requestTicket("outsider"), connect.CodePermissionDenied, "")
+		f.expectSFUError(requestTicket("a"), pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "has no membership")
+		f.expectSFUError(requestTicket("outsider"), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "")
 		b.hangUp()
-		f.expectSFUError(requestTicket("b"), connect.CodeFailedPrecondition, "has no membership")
+		f.expectSFUError(requestTicket("b"), pb.ErrorCode_ERROR_CODE_NOT_IN_CALL, "has no membership")
 		if _, err := b.GetSFUTicket(f.Context(), simulatedSFUURL); err == nil {
 			f.Error("a call that has ended got a ticket")
 		}
@@ -59,7 +62,7 @@ func TestRoomSettingIsTheDefaultAudience(t *testing.T) {
 			_, err := f.newRoomClient(serverA, creatorName).SetRoomSetting(f.Context(), &pb.SetRoomSettingRequest{RoomId: f.roomID, Name: "sfu_url", Value: value})
 			return err
 		}
-		f.expectSFUError(setURL("javascript:alert(1)"), connect.CodeInvalidArgument, "sfu_url")
+		f.expectSFUError(setURL("javascript:alert(1)"), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "sfu_url")
 		f.requireNoError(setURL("https://SFU.example.test/"))
 		b := f.join(serverB, "b")
 		if ticket, err := b.GetSFUTicket(f.Context(), ""); err != nil || ticket.SFUURL != simulatedSFUURL || !ticket.MaySend {
@@ -68,7 +71,7 @@ func TestRoomSettingIsTheDefaultAudience(t *testing.T) {
 		f.requireNoError(setURL(""))
 		time.Sleep(time.Second)
 		_, err := b.GetSFUTicket(f.Context(), "")
-		f.expectSFUError(err, connect.CodeNotFound, "sfu_url")
+		f.expectSFUError(err, pb.ErrorCode_ERROR_CODE_NOT_FOUND, "sfu_url")
 	})
 }
 

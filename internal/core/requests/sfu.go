@@ -114,9 +114,8 @@ func (r *Room) findFinalExclusion(entry *roster.Entry) pb.LeaveReason {
 	if reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED || reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED || r.CheckRequest(roomsync.RefuseJoin) != nil {
 		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	}
-	// An entry that was never shown may have overtaken the event that admits its user.
-	if wasShown := entry.GetHiddenReason() != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED; wasShown ||
-		r.GetState().GetMembership(entry.UserID) == pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+	// An entry that was never shown may have overtaken the invite or the unban of its user.
+	if wasShown := entry.GetHiddenReason() != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED; wasShown || r.GetState().HasAllEvents(r.ListEntryParents(entry.ID)) {
 		return reason
 	}
 	return r.Control.GetExclusion(entry.UserID, entry.ID)

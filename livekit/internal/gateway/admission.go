@@ -160,7 +160,7 @@ func (g *Gateway) proxySignalling(writer http.ResponseWriter, request *http.Requ
 func (g *Gateway) admitConnection(ctx context.Context, roomID string, id sfu.MembershipID) (maySend bool, _ *refusal) {
 	waitContext, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	state := g.monitor.GetStates(waitContext, roomID, []sfu.MembershipID{id})[0]
+	state := g.monitor.GetState(waitContext, roomID, id)
 	if state.Status == sfu.Unknown {
 		if participant, err := g.liveKit.getParticipant(ctx, roomID, id.String()); err == nil {
 			return decidePublishing(state, participant), nil
