@@ -65,7 +65,7 @@ func (r *attendanceRecord) addEvent(signed *pb.SignedEvent) error {
 	var predecessor event.ID
 	copy(predecessor[:], verified.Body.PreviousEvent)
 	r.predecessors[verified.ID] = predecessor
-	if verified.Stream.Class != event.ClassCall {
+	if verified.Stream.Class != event.ClassCall || verified.Body.GetCallGrant() != nil {
 		return nil
 	}
 

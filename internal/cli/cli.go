@@ -48,6 +48,7 @@ type commands struct {
 	Media   mediaCommand   `cmd:"" unbounded:"" queued:"" group:"Try it" help:"Run an untrusted frame forwarder."`
 
 	Room    roomCommand    `cmd:"" group:"Rooms" help:"Create, enter and moderate rooms."`
+	Stage   stageCommand   `cmd:"" group:"Rooms" help:"List hands, give or take the floor, or silence a user."`
 	Guest   guestCommand   `cmd:"" group:"Rooms" help:"Create, revoke or redeem guest links."`
 	Knock   knockCommand   `cmd:"" group:"Rooms" help:"List the waiting room, and admit or refuse its users."`
 	Roster  rosterCommand  `cmd:"" group:"Rooms" help:"List the members of a call."`

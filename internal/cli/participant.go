@@ -50,6 +50,7 @@ func (p *terminalParticipant) run(parent context.Context) error {
 	// the frame reader ends when the caller closes the connection.
 	go func() { stop(p.receiveFrames(context.WithoutCancel(ctx), emit)) }()
 	go reportRosterChanges(p.call.WatchRoster(ctx), p.call.GetRoster, emit)
+	go reportStage(ctx, p.call, emit)
 	if p.isSender {
 		go func() { stop(p.sendLines(ctx, emit)) }()
 	}
@@ -194,6 +195,14 @@ func (p *terminalParticipant) sendLines(ctx context.Context, emit emitFunc) erro
 		case "/code":
 			emit("* safety code %s", p.call.GetSafetyCode())
 			emit("* sender code %s", p.call.GetSenderCode())
+		case "/hand":
+			if err := p.call.RaiseHand(ctx); err != nil {
+				emit("* %v", err)
+			}
+		case "/lower":
+			if err := p.call.LowerHand(ctx); err != nil {
+				emit("* %v", err)
+			}
 		case "/roster":
 			for _, member := range p.call.GetRoster() {
 				emit("= %s", describeMember(member))

@@ -62,6 +62,8 @@ type stayRow struct {
 	attendanceRow
 	// ApplicationData has each distinct value, usually a display name. One that is not UTF-8 is "base64:" and its encoding.
 	ApplicationData []string `json:"application_data"`
+	// Stage has the user's raised hands, and the moderators' grants for the user.
+	Stage []string `json:"stage,omitempty"`
 }
 
 func (c *userExportCommand) Run(ctx context.Context, console *Console, admin adminClient) error {
@@ -70,6 +72,7 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console, admin adm
 		return err
 	}
 	records, applicationData, similarUserID := map[string]*attendanceRecord{}, map[string][]string{}, ""
+	var events []*event.Event
 	for request := (&pb.ListUserEventsRequest{UserId: c.User}); ; {
 		page, err := admin.ListUserEvents(ctx, request)
 		if err != nil {
@@ -86,6 +89,7 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console, admin adm
 			if err := records[decoded.RoomID].addEvent(signed); err != nil {
 				return err
 			}
+			events = append(events, decoded)
 			id, text := decoded.MembershipID.String(), formatApplicationData(decoded.Body.GetCallEntry().GetApplicationData())
 			if text != "" && !slices.Contains(applicationData[id], text) {
 				applicationData[id] = append(applicationData[id], text)
@@ -114,7 +118,7 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console, admin adm
 	}
 	slices.SortStableFunc(rows, func(a, b stayRow) int { return a.JoinedAt.Compare(b.JoinedAt) })
 	console.printNotice("Exported %d stays in %d rooms.", len(rows), len(records))
-	return c.writeRows(console, rows)
+	return c.writeRows(console, addStageRecords(rows, events))
 }
 
 func formatApplicationData(data []byte) string {
@@ -128,9 +132,10 @@ func (c *userExportCommand) writeRows(console *Console, rows []stayRow) error {
 	if c.Format == "json" {
 		return writeJSON(console.Stdout, rows)
 	}
-	records := [][]string{slices.Concat([]string{"room_id"}, attendanceColumns, []string{"application_data"}, profileColumns)}
+	records := [][]string{slices.Concat([]string{"room_id"}, attendanceColumns, []string{"application_data"}, profileColumns, []string{"stage"})}
 	for _, row := range rows {
-		records = append(records, slices.Concat([]string{row.RoomID}, row.formatCells(), []string{escapeFormula(terminal.Escape(strings.Join(row.ApplicationData, " | ")))}, row.formatProfileCells()))
+		records = append(records, slices.Concat([]string{row.RoomID}, row.formatCells(), []string{escapeFormula(terminal.Escape(strings.Join(row.ApplicationData, " | ")))}, row.formatProfileCells(),
+			[]string{escapeFormula(strings.Join(row.Stage, " | "))}))
 	}
 	return csv.NewWriter(console.Stdout).WriteAll(records)
 }

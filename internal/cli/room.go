@@ -246,8 +246,11 @@ func (c *roomRemoveCommand) Run(ctx context.Context, console *Console, rooms roo
 	return console.reportRemoval(rooms.RemoveFromCall(ctx, &pb.RemoveFromCallRequest{RoomId: c.Room, UserId: c.User, DeviceId: c.Device}))
 }
 
-type roomEndCommand struct{ roomArgument }
+type roomEndCommand struct {
+	roomArgument
+	Close bool `help:"Also admit only moderators, until 'room set' resets join_call_level."`
+}
 
 func (c *roomEndCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
-	return console.reportRemoval(rooms.EndCall(ctx, &pb.EndCallRequest{RoomId: c.Room}))
+	return console.reportRemoval(rooms.EndCall(ctx, &pb.EndCallRequest{RoomId: c.Room, ClosesCall: c.Close}))
 }

@@ -40,6 +40,9 @@ func (c *rosterCommand) Run(ctx context.Context, console *Console, rooms roomCli
 		if entry.IsSender {
 			role = "sender"
 		}
+		if entry.StageRole != pb.StageRole_STAGE_ROLE_UNSPECIFIED {
+			role += "," + formatStageRole(entry.StageRole)
+		}
 		table.AddRow(entry.UserId, entry.DeviceId, role, fmt.Sprintf("%.8x", entry.MembershipId), event.FormatKind(entry.Kind), entry.Name)
 	}
 	return table.Flush()

@@ -161,7 +161,9 @@ func (s adminService) EraseUser(ctx context.Context, request *pb.EraseUserReques
 			return nil, err
 		}
 		for _, listed := range page.Events {
-			stays[listed.MembershipID], newestEventMs = true, max(newestEventMs, listed.Body.CreatedAtMs)
+			if newestEventMs = max(newestEventMs, listed.Body.CreatedAtMs); listed.Body.GetCallGrant() == nil {
+				stays[listed.MembershipID] = true
+			}
 		}
 		similarUserID = max(similarUserID, page.SimilarUserID)
 	}

@@ -5,7 +5,7 @@ import (
 )
 
 // prefixGrant is followed by the key, without its prefix, of a grant that no other has superseded. The value is empty.
-const prefixGrant = 'G'
+const prefixGrant = 'o'
 
 // SetGrantCurrent adds a stored grant to the result of ListCurrentGrants, or removes it.
 func (b *Batch) SetGrantCurrent(room RoomHash, key EventKey, isCurrent bool) {
