@@ -16,6 +16,7 @@ import (
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -33,6 +34,7 @@ type deviceOptions struct {
 	server, nodeIndex  int
 	id, user, hostName string
 	isListener         bool
+	profile            event.Profile
 	prefersSummary     bool
 	// latency replaces deviceLatency, unless it is zero.
 	latency    time.Duration
@@ -78,8 +80,10 @@ func (f *fixture) newDevice(options deviceOptions) *device {
 	if d.filterFrame != nil {
 		proxyAddress = d.startProxy()
 	}
+	token, err := f.Servers[d.server].identity.IssueNamedToken(d.user, d.profile)
+	f.requireNoError(err)
 	sdk, err := client.New(client.Options{
-		ServerURL: home.URL, Token: client.NewStaticToken(f.issueToken(d.server, d.user)), DeviceID: d.id, Clock: f.newClock(d.host, d.wallOffset),
+		ServerURL: home.URL, Token: client.NewStaticToken(token), DeviceID: d.id, Clock: f.newClock(d.host, d.wallOffset),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := d.host.Dial(ctx, network, cmp.Or(proxyAddress, home.findNode(address).identity.DeviceAddress))
 			if err == nil && d.wrapConnection != nil {
