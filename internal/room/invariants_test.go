@@ -213,6 +213,10 @@ func (h *history) generateSteps(random *rand.Rand, heads []int, stepCount int) {
 					step.target, step.level = 0, pick[int64](random, 0, 50)
 				}
 			}
+			// Such a repetition has no effect, which roomValues cannot express.
+			if targetLevel := values[levelOffset+step.target]; step.isVersion4 && step.operation == opLevel && step.level == targetLevel && values[levelOffset+step.sender] <= targetLevel {
+				continue
+			}
 			if step.sender%len(heads) == server && step.isPermitted(values) {
 				heads[server] = h.addStep(step, createdAtMs, parents)
 				break
@@ -303,7 +307,7 @@ func (h *history) expectRevocations(seed uint64) (forbiddenCount int) {
 			if ownKey == key || ownKey < 0 || step.operation == opLeave || h.isAncestor(index, winnerIndex) || h.isAncestor(winnerIndex, index) || step.isPermitted(values) {
 				continue
 			}
-			if h.isUndercut(winnerIndex, index, resolved) || h.hasConcurrentGrant(index, key, values) {
+			if h.isUndercut(winnerIndex, index, resolved) || h.isPinned(index) || h.hasConcurrentGrant(index, key, values) {
 				continue
 			}
 			if forbiddenCount++; h.sets.contains(h.current, nodeIndex(index)) {

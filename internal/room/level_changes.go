@@ -2,7 +2,6 @@ package room
 
 import (
 	"hash/maphash"
-	"slices"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -56,8 +55,8 @@ func (g *Graph) indexLevelChange(index, replaced nodeIndex, userID string) {
 		if nextLevel >= defaultModeratorLevel {
 			g.keys.At(change.user).wasModerator = true
 		}
-		if nextLevel > maxLevel && !slices.Contains(g.version4.ownerKeys, change.user) {
-			g.version4.ownerKeys = append(g.version4.ownerKeys, change.user)
+		if nextLevel > max(previousLevel, maxLevel) {
+			g.version4.addTransfer(change.user, index)
 		}
 	}
 	g.nodes.At(index).lastLevelChange = root

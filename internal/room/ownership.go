@@ -2,6 +2,7 @@ package room
 
 import (
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +15,11 @@ import (
 // a level above maxLevel can promote another one to transferStep above its own, and cannot change its own. Such a transfer is an
 // ordinary promotion for state resolution and for proofs, and so is the new owner's demotion of the former one.
 //
-// Invariant: some user has a level above maxLevel, and no event of a user below that drops a transfer. See journal/room-transfer.md.
+// A transfer also pins its target's membership: of that key's events among its ancestors, only the one in its state counts. A backdated
+// lock, or a ban whose revocation is undone, could otherwise exclude an owner whom nobody may unban. A pin changes no event's status.
+//
+// Invariant: some user has a level above maxLevel, and no event of a user below that drops a transfer or excludes its target.
+// See journal/room-transfer.md.
 
 // transferStep keeps every level exact in a float64.
 const transferStep = 2
@@ -26,7 +31,8 @@ type Ownership struct{ Graph *Graph }
 func (o Ownership) GetOwner() string {
 	g := o.Graph
 	owner, ownerLevel := g.creator, Settings{g}.GetUserLevel(g.creator)
-	for _, key := range g.version4.ownerKeys {
+	for key := range g.version4.transfers {
+		g.countStep()
 		userID := g.copyKeyName(key)
 		if level := (Settings{g}).GetUserLevel(userID); level > ownerLevel || level == ownerLevel && userID < owner {
 			owner, ownerLevel = userID, level
@@ -108,4 +114,52 @@ func (o Ownership) adaptLevelChange(checked *action, state stateSet) (*action, e
 	levels.setUserLevel(g.creator, creatorLevel)
 	adapted.content = levels.content
 	return &adapted, nil
+}
+
+func (x *version4Index) addTransfer(target keyIndex, index nodeIndex) {
+	if x.transfers == nil {
+		x.transfers = make(map[keyIndex][]nodeIndex)
+	}
+	x.transfers[target] = append(x.transfers[target], index)
+}
+
+// hasTransferBeyond reports whether the resolution has a transfer that is no ancestor of base.
+func (r *resolution) hasTransferBeyond(base nodeIndex) bool {
+	for _, transfers := range r.version4.transfers {
+		for _, index := range transfers {
+			if r.countStep(); r.sets.contains(r.ancestors, index) && !r.descendsFrom(base, index) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// listPins returns the last transfers in set to the user of key. Their statuses could depend on the pin, so only a retirement excludes one.
+func (r *resolution) listPins(key keyIndex, set stateSet) (pins []nodeIndex) {
+	for _, index := range slices.Backward(r.version4.transfers[key]) {
+		isReplaced := func(later nodeIndex) bool {
+			r.countStep()
+			return r.descendsFrom(later, index)
+		}
+		if r.countStep(); r.sets.contains(set, index) && !slices.ContainsFunc(pins, isReplaced) && !r.retired.isRevoked(index) {
+			pins = append(pins, index)
+		}
+	}
+	return pins
+}
+
+// selectPinnedWinner is selectWinner with the pins in set.
+func (r *resolution) selectPinnedWinner(key keyIndex, set stateSet, isKept func(nodeIndex) bool) nodeIndex {
+	pins := r.listPins(key, set)
+	return r.selectWinner(key, set, func(index nodeIndex) bool {
+		isCovered := false
+		for _, pin := range pins {
+			if r.countStep(); r.sets.contains(r.nodes.At(pin).state, index) {
+				return true
+			}
+			isCovered = isCovered || r.descendsFrom(pin, index)
+		}
+		return !isCovered && isKept(index)
+	})
 }

@@ -23,6 +23,14 @@ func (h *history) sendTransfer(sender, target int, parents ...int) int {
 	return h.sendLevel(sender, target, readValues(h.buildView(h.collectAncestors(parents)))[levelOffset+sender]+transferStep, parents...)
 }
 
+// isPinned reports whether the event at index sets the membership of a user to whom a descendant transfers the room.
+func (h *history) isPinned(index int) bool {
+	key, _ := h.steps[index].getEffect()
+	return slices.ContainsFunc(h.steps, func(later *historyEvent) bool {
+		return later.operation == opLevel && later.level > maxLevel && later.target == key && later.ancestors>>index&1 != 0
+	})
+}
+
 func (h *history) expectOwner(expected int) {
 	if h.t.Helper(); (Ownership{h.Graph}).GetOwner() != historyUsers[expected] {
 		h.t.Fatalf("the owner is %s, expected %s", Ownership{h.Graph}.GetOwner(), historyUsers[expected])
@@ -69,6 +77,9 @@ func TestNoModeratorDefeatsATransfer(t *testing.T) {
 			if step.operation == opJoin || step.operation == opLeave {
 				step.target = step.sender
 			}
+			if step.operation == opLeave && step.sender == owner {
+				continue
+			}
 			values := readValues(h.buildView(h.collectAncestors(parents)))
 			switch isInside := values[owner] == int64(membershipJoin) && values[step.target] == int64(membershipJoin); {
 			case isByOwner && isInside && step.target != owner && random.IntN(2) == 0:
@@ -77,10 +88,11 @@ func TestNoModeratorDefeatsATransfer(t *testing.T) {
 			case (isByOwner || values[levelOffset+step.sender] <= maxLevel) && step.isPermitted(values):
 				h.addStep(step, random.Int64N(60), parents)
 			}
-			if actual := (Ownership{h.Graph}).GetOwner(); actual != historyUsers[owner] || h.GetMembership(actual) == membershipBan {
+			if actual := (Ownership{h.Graph}).GetOwner(); actual != historyUsers[owner] || h.GetMembership(actual) != membershipJoin {
 				t.Fatalf("seed %d: the owner is %s with %v after event %d, expected %s", seed, actual, h.GetMembership(actual), len(h.steps)-1, historyUsers[owner])
 			}
 		}
+		h.expectOrderIndependence(seed)
 	}
 }
 
@@ -99,6 +111,19 @@ func TestNewOwnerRemovesTheCreator(t *testing.T) {
 	if moderators := h.ListModerators(); h.GetMembership(creator) != membershipBan || !slices.Equal(moderators, historyUsers[1:5]) || h.HasModerator("a") {
 		t.Errorf("the creator has %v and the moderators are %v, expected a ban and %v", h.GetMembership(creator), moderators, historyUsers[1:5])
 	}
+}
+
+func TestTransferPinsTheMembershipOfItsTarget(t *testing.T) {
+	h := newHistory(t, event.RoomVersion4)
+	latentBan, demotion := h.sendStep(opBan, 2, 5, h.base), h.sendLevel(1, 2, 0, h.base)
+	invitation := h.sendStep(opInvite, 5, 6, h.sendTransfer(0, 5, h.sendStep(opJoin, 5, 5, latentBan, demotion)))
+	h.sendStep(opLock, 3, 3, h.base)
+	h.sendLevel(1, 1, 0, h.base)
+	h.expectOwner(5)
+	if values := readValues(h.Graph); values[levelOffset+2] != 50 || values[5] != int64(membershipJoin) || !h.sets.contains(h.current, nodeIndex(invitation)) {
+		t.Errorf("the state is %v, expected the demotion to be dropped, and the owner's join and invite to stay", values)
+	}
+	h.expectOrderIndependence(0)
 }
 
 // A server that has lost its disk and its mirrors can sign a second transfer.

@@ -11,7 +11,7 @@ import (
 //     concurrent invite or level change permits that event again.
 //  2. An event is dropped if a kept event revokes it, or if the kept ones of its ancestors do not authorise it.
 //  3. Events that wait for each other are decided by cycles.go.
-//  4. Each key gets one of its kept events that have no kept descendant of that key; see winners.go.
+//  4. Each key gets one of its kept events that have no kept descendant of that key; see winners.go. A transfer pins one; see ownership.go.
 //
 // docs/rooms.md has the details.
 
@@ -57,7 +57,7 @@ func (g *Graph) resolveRevocations(events []nodeIndex) (state, dropped stateSet)
 	r.upgrades = upgradeSet{graph: g, events: g.listKeyEvents(g.upgradeKey, r.ancestors)}
 	r.retired = newRetirementSet(g, r.ancestors)
 	defer r.retired.release()
-	if slices.ContainsFunc(slices.Concat(r.upgrades.events, r.retired.events), func(index nodeIndex) bool { return !g.descendsFrom(deepest, index) }) {
+	if r.hasTransferBeyond(deepest) || slices.ContainsFunc(slices.Concat(r.upgrades.events, r.retired.events), func(index nodeIndex) bool { return !g.descendsFrom(deepest, index) }) {
 		r.base, r.baseState = lineage{}, 0
 	}
 	decided := r.selectEvents()
@@ -272,6 +272,7 @@ func (r *resolution) findKeptAuthEvent(checked *checkedEvent, role int, awaited 
 		return revoker != checked.index && r.descendsFrom(checked.index, revoker) && !r.descendsFrom(original, revoker) && r.getStatus(revoker) != statusDropped
 	}
 	switch status := r.getStatus(original); {
+	case len(r.listPins(key, r.lineages.At(checked.index).ancestors)) > 0:
 	case checked.isSettled && (status == statusKept || r.upgrades.hasLost(original)):
 		return original
 	case status == statusUndecided:
@@ -280,7 +281,7 @@ func (r *resolution) findKeptAuthEvent(checked *checkedEvent, role int, awaited 
 	case status == statusKept && !slices.ContainsFunc(r.listRevokers(key, original, r.lineages.At(checked.index).ancestors), mayOverride):
 		return original
 	}
-	return r.selectWinner(key, r.lineages.At(checked.index).ancestors, func(index nodeIndex) bool {
+	return r.selectPinnedWinner(key, r.lineages.At(checked.index).ancestors, func(index nodeIndex) bool {
 		if index != checked.index && r.getStatus(index) == statusUndecided {
 			awaited.ancestors = append(awaited.ancestors, index)
 		}

@@ -11,8 +11,8 @@ import (
 type version4Index struct {
 	upgradeKey, inviteLevelKey keyIndex
 	settingKeys                []keyIndex
-	// ownerKeys has the member key of each target of an accepted transfer.
-	ownerKeys []keyIndex
+	// transfers has the accepted transfers in ascending order, by the member key of their target.
+	transfers map[keyIndex][]nodeIndex
 	// unsupportedKeys has the settings of the resolved state that are critical, and that this release cannot apply.
 	unsupportedKeys map[keyIndex]bool
 }

@@ -21,13 +21,13 @@ func (r *resolution) applyStatuses(decided []nodeIndex) (state, dropped stateSet
 		source := *r.lineages.At(index)
 		switch {
 		case !hasChanged && r.sets.contains(r.base.ancestors, index), isUpdated[source.key]:
-		case source.previousOfKey == noNode && r.keys.At(source.key).latest == index:
+		case source.previousOfKey == noNode && r.keys.At(source.key).latest == index && r.version4.transfers[source.key] == nil:
 			if isKept(index) != r.sets.contains(r.baseState, index) {
 				state = r.sets.toggle(state, index)
 			}
 		default:
 			isUpdated[source.key] = true
-			state = r.replaceEvent(state, r.findKeyEvent(r.baseState, source.key), r.selectWinner(source.key, r.ancestors, isKept))
+			state = r.replaceEvent(state, r.findKeyEvent(r.baseState, source.key), r.selectPinnedWinner(source.key, r.ancestors, isKept))
 		}
 	}
 	return state, dropped
