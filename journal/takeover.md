@@ -54,6 +54,23 @@ The second column is the removed code's share of it; the profile was not repeate
 The store reads remain: 0.25 s to load rooms, 0.22 s to answer peers' summaries, and 0.06 s for read limits.
 `JoinRecords.Take` had 0.42 s in a profile of the first 7 s. That was no store read, as first guessed: 0.28 s of it decodes the records of adopted rooms.
 
+### Joins behind the adoption
+
+On separate machines the leader still completed almost no join until its adoption had ended, and the slowest took 14 s. The event loop was saturated: a resume after the early answers adopted its room
+in the edge's queue, each join waited behind 30,000 of those, and was then shed with a hint of 2 to 3 s, often twice. To reproduce that, the loop of `BenchmarkTakeover` was made to spin for 0.4 times each task's duration,
+with 110,000 devices and 1,100 joins a second. Each row is one run on eight cores that others used too, so a second is within the noise. Times are in seconds.
+
+| Variant | Join p99 | Slowest | Adoption ends |
+| --- | --- | --- | --- |
+| Before | 6.3 | 7.4 | 5.8 |
+| The adoption yields for 1.5 s, and then keeps to a schedule; hints grow with a join's age; 500 background resumes a second for each edge | 6.3 to 6.5 | 6.5 to 7.1 | 6.2 to 6.8 |
+| In a late queue, a resume leaves its room to the background | 6.2 to 6.5 | 6.3 to 8.0 | 7.1 to 7.6 |
+| No shedding during the adoption (chosen, until 5 s) | **3.3** | **4.8** | 8.2 |
+| The same with a share that grows with time; with half of the loop from 1 s on | 7.9; 6.8 | 9.0; 7.5 | 7.4; 8.2 |
+
+I first took the order of the lanes for the cause, and the schedule alone gained nothing. The loop has no spare capacity, so each admitted join delays the adoption's end, which P3 bounds at 10 s. That is why shedding
+returns after 5 s. The adoption costs about 20 µs for each member, in a flat profile of cache misses. The last row's tail includes joins that the benchmark's devices let grow too old, by sending no keep-alive.
+
 ## Not built
 
 - The background adoption and the summaries for peers still visit every room: 2.5 to 5 s in the benchmark, and 8 s in that run. Until then, the limit of devices for each user counts only adopted rooms.

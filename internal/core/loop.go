@@ -21,7 +21,7 @@ const (
 	peerLane
 	writeLane
 	readLane
-	// adoptionLane has the deferred rooms that nothing has asked for. It gets the idle time, and a task after each getAdoptionGap.
+	// adoptionLane has the deferred rooms that nothing has asked for. It gets the idle time, and a task whenever isAdoptionDue.
 	adoptionLane
 	laneCount
 )
@@ -68,7 +68,7 @@ func (e *Engine) takeTask() (next *task) {
 	adoptions := e.lanes[adoptionLane]
 	if len(adoptions) > 0 {
 		isIdle := !slices.ContainsFunc(e.lanes[:adoptionLane], func(queue chan *task) bool { return len(queue) > 0 })
-		if isIdle || e.loop.Now.Sub(e.adoptedAt) >= e.getAdoptionGap() {
+		if isIdle || e.isAdoptionDue() {
 			return <-adoptions
 		}
 		adoptions = nil // Another lane has a task.

@@ -25,7 +25,7 @@ type replayedRecord struct {
 // Replay applies records of this server's log, in order. It is idempotent, and must precede MarkRecovered.
 func (e *Engine) Replay(payloads ...[]byte) error {
 	records, err := e.decodeRecords(payloads)
-	if err = cmp.Or(err, e.adoptRooms()); err != nil {
+	if err = cmp.Or(err, e.adoptRooms(listDeferredRooms(e))); err != nil {
 		return err
 	}
 	var group []replayedRecord

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
@@ -24,18 +25,20 @@ const (
 	// urgentLeaseAge is the age of an inherited lease from which its room is adopted first, since a lease fires only in an
 	// adopted room. P2 leaves the other rooms 15 s.
 	urgentLeaseAge = limits.MaxSilence / 2
+	// adoptionScheduleStart is the time after a takeover's start from which the adoption aims at call.AdoptionDeadline.
+	adoptionScheduleStart = 1500 * time.Millisecond
 )
 
-// adoptRooms returns when no room is deferred, or the engine has stopped. It reads and resolves in parallel the rooms that are
-// not preloaded, since a restart mutes devices if it is slow.
-func (e *Engine) adoptRooms() error { return adoptListedRooms(e, e.rooms.Deferred.ListInOrder) }
+// listDeferredRooms returns them in the order of their adoption, or nil if the engine has stopped.
+func listDeferredRooms(e *Engine) (rooms []preload.Room) {
+	_ = e.stage(func() error { rooms = e.rooms.Deferred.List(); return nil })
+	preload.SortByRecency(rooms)
+	return rooms
+}
 
-// adoptListedRooms calls listRooms on the event loop.
-func adoptListedRooms(e *Engine, listRooms func() []preload.Room) error {
-	var rooms []preload.Room
-	if err := e.stage(func() error { rooms = listRooms(); return nil }); err != nil {
-		return err
-	}
+// adoptRooms returns when none of rooms is deferred, or the engine has stopped. It reads and resolves in parallel the rooms that are
+// not preloaded, since a restart mutes devices if it is slow.
+func (e *Engine) adoptRooms(rooms []preload.Room) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for part := range slices.Chunk(rooms, min(len(rooms)/runtime.GOMAXPROCS(0)+1, maxLoadGroupSize)) {
@@ -44,13 +47,11 @@ func adoptListedRooms(e *Engine, listRooms func() []preload.Room) error {
 	return group.Wait()
 }
 
-// getAdoptionGap returns how long the other lanes may keep the adoption waiting. At first they have the joins and the peers'
-// summaries that the failover has held up. Later the adoption must end, since streams of all rosters wait for it (P3).
-func (e *Engine) getAdoptionGap() time.Duration {
-	if e.loop.Now.Sub(e.options.StartedAt) < time.Second {
-		return 5 * maxTaskDuration
-	}
-	return maxTaskDuration
+// isAdoptionDue reports whether the adoption takes a turn although another lane has a task. At first the loop belongs to the
+// resumes and joins that the failover has held up. Then the adoption keeps to a schedule, with up to half of the loop.
+func (e *Engine) isAdoptionDue() bool {
+	remainingShare := float64(call.AdoptionDeadline-e.loop.Now.Sub(e.options.StartedAt)) / float64(call.AdoptionDeadline-adoptionScheduleStart)
+	return e.rooms.Deferred.GetRemainingShare() > remainingShare && e.loop.Now.Sub(e.adoptedAt) >= maxTaskDuration
 }
 
 // adoptRoomGroup reads the rooms that are not preloaded outside any iteration. An error stops the engine.
@@ -96,7 +97,7 @@ func (e *Engine) hasStopped() bool {
 func (e *Engine) loadActiveRooms() error {
 	ctx, cancel := context.WithTimeout(context.Background(), maxStartDelay)
 	defer cancel()
-	if err := cmp.Or(e.adoptRooms(), e.awaitLoads(ctx)); err != nil {
+	if err := cmp.Or(e.adoptRooms(listDeferredRooms(e)), e.awaitLoads(ctx)); err != nil {
 		// Unlike e.loop.Err, the store's error wraps its cause, by which the caller recognises a full disk.
 		return cmp.Or(e.options.Store.GetError(), err)
 	}
@@ -122,15 +123,25 @@ func (e *Engine) completeTakeover() {
 		keepAliveAt, isKnown := e.options.LeaseReplica.FindKeepAlive(id)
 		return isKnown && e.loop.Now.Sub(keepAliveAt) >= urgentLeaseAge
 	}
-	if adoptListedRooms(e, func() []preload.Room { return e.rooms.Deferred.ListRoomsWithEntry(hasUrgentLease) }) != nil {
-		return
+	rooms := listDeferredRooms(e)
+	for start := 0; start < len(rooms); {
+		runCount, _, err := e.submitGroup(task{lane: adoptionLane, needsCommit: true}, len(rooms)-start, func(index int) error {
+			if roomID := rooms[start+index].ID; e.rooms.Deferred.HasEntry(roomID, hasUrgentLease) {
+				e.rooms.Deferred.Adopt(roomID)
+			}
+			e.adoptedAt = e.loop.Now
+			return nil
+		})
+		if start += runCount; err != nil {
+			return
+		}
 	}
 	if e.options.AdoptionDelay > 0 {
 		isDue := make(chan struct{})
 		defer clock.AfterFunc(e.options.Clock, e.options.AdoptionDelay, func() { close(isDue) })()
 		_ = e.waitForSignal(context.Background(), isDue) // adoptRooms reports a stop.
 	}
-	if e.adoptRooms() == nil {
+	if e.adoptRooms(rooms) == nil && !e.hasStopped() {
 		e.options.Logger.Info("all rooms have been adopted", "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond))
 	}
 }

@@ -18,8 +18,8 @@ const (
 	// maxDormantLeaseAge is the age of the lease replica from which a new link resumes every session at once. P6: the new core
 	// may fire leases before it gets their keep-alives, so it is below limits.MaxHandoverAge.
 	maxDormantLeaseAge = limits.MaxHandoverAge - time.Second
-	// The background resumes 2,000 sessions a second.
-	resumeGroupSize, resumeInterval = 40, 20 * time.Millisecond
+	// The background resumes 500 sessions a second. All edges do so at once, while the joins of the failover catch up.
+	resumeGroupSize, resumeInterval = 10, 20 * time.Millisecond
 )
 
 var errDisplaced = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the membership has moved to another connection")

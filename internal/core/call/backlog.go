@@ -19,14 +19,18 @@ const (
 	// maxLateDuration is how long all of an edge's inputs may be late before its joins are shed. They are late
 	// briefly after a failover or a pause.
 	maxLateDuration = time.Second
-	// backlogRetryDelay is the hint of a shed join.
-	backlogRetryDelay = 2 * time.Second
+	// AdoptionDeadline is the time after a takeover's start by which its rooms should be adopted. Other servers' members are confirmed
+	// only in adopted rooms (P5), and streams of all rosters wait for the last one (P3).
+	AdoptionDeadline = 5 * time.Second
+	// The hint of a shed join is a quarter of its age, within these bounds. So a short backlog costs little time, and a long one few retries.
+	minBacklogRetryDelay, backlogRetryDelay = 250 * time.Millisecond, 2 * time.Second
 )
 
 // ObserveInputDelay must be called before each part of an edge's batch is handled. The batch has been waiting
-// since createdAt.
+// since createdAt. Until AdoptionDeadline, an adoption's backlog is expected to end by itself, and shedding would only make some joins wait several times.
 func (m *Machine) ObserveInputDelay(edge *Edge, createdAt clock.Time) {
-	if m.now.Sub(createdAt) < maxInputDelay {
+	isAdopting := m.options.Deferred.Count() > 0 && m.now.Sub(m.options.StartedAt) < AdoptionDeadline
+	if edge.inputDelay = m.now.Sub(createdAt); edge.inputDelay < maxInputDelay || isAdopting {
 		edge.lateSince = 0
 	} else {
 		edge.lateSince = cmp.Or(edge.lateSince, m.now)
@@ -47,6 +51,7 @@ func (m *Machine) shedIfBacklogged(r *Room, j *Join) bool {
 		cause = "it admits a rejoin as a new join, because it has no expired membership of the device"
 	}
 	m.addEffect(JoinShed)
-	m.failJoin(j, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, backlogRetryDelay, "server %s is overloaded: %s", m.options.ServerName, cause))
+	delay := min(max(time.Duration(j.Message.AgeMs)*time.Millisecond/4, minBacklogRetryDelay), backlogRetryDelay)
+	m.failJoin(j, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, delay, "server %s is overloaded: %s", m.options.ServerName, cause))
 	return true
 }

@@ -15,18 +15,23 @@ import (
 // maxEarlyAnswerDelay is the time after the takeover's start for which that holds. P3: the edge's replica is then too old for a snapshot.
 const maxEarlyAnswerDelay = limits.RosterFreshness / 2
 
-// deferJoin answers j early and reports true, or else has its room adopted. That room must be deferred.
+// maxAdoptingInputDelay is the wait of an edge's inputs from which a resume without an early answer leaves its room to the background.
+// An adoption costs as much as ten resumes, and every join behind it would wait for that.
+const maxAdoptingInputDelay = 250 * time.Millisecond
+
+// deferJoin reports whether j waits for the adoption of its room, which must be deferred. Otherwise it has the room adopted.
 func deferJoin(m *Machine, j *Join) bool {
-	s, roomID, deferred := j.session, j.Message.RoomId, m.options.Deferred
-	eventID, isEarly := findEarlyAnswer(m, j)
-	if !isEarly {
-		deferred.Adopt(roomID)
+	s, roomID := j.session, j.Message.RoomId
+	switch eventID, isEarly := findEarlyAnswer(m, j); {
+	case isEarly:
+		s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: roomID, MembershipId: j.ID[:], RequestId: j.requestID, IsEarly: true}}})
+		m.acknowledge(s, j.requestID, eventID[:], false)
+		j.requestID = 0
+	case !j.Message.IsResume || m.options.LeaseReplica == nil || s.edge.inputDelay < maxAdoptingInputDelay:
+		m.options.Deferred.Adopt(roomID)
 		return false
 	}
-	s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Attachment{Attachment: &pb.Attachment{RoomId: roomID, MembershipId: j.ID[:], RequestId: j.requestID, IsEarly: true}}})
-	m.acknowledge(s, j.requestID, eventID[:], false)
 	m.extendInheritedLease(j.ID, s.keepAliveAt, m.options.LeaseReplica)
-	j.requestID = 0
 	m.setState(j, joinDeferred)
 	return true
 }
@@ -56,7 +61,7 @@ func resumeDeferredJoins(m *Machine, roomID string) {
 	delete(m.deferredJoins, roomID)
 }
 
-// FindDeferredRoom returns the room for which a session's early resume waits, or "".
+// FindDeferredRoom returns the room for which a session's resume waits, or "".
 func (edge *Edge) FindDeferredRoom(sessionNumber uint64) string {
 	if s := edge.sessions[sessionNumber]; s != nil && s.join != nil && s.join.state == joinDeferred {
 		return s.join.Message.RoomId

@@ -7,7 +7,6 @@ package preload
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -68,25 +67,24 @@ func (r Rooms) IsUnchangedSince(room *Room, position store.BatchPosition) bool {
 	return isCovered && (room.changedIn.RunID != position.RunID || room.changedIn.Number <= position.Number)
 }
 
-// ListInOrder returns the most recently changed rooms first, with only their ID and Graph. The others are in the order of their
-// rows, in which they share blocks.
-func (r Rooms) ListInOrder() []Room {
-	getNumber := func(room *Room) uint64 {
-		if room.changedIn.RunID != r.oldest.RunID {
-			return 0
-		}
-		return room.changedIn.Number
-	}
+// List returns a copy of each room for SortByRecency, with its ID and Graph.
+func (r Rooms) List() []Room {
 	rooms := make([]Room, 0, len(r.ByID))
-	for _, sorted := range slices.SortedFunc(maps.Values(r.ByID), func(a, b *Room) int {
-		if order := cmp.Compare(getNumber(b), getNumber(a)); order != 0 {
-			return order
+	for _, listed := range r.ByID {
+		copied := Room{ID: listed.ID, Hash: listed.Hash, Graph: listed.Graph}
+		if listed.changedIn.RunID == r.oldest.RunID {
+			copied.changedIn = listed.changedIn
 		}
-		return slices.Compare(a.Hash[:], b.Hash[:])
-	}) {
-		rooms = append(rooms, Room{ID: sorted.ID, Graph: sorted.Graph})
+		rooms = append(rooms, copied)
 	}
 	return rooms
+}
+
+// SortByRecency puts the most recently changed of a result of List first. The others are in the order of their rows, in which they share blocks.
+func SortByRecency(rooms []Room) {
+	slices.SortFunc(rooms, func(a, b Room) int {
+		return cmp.Or(cmp.Compare(b.changedIn.Number, a.changedIn.Number), slices.Compare(a.Hash[:], b.Hash[:]))
+	})
 }
 
 // Loader follows the writes to a node's database, from Start to Stop.

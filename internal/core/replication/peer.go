@@ -29,6 +29,8 @@ type Peer struct {
 	ledger                          roster.Ledger
 	// detachedAt is when an outage detached all of origins. It is zero once a renewal has applied to them.
 	detachedAt clock.Time
+	// nextExpiryAt is the earliest time of the next scan of detached.
+	nextExpiryAt clock.Time
 	// publishedConfirmedAt is the ConfirmedAt that the edges have.
 	publishedConfirmedAt clock.Time
 	publishedRenewal     *pb.SignedRenewal

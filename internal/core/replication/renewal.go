@@ -18,6 +18,8 @@ const (
 	// outageThreshold is the age of a server's last renewal from which it counts as unreachable: the
 	// renewal interval, a round trip of up to 1 s, and some slack.
 	outageThreshold = 2500 * time.Millisecond
+	// expirySpacingPerRoom keeps the scans of a peer's detached rooms, which in a failover are all, below 1% of the event loop.
+	expirySpacingPerRoom = 100 * time.Microsecond
 	// confirmationPushGap is the jump of a confirmation that is pushed to devices. After a smaller
 	// one, the next keep-alive reply comes before the device's view is stale.
 	confirmationPushGap = limits.KeyFreshness - limits.KeepAliveInterval
@@ -208,8 +210,10 @@ func (m *Machine) detachSilentPeer(p *Peer) {
 // whose TTL has ended. Local entries never expire: their leases end them.
 func (m *Machine) ExpireOrigins() {
 	for _, p := range m.peers {
-		m.detachSilentPeer(p)
-		p.hasHiddenAbsentEntry = false
+		if m.detachSilentPeer(p); m.now < p.nextExpiryAt {
+			continue
+		}
+		p.hasHiddenAbsentEntry, p.nextExpiryAt = false, m.now.Add(min(time.Duration(len(p.detached))*expirySpacingPerRoom, limits.RenewalInterval))
 		for o := range p.detached {
 			shownCount := o.Entries.CountShown()
 			o.Entries.Expire(m.now)

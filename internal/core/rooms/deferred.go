@@ -19,8 +19,9 @@ const allRooms = ""
 // DeferredRooms has the rooms that were active when the previous run ended, and that this run has yet to adopt. Nothing writes
 // to their rows. After a failover the server serves meanwhile, so that a takeover costs only what it touches; see journal/takeover.md.
 type DeferredRooms struct {
-	table *Table
-	rooms preload.Rooms
+	table        *Table
+	rooms        preload.Rooms
+	initialCount int
 	// unregistered has the deferred rooms, and those whose adoption has started a load that still runs.
 	unregistered map[store.RoomHash]*preload.Room
 	// hasUnpublishedRoom is set from an adoption until the next finalisation.
@@ -30,13 +31,20 @@ type DeferredRooms struct {
 }
 
 // SetRooms takes ownership of the maps of rooms.
-func (d *DeferredRooms) SetRooms(rooms preload.Rooms) { d.rooms, d.unregistered = rooms, rooms.ByHash }
+func (d *DeferredRooms) SetRooms(rooms preload.Rooms) {
+	d.rooms, d.unregistered, d.initialCount = rooms, rooms.ByHash, len(rooms.ByID)
+}
 
-// ListInOrder is that of preload.Rooms.
-func (d *DeferredRooms) ListInOrder() []preload.Room { return d.rooms.ListInOrder() }
+// List is that of preload.Rooms.
+func (d *DeferredRooms) List() []preload.Room { return d.rooms.List() }
 
 // Count returns the number of deferred rooms.
 func (d *DeferredRooms) Count() int { return len(d.rooms.ByID) }
+
+// GetRemainingShare returns the fraction of the rooms of SetRooms that are still deferred.
+func (d *DeferredRooms) GetRemainingShare() float64 {
+	return float64(d.Count()) / float64(max(d.initialCount, 1))
+}
 
 // Has reports whether a room is deferred.
 func (d *DeferredRooms) Has(roomID string) bool { return d.rooms.ByID[roomID] != nil }

@@ -3,19 +3,14 @@ package rooms
 import (
 	"slices"
 
-	"github.com/rollcall/rollcall/internal/core/preload"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-// ListRoomsWithEntry returns the preloaded rooms that have a selected live entry, with only their ID and Graph.
-func (d *DeferredRooms) ListRoomsWithEntry(isSelected func(event.MembershipID) bool) (rooms []preload.Room) {
-	for _, deferred := range d.rooms.ByID {
-		if slices.ContainsFunc(deferred.Stored.LiveEntries, func(entry *event.Event) bool { return isSelected(entry.MembershipID) }) {
-			rooms = append(rooms, preload.Room{ID: deferred.ID, Graph: deferred.Graph})
-		}
-	}
-	return rooms
+// HasEntry reports whether a room is deferred and preloaded, and has a selected live entry.
+func (d *DeferredRooms) HasEntry(roomID string, isSelected func(event.MembershipID) bool) bool {
+	deferred := d.rooms.ByID[roomID]
+	return deferred != nil && slices.ContainsFunc(deferred.Stored.LiveEntries, func(entry *event.Event) bool { return isSelected(entry.MembershipID) })
 }
 
 // CountUserEntries implements call.DeferredRooms. It finds the rooms by the user index, and so counts nothing while the first run

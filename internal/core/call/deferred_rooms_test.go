@@ -1,0 +1,62 @@
+package call
+
+import (
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+)
+
+// oneDeferredRoom implements DeferredRooms and LeaseReplica for the room of a transcript.
+type oneDeferredRoom struct {
+	noDeferredRooms
+	machine   *Machine
+	isAdopted bool
+}
+
+func (d *oneDeferredRoom) Has(string) bool                                   { return !d.isAdopted }
+func (*oneDeferredRoom) Count() int                                          { return 1 }
+func (*oneDeferredRoom) FindKeepAlive(event.MembershipID) (clock.Time, bool) { return 0, false }
+func (*oneDeferredRoom) CountLeases() int                                    { return 0 }
+
+func (d *oneDeferredRoom) Adopt(adoptedID string) {
+	d.isAdopted = true
+	resumeDeferredJoins(d.machine, adoptedID)
+}
+
+// startTakeover returns a transcript whose room has a member on session 1, and is deferred.
+func startTakeover(t *testing.T) (*transcript, *oneDeferredRoom) {
+	s := newTranscript(t, 10)
+	s.sendJoin(1, 1, false)
+	s.expectLines("commit entry @u1:a key 1", "to 1: attached")
+	deferred := &oneDeferredRoom{machine: s.Machine}
+	s.options.Deferred, s.options.LeaseReplica, s.options.StartedAt = deferred, deferred, s.now
+	return s, deferred
+}
+
+func TestResumeAdoptsItsRoomOnlyInATimelyQueue(t *testing.T) {
+	for delay, isAdopted := range map[time.Duration]bool{0: true, maxAdoptingInputDelay: false} {
+		s, deferred := startTakeover(t)
+		s.ObserveInputDelay(s.edge, s.now.Add(-delay))
+		s.sendJoin(11, 1, true)
+		if deferred.isAdopted != isAdopted {
+			t.Fatalf("after an input delay of %v, isAdopted is %t", delay, deferred.isAdopted)
+		}
+		deferred.Adopt(roomID)
+		s.executeEffects()
+		s.expectLines("to 1: detached", "to 1: closed", "to 11: attached")
+	}
+}
+
+func TestJoinsAreNotShedBeforeTheAdoptionDeadline(t *testing.T) {
+	s, _ := startTakeover(t)
+	startedAt := s.now
+	for age := time.Duration(0); age <= AdoptionDeadline+maxLateDuration; age += maxLateDuration / 2 {
+		s.SetTime(startedAt.Add(age))
+		s.ObserveInputDelay(s.edge, s.now.Add(-maxInputDelay))
+		if isExpected := age == AdoptionDeadline+maxLateDuration; s.IsOverloaded() != isExpected {
+			t.Fatalf("%v after the start, IsOverloaded is %t", age, !isExpected)
+		}
+	}
+}
