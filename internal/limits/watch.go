@@ -18,7 +18,9 @@ const (
 )
 
 // IsWatch reports whether the procedure at path is a stream with keep-alives.
-func IsWatch(path string) bool { return strings.Contains(path, "Service/Watch") }
+func IsWatch(path string) bool {
+	return strings.HasSuffix(path, "/WatchRosters") || strings.HasSuffix(path, "/WatchMyRooms") || strings.HasSuffix(path, "/WatchEvents")
+}
 
 // GetWatchTimeout returns the silence after which the reader ends the stream at path.
 func GetWatchTimeout(path string) time.Duration {

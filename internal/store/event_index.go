@@ -13,7 +13,7 @@ import (
 const (
 	// prefixIndexed is followed by IndexEntry.Number. The value is an IndexHeader, and then the key of the event's row, or of its
 	// row with prefixControl.
-	prefixIndexed = 'O'
+	prefixIndexed = '\x7f'
 	// unattachedPrefix is followed by a room's hash, and the ID of a control event whose attachment the core has yet to observe.
 	unattachedPrefix = "v/unattached/"
 )

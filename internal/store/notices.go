@@ -14,10 +14,10 @@ import (
 
 // A notice's row key is its NoticeKey: the announcer, a zero byte, the user's server, a zero byte and a NoticeSuffix.
 const (
-	noticePrefix      = "I/notice/"
-	noticeRingPrefix  = "I/ring/"   // the key of a ring: nothing
-	noticeCountPrefix = "I/count/"  // the subject of a limit: the number of its notices
-	noticeUnsentKey   = "I/unsent/" // a server that has not acknowledged every notice: nothing
+	noticePrefix      = "}notice/"
+	noticeRingPrefix  = "}ring/"   // the key of a ring: nothing
+	noticeCountPrefix = "}count/"  // the subject of a limit: the number of its notices
+	noticeUnsentKey   = "}unsent/" // a server that has not acknowledged every notice: nothing
 )
 
 // NoticeSuffix orders the notices from one server for another. pb.Notice gives its layout.

@@ -2,7 +2,7 @@ package store
 
 import pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 
-const prefixListing = 'L' // room hash: RoomListing
+const prefixListing = '~' // room hash: RoomListing
 
 // PutRoomListing replaces the listing of a room.
 func PutRoomListing(b *Batch, room RoomHash, listing *pb.RoomListing) {

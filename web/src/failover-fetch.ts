@@ -100,7 +100,7 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
   const avoidUrl = () => urls.avoid(serverUrl);
   const timeoutMs = urls.count > 1 ? responseFailoverTimeoutMs : responseTimeoutMs;
   let detectSilence: SilenceDetector | undefined;
-  if (path.includes("Service/Watch")) {
+  if (/\/Watch(Rosters|MyRooms|Events)$/.test(path)) {
     // The status is 200 even if the body has only an error. Connect aborts `init.signal` at any end of the call.
     init.signal?.addEventListener("abort", avoidUrl, { once: true });
     detectSilence = createWatchDetector(
