@@ -97,7 +97,7 @@ func startStandaloneEngine(t testing.TB) *Engine {
 	servers := must(directory.Create(key, directory.Server{Name: "a", Address: "a:1", CurrentKey: key.Public().(ed25519.PublicKey)}))
 	e := must(New(Options{
 		ServerName: "a", Incarnation: NewIncarnation(), StartedAt: runtimeClock.Now(), Directory: directory.NewHolder(servers, nil), Store: opened, Mirror: absentMirror{},
-		Limits: Limits{MaxCallSize: 1000, MaxDeviceCount: 1 << 20, MaxDevicesPerUser: 8, MaxRoomsPerUser: 8},
+		Limits: Limits{MaxCallSize: 20_000, MaxDeviceCount: 1 << 20, MaxDevicesPerUser: 8, MaxRoomsPerUser: 8},
 		Clock:  runtimeClock, Logger: slog.New(slog.DiscardHandler), Metrics: NewMetrics(nil),
 		ElapsedClock:  elapsed.NewSource(elapsed.NewUnknownBoot()).StartClock(elapsed.Checkpoint{}, runtimeClock.Now()),
 		GetSigningKey: func() ed25519.PrivateKey { return key },
