@@ -55,7 +55,7 @@ func (s *site) dialParticipant(ctx context.Context, endpoint, token string) (*pa
 	if err != nil {
 		return nil, err
 	}
-	s.Cleanup(func() { socket.CloseNow() })
+	s.Cleanup(func() { _ = socket.CloseNow() }) // LiveKit may have closed it.
 	socket.SetReadLimit(-1)
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
