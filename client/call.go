@@ -61,8 +61,9 @@ type Call struct {
 	// lobby is set from Client.OpenLobby to the first snapshot.
 	lobby *lobbyRoom
 	// welcomed is the connection of the last Welcome, which had hasLobbies.
-	welcomed   *connection
-	hasLobbies bool
+	welcomed      *connection
+	hasLobbies    bool
+	hasSFUTickets bool
 	// wasWelcomed is true once the server has accepted a token. tokenRefusedAt is when it last refused one since
 	// it last accepted one, or zero, and tokenRefusalDuration how long it has been refusing them.
 	wasWelcomed          bool

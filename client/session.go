@@ -294,6 +294,7 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	c.client.addresses.SetAnsweringNode(c.connection.serverURL, welcome.OwnNodeUrl)
 	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
 	c.welcomed, c.hasLobbies, c.hasMessages = c.connection, welcome.HasLobbies, welcome.HasMessages
+	c.hasSFUTickets = welcome.HasSfuTickets
 	c.hasStage = welcome.HasStage
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {

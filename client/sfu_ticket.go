@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -40,15 +38,18 @@ func (c *Call) GetSFUTicket(ctx context.Context, sfuURL string) (SFUTicket, erro
 		if _, err := c.WaitJoined(ctx); err != nil {
 			return SFUTicket{}, fmt.Errorf("get SFU ticket: %w", err)
 		}
+		c.mutex.Lock()
+		hasTickets := c.hasSFUTickets
+		c.mutex.Unlock()
+		if !hasTickets {
+			return SFUTicket{}, errors.New("the home server runs release 0.3, which issues no SFU tickets")
+		}
 		id := c.GetMembershipID()
 		response, err := retryRequest(ctx, services.SFU.GetSfuTicket, &pb.GetSfuTicketRequest{RoomId: c.roomID, MembershipId: id[:], SfuUrl: sfuURL})
 		// The membership has ended, which the call is about to learn.
 		if refusal, _ := errors.AsType[*ServerError](err); refusal != nil && refusal.Code == pb.ErrorCode_ERROR_CODE_NOT_IN_CALL &&
 			c.GetState().Phase != Ended && c.clock.Sleep(ctx, ticketRetryDelay) == nil {
 			continue
-		}
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			err = fmt.Errorf("the home server's release issues no tickets: %w", err)
 		}
 		if err != nil {
 			return SFUTicket{}, fmt.Errorf("get SFU ticket: %w", err)

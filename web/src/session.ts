@@ -52,13 +52,14 @@ export interface Device extends TransportOptions {
   userId: string;
   /** From the last Welcome. */
   hasMessages?: boolean;
+  hasSfuTickets?: boolean;
   readonly getIdentityKey: () => Promise<CryptoKeyPair>;
   readonly findPin: FindPin;
 }
 
 export function applyWelcome(
   device: Device,
-  { userId, serverName, nodeUrls, hasMessages, hasCrossOriginHealthCheck }: Welcome,
+  { userId, serverName, nodeUrls, hasMessages, hasSfuTickets, hasCrossOriginHealthCheck }: Welcome,
 ): void {
   // Every server since release 0.3 sets it.
   if (!hasCrossOriginHealthCheck) {
@@ -69,6 +70,7 @@ export function applyWelcome(
   }
   device.userId = userId;
   device.hasMessages = hasMessages;
+  device.hasSfuTickets = hasSfuTickets;
   device.serverUrls.setNodeUrls(nodeUrls);
 }
 

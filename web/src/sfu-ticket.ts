@@ -42,6 +42,7 @@ export async function fetchSfuTicket(
     await call.waitJoined(signal);
     const [{ phase, error }, membershipId] = [call.getState(), call.getMembershipId()];
     if (phase === "leaving" || phase === "ended") throw error ?? new Error("the device has left the call");
+    if (!device.hasSfuTickets) throw new Error("the home server runs release 0.3, which issues no SFU tickets");
     try {
       if (membershipId) {
         const request = { roomId, membershipId: encodeMembershipId(membershipId), sfuUrl };
@@ -51,9 +52,6 @@ export async function fetchSfuTicket(
     } catch (failure) {
       signal?.throwIfAborted();
       if (!(failure instanceof ConnectError)) throw failure;
-      if (failure.code === Code.Unimplemented) {
-        throw new Error("the home server's release issues no SFU tickets", { cause: failure });
-      }
       const [detail] = failure.findDetails(ErrorSchema);
       if (!retryableCodes.includes(failure.code)) throw detail ? new ServerError(detail) : failure;
     }

@@ -1880,6 +1880,8 @@ type Welcome struct {
 	SendsFragments bool `protobuf:"varint,6,opt,name=sends_fragments,json=sendsFragments,proto3" json:"sends_fragments,omitempty"`
 	// The server knows LobbyRequest and LobbyBundle.
 	HasLobbies bool `protobuf:"varint,15,opt,name=has_lobbies,json=hasLobbies,proto3" json:"has_lobbies,omitempty"`
+	// The server has SfuService. Without it, a browser could not tell the refusal of that service from an outage.
+	HasSfuTickets bool `protobuf:"varint,38,opt,name=has_sfu_tickets,json=hasSfuTickets,proto3" json:"has_sfu_tickets,omitempty"`
 	// The server knows RecipientQuery and MessageBundle.
 	HasMessages bool `protobuf:"varint,73,opt,name=has_messages,json=hasMessages,proto3" json:"has_messages,omitempty"`
 	// The server knows `Update.hand`.
@@ -1963,6 +1965,13 @@ func (x *Welcome) GetSendsFragments() bool {
 func (x *Welcome) GetHasLobbies() bool {
 	if x != nil {
 		return x.HasLobbies
+	}
+	return false
+}
+
+func (x *Welcome) GetHasSfuTickets() bool {
+	if x != nil {
+		return x.HasSfuTickets
 	}
 	return false
 }
@@ -4006,7 +4015,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"room_state\x18< \x01(\v2\x16.rollcall.v1.RoomStateH\x00R\troomState\x12C\n" +
 	"\x0erecipient_list\x18I \x01(\v2\x1a.rollcall.v1.RecipientListH\x00R\rrecipientList\x12I\n" +
 	"\x10message_delivery\x18J \x01(\v2\x1c.rollcall.v1.MessageDeliveryH\x00R\x0fmessageDeliveryB\x06\n" +
-	"\x04body\"\xce\x02\n" +
+	"\x04body\"\xf6\x02\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
@@ -4017,7 +4026,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x1dhas_cross_origin_health_check\x18\x05 \x01(\bR\x19hasCrossOriginHealthCheck\x12'\n" +
 	"\x0fsends_fragments\x18\x06 \x01(\bR\x0esendsFragments\x12\x1f\n" +
 	"\vhas_lobbies\x18\x0f \x01(\bR\n" +
-	"hasLobbies\x12!\n" +
+	"hasLobbies\x12&\n" +
+	"\x0fhas_sfu_tickets\x18& \x01(\bR\rhasSfuTickets\x12!\n" +
 	"\fhas_messages\x18I \x01(\bR\vhasMessages\x12\x1b\n" +
 	"\thas_stage\x18- \x01(\bR\bhasStage\"'\n" +
 	"\bNodeList\x12\x1b\n" +
