@@ -51,6 +51,7 @@ type commands struct {
 	Stage   stageCommand   `cmd:"" group:"Rooms" help:"List hands, give or take the floor, or silence a user."`
 	Guest   guestCommand   `cmd:"" group:"Rooms" help:"Create, revoke or redeem guest links."`
 	Knock   knockCommand   `cmd:"" group:"Rooms" help:"List the waiting room, and admit or refuse its users."`
+	Message messageCommand `cmd:"" unbounded:"" group:"Rooms" help:"Join a call, send an encrypted message to its moderators or to named users, and leave."`
 	Roster  rosterCommand  `cmd:"" group:"Rooms" help:"List the members of a call."`
 	Ticket  ticketCommand  `cmd:"" group:"Rooms" help:"Print a member's ticket for an SFU."`
 	History historyCommand `cmd:"" unbounded:"" group:"Rooms" help:"Export a call's attendance from its signed events."`

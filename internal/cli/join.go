@@ -54,12 +54,20 @@ func (c *joinCommand) Run(ctx context.Context, console *Console) error {
 		return err
 	}
 	defer connection.Close()
-	call, err := device.StartJoin(c.Room, client.JoinOptions{IsSender: !c.Listen, PrefersSummary: c.Summary, ApplicationData: []byte(c.Name)})
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	messages := make(chan client.Message)
+	call, err := device.StartJoin(c.Room, client.JoinOptions{IsSender: !c.Listen, PrefersSummary: c.Summary, ApplicationData: []byte(c.Name), OnMessage: func(message client.Message) {
+		select {
+		case messages <- message:
+		case <-ctx.Done():
+		}
+	}})
 	if err != nil {
 		return err
 	}
 	defer call.Close()
-	err = (&terminalParticipant{console: console, call: call, connection: connection, isSender: !c.Listen}).run(ctx)
+	err = (&terminalParticipant{console: console, call: call, connection: connection, isSender: !c.Listen, messages: messages}).run(ctx)
 	if isKnockRequired(err) {
 		return fmt.Errorf("%w; add --knock", err)
 	}

@@ -30,6 +30,7 @@ type terminalParticipant struct {
 	call       *client.Call
 	connection *media.Connection
 	isSender   bool
+	messages   <-chan client.Message
 }
 
 // errInputEnded is the cause of a hang-up that the user asked for.
@@ -58,10 +59,12 @@ func (p *terminalParticipant) run(parent context.Context) error {
 		select {
 		case line := <-output:
 			p.console.printLine("%s", line)
-			if err := p.console.getOutputError(); err != nil {
-				stop(err)
-			}
+		case message := <-p.messages:
+			p.console.printLine("%s", describeMessage(message))
 		case <-ctx.Done():
+		}
+		if err := p.console.getOutputError(); err != nil {
+			stop(err)
 		}
 	}
 
