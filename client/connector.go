@@ -45,6 +45,9 @@ const (
 	hungDialTimeout = time.Second
 	// nodeDialSpacing replaces dialSpacing before a URL that the call has not tried yet (RFC 8305).
 	nodeDialSpacing = 250 * time.Millisecond
+	// firstNodeDialSpacing replaces that before the first connection. A lost site has several of the URLs, and a joiner knows
+	// none of them as lost. The first TCP connection cancels the other dials, so a needless one costs no TLS handshake.
+	firstNodeDialSpacing = nodeDialSpacing / 2
 	// handshakeTimeout ends the oldest dial, which no later one replaces.
 	handshakeTimeout = 15 * time.Second
 )
@@ -223,6 +226,9 @@ func (c *connector) checkDials(now clock.Time) clock.Time {
 	c.dials, c.dialAt = append(c.dials, dialled), now.Add(dialSpacing)
 	if c.hasUntriedURL() {
 		c.dialAt = now.Add(nodeDialSpacing)
+		if !c.hasConnected {
+			c.dialAt = now.Add(firstNodeDialSpacing)
+		}
 	}
 	c.goroutines.Go(func() { c.runDial(dialled) })
 	return c.dialAt

@@ -66,3 +66,14 @@ The cause of the shed joins in `address` is unknown, and the earlier run had non
 
 `BenchmarkTakeover` has no watchers, no sockets and three nodes, and its joins take 1.3 s at most. So the next run profiles the real leader for the 8 s after the fault.
 The same machines then profile the first seconds of `address`, whose 100 servers do not fit one machine.
+
+Both ran commit d822a13a, with a generator lag of under 5 ms at p99. Hosts took up to 70% of some machines' CPU time.
+
+| Scenario, seed | Violations | Observed |
+| --- | --- | --- |
+| `site-loss`, 9302 | 0 | Gap 0.8 to 1.6 s. Joins in the failover: p99 10.3 s, max 14.2 s. [They waited behind the adoption](takeover.md#joins-behind-the-adoption) |
+| `address`, 9303 | **382,573** | Two servers on a machine that lost 67% of its CPU time fell behind in the first seconds, [never caught up, and added members who had left](forwarding-under-a-backlog.md) |
+
+## Does `national` hold?
+
+A tenth of it needs about 22 cores, and on eight shared ones it only starved. So it first runs on one separate machine of 32 cores, and then whole.

@@ -1,0 +1,18 @@
+# A backlog that asked for its own growth
+
+**Problem.** In one run of `address`, two of the 100 servers lost most of their CPU time for the first 15 s. They had not caught up 200 s later, although their machine was half idle by then.
+Their rosters lacked most members, and added 3,411 who had left more than 5 s before (P3).
+
+**Cause.** A server that reads its links 2.5 s late takes every peer for unreachable. Each of the 99 peers then forwards the renewals of the other 98 every 2 s. For each of those, and for each
+summary after a stall, the server asked whether it was fetching that origin's events. That scanned every peer's offers, and found each offer's origin by a scan of all origins: about n⁴ steps for
+a summary. It was 70% of the event loop in the first 8 s. A forwarded renewal also applied at any age below 35 s, so it admitted members whose leaves were waiting on the server's own links.
+
+| Change | Effect |
+| --- | --- |
+| A forwarded renewal applies only within 4 s of its summary, and an older one is dropped before its signature is checked | No leaver is added (`TestServerWithABacklogAddsNoLeaverByAForwardedRenewal`), and a longer backlog now costs less |
+| The offers are read once for each question, and only if an entry was excluded | n² steps at most for a summary |
+| A room of over eight servers indexes them by name | Removes a factor of n from every watermark |
+
+**Not built.** A server could ask only a few peers for forwarded renewals. Any one peer may have the latest, though, and connected servers must agree.
+
+**Wrong guess.** I looked for the shed joins of the previous run in the packet budget. That run's machines were slow too, and the shortage that the logs name is the core.
