@@ -6,7 +6,7 @@ import { FrameError } from "../../src/errors.js";
 import { exportPublicKey } from "../../src/identity.js";
 import { encryptBundle } from "../../src/keyring/bundle.js";
 import { KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
-import { getGeneration } from "../../src/keyring/media-key.js";
+import { getGeneration, getStep } from "../../src/keyring/media-key.js";
 import { decodeHeader } from "../../src/sframe.js";
 
 const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
@@ -174,4 +174,30 @@ test("each track has its own counters, and a track outside 0 to 255 is refused",
     [0n, 255n << 56n, 1n, (255n << 56n) + 1n],
   );
   for (const track of [-1, 0.5, 256, NaN]) await assert.rejects(ring.encrypt(plaintext, track), RangeError);
+});
+
+test("a step-limited sender stays below its limit, keeps a valid key, and switches 0.5 s after the reports", () => {
+  const stepCount = 10;
+  const joins = fc.array(fc.boolean(), { minLength: 150, maxLength: 150 });
+  const property = fc.property(joins, (isJoinByTick) => {
+    const fixture = new Fixture([createEntry(1), createEntry(2)]);
+    const { ring } = fixture;
+    const reportTimes = new Map<number, number>();
+    for (const [tick, isJoin] of isJoinByTick.entries()) {
+      fixture.now += second / 4;
+      const confirmations = origins.map((origin) => ({ origin, confirmedAt: fixture.now, linkEpoch: 0 }));
+      fixture.applyDelta({ confirmations, members: isJoin ? [createEntry(tick + 3)] : [] });
+      for (const { key, reportId } of ring.poll().bundles) {
+        ring.handleDeliveryReport(reportId, origins, []);
+        if (!reportTimes.has(getGeneration(key.index))) reportTimes.set(getGeneration(key.index), fixture.now);
+      }
+      ring.poll();
+      const { generation } = ring.sender.reserveCounters(fixture.now, 0, 0n);
+      ring.sender.limitSteps(fixture.now, stepCount);
+      const number = getGeneration(generation.key.index);
+      assert.ok(getStep(generation.key.index) < stepCount && fixture.now < generation.validUntil);
+      assert.ok(number === 1 || fixture.now >= (reportTimes.get(number) ?? Infinity) + second / 2);
+    }
+  });
+  fc.assert(property, { seed: 1, numRuns: 10 });
 });
