@@ -33,6 +33,12 @@ type Ring struct {
 	CallerID, CallerName string
 }
 
+// DecodeMyRoom converts a room of Services.MyRooms.
+func DecodeMyRoom(room *pb.MyRoom) MyRoom {
+	ring := Ring{CallerID: room.Ring.GetCallerId(), CallerName: room.Ring.GetCallerName()}
+	return MyRoom{ID: room.RoomId, Name: room.Name, InviterID: room.InviterId, Level: room.Level, CallSize: int(room.CallSize), Ring: ring}
+}
+
 // WatchMyRooms yields all the user's rooms, in the order of their IDs, at first and after each change. It continues after a
 // restart, a failover or an outage, during which only rings end. It ends with ctx, or by yielding a final error.
 func (s *Services) WatchMyRooms(ctx context.Context) iter.Seq2[[]MyRoom, error] {
@@ -99,8 +105,7 @@ func (l *roomList) applyResponse(response *pb.WatchMyRoomsResponse) {
 		delete(l.ringEnds, roomID)
 	}
 	for _, room := range response.Rooms {
-		ring := Ring{CallerID: room.Ring.GetCallerId(), CallerName: room.Ring.GetCallerName()}
-		l.rooms[room.RoomId] = MyRoom{ID: room.RoomId, Name: room.Name, InviterID: room.InviterId, Level: room.Level, CallSize: int(room.CallSize), Ring: ring}
+		l.rooms[room.RoomId] = DecodeMyRoom(room)
 		if delete(l.ringEnds, room.RoomId); room.Ring != nil {
 			l.ringEnds[room.RoomId] = time.Now().Add(time.Duration(room.Ring.RemainingMs) * time.Millisecond)
 		}

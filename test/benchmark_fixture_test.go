@@ -27,9 +27,10 @@ const setupConcurrency = 16
 
 // benchmarkFixture is a federation of real processes, and one public room on its first server.
 type benchmarkFixture struct {
-	b       *testing.B
-	servers []*cluster.Server
-	home    *cluster.Server
+	b          *testing.B
+	federation *cluster.Federation
+	servers    []*cluster.Server
+	home       *cluster.Server
 	// owner created the room roomID.
 	owner  rollcallv1connect.RoomServiceClient
 	roomID string
@@ -49,7 +50,7 @@ func newBenchmarkFixture(b *testing.B, serverCount int, otherNodes ...cluster.No
 	}
 	requireSuccess(b, federation.Prepare())
 	requireSuccess(b, federation.Start(newStepContext(b)))
-	f := &benchmarkFixture{b: b, servers: federation.Servers, home: federation.Servers[0]}
+	f := &benchmarkFixture{b: b, federation: federation, servers: federation.Servers, home: federation.Servers[0]}
 	f.owner = f.newUser(f.home, "owner")
 	f.roomID, err = createRoom(b.Context(), f.owner)
 	requireSuccess(b, err)

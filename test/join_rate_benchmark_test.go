@@ -14,9 +14,15 @@ import (
 func BenchmarkJoinRate(b *testing.B) {
 	const deviceCount, callSize, outstandingCount = 14_000, 7, 512
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	for _, size := range []struct{ serverCount, nodeCount int }{{1, 1}, {4, 1}, {4, 3}} {
-		b.Run(fmt.Sprintf("servers=%d,nodes=%d", size.serverCount, size.nodeCount), func(b *testing.B) {
+	for _, size := range []struct {
+		serverCount, nodeCount int
+		hasEventIndex          bool
+	}{{1, 1, false}, {1, 1, true}, {4, 1, false}, {4, 3, false}} {
+		b.Run(fmt.Sprintf("servers=%d,nodes=%d,index=%t", size.serverCount, size.nodeCount, size.hasEventIndex), func(b *testing.B) {
 			f := newBenchmarkFixture(b, size.serverCount, make([]cluster.NodeOptions, size.nodeCount-1)...)
+			if size.hasEventIndex {
+				f.startEventIndex()
+			}
 			devices, roomIDs := make([]*minimalDevice, deviceCount), make([]string, deviceCount/callSize)
 			f.runConcurrently(deviceCount, func(_ context.Context, index int) (err error) {
 				devices[index], err = f.connectDevice(formatLocalpart(index))

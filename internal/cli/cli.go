@@ -60,7 +60,7 @@ type commands struct {
 	Config    configCommand    `cmd:"" group:"Set up a server" help:"Check the configuration."`
 	Serve     serveCommand     `cmd:"" unbounded:"" queued:"" group:"Set up a server" help:"Run the server."`
 	LiveKit   liveKitCommand   `cmd:"" name:"livekit" unbounded:"" group:"Set up a server" help:"Run the gateway that admits members to a LiveKit server."`
-	Token     tokenCommand     `cmd:"" group:"Set up a server" help:"Print a user's token, or one for the admin API, metrics or rosters."`
+	Token     tokenCommand     `cmd:"" group:"Set up a server" help:"Print a user's token, or one for the admin API, metrics, rosters or events."`
 	Key       keyCommand       `cmd:"" group:"Set up a server" help:"Show or rotate the server's signing key."`
 	Directory directoryCommand `cmd:"" group:"Set up a server" help:"Edit, sign and publish the list of servers."`
 
@@ -69,6 +69,7 @@ type commands struct {
 	Node       nodeCommand       `cmd:"" group:"Operate a server" help:"List or remove the nodes of a server that has several."`
 	Quarantine quarantineCommand `cmd:"" group:"Operate a server" help:"List, apply or discard the writes of a node that may not have been committed."`
 	Rooms      roomsCommand      `cmd:"" unbounded:"" group:"Operate a server" help:"List every room in the database."`
+	Events     eventsCommand     `cmd:"" unbounded:"" group:"Operate a server" help:"Print joins, leaves and moderation as lines of JSON, from a cursor."`
 	User       userCommand       `cmd:"" group:"Operate a server" help:"Suspend or reinstate a user, or export or erase a user's stays."`
 	Device     deviceCommand     `cmd:"" group:"Operate a server" help:"Revoke or reinstate a device."`
 	Backup     backupCommand     `cmd:"" unbounded:"" group:"Operate a server" help:"Save the database of a running server."`

@@ -126,9 +126,9 @@ func (f userFlags) resolveUserEndpoint(prefersLocalSocket bool) (client.Options,
 	return options, err
 }
 
-// AfterApply lets Run take a roomClient.
+// AfterApply lets Run take a roomClient or *client.Services.
 func (f *userFlags) AfterApply(parsed *kong.Context) error {
-	return parsed.BindToProvider(f.newRoomClient)
+	return errors.Join(parsed.BindToProvider(f.newRoomClient), parsed.BindToProvider(func() (*client.Services, error) { return newServices(f.resolveUserEndpoint(true)) }))
 }
 
 func (f *userFlags) newRoomClient() (roomClient, error) {
@@ -165,6 +165,14 @@ func (f *adminFlags) AfterApply(parsed *kong.Context) error {
 }
 
 func (f *adminFlags) newAdminClient() (adminClient, error) {
+	services, err := f.newAdminServices()
+	if err != nil {
+		return nil, err
+	}
+	return services.Admin, nil
+}
+
+func (f *adminFlags) newAdminServices() (*client.Services, error) {
 	token := f.AdminToken
 	if token == "" {
 		// The key file's token never goes to a URL that may belong to another operator.
@@ -177,11 +185,7 @@ func (f *adminFlags) newAdminClient() (adminClient, error) {
 		}
 		token = secrets.AdminToken
 	}
-	services, err := newServices(f.resolveEndpoint(token, true))
-	if err != nil {
-		return nil, err
-	}
-	return services.Admin, nil
+	return newServices(f.resolveEndpoint(token, true))
 }
 
 func newServices(options client.Options, err error) (*client.Services, error) {

@@ -101,6 +101,7 @@ func (c *userExportCommand) Run(ctx context.Context, console *Console, admin adm
 			}
 		}
 		console.printKnockDecisions(page.KnockDecisions)
+		console.printInvitations(page.Notices)
 		similarUserID = cmp.Or(similarUserID, page.SimilarUserId)
 		request.PageToken = page.NextPageToken
 		if len(request.PageToken) == 0 {

@@ -3,10 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/platform/terminal"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -19,9 +22,12 @@ type roomCommand struct {
 
 	Create   roomCreateCommand   `cmd:"" help:"Create a room and print its ID."`
 	Show     roomShowCommand     `cmd:"" help:"Show a room's settings and users."`
+	List     roomListCommand     `cmd:"" unbounded:"" help:"List the user's rooms, invitations and rings."`
 	Join     roomJoinCommand     `cmd:"" help:"Enter a room without joining its call."`
 	Leave    roomLeaveCommand    `cmd:"" help:"Leave a room, and so its call."`
 	Invite   roomInviteCommand   `cmd:"" help:"Invite a user. That needs the room's invite_level."`
+	Ring     roomRingCommand     `cmd:"" help:"Ring a member or an invitee. That needs the room's invite_level."`
+	Decline  roomDeclineCommand  `cmd:"" help:"Decline an invitation, or stop a ring."`
 	Kick     roomKickCommand     `cmd:"" help:"Remove a user from the room. The user can return if the room is public."`
 	Ban      roomBanCommand      `cmd:"" help:"Remove a user from the room until an unban."`
 	Unban    roomUnbanCommand    `cmd:"" help:"Lift a ban."`
@@ -151,10 +157,19 @@ func (c *roomLeaveCommand) Run(ctx context.Context, console *Console, rooms room
 	return console.checkReceipt(rooms.LeaveRoom(ctx, &pb.LeaveRoomRequest{RoomId: c.Room}))
 }
 
-type roomInviteCommand struct{ roomUserArguments }
+type roomInviteCommand struct {
+	roomUserArguments
+	Ring time.Duration `placeholder:"DURATION" help:"Also ring the user for this long, at most 2m."`
+}
 
-func (c *roomInviteCommand) Run(ctx context.Context, console *Console, rooms roomClient) error {
-	return console.checkReceipt(rooms.InviteUser(ctx, &pb.InviteUserRequest{RoomId: c.Room, UserId: c.User}))
+func (c *roomInviteCommand) Run(ctx context.Context, console *Console, services *client.Services) error {
+	if err := console.checkReceipt(services.Rooms.InviteUser(ctx, &pb.InviteUserRequest{RoomId: c.Room, UserId: c.User})); err != nil || c.Ring == 0 {
+		return err
+	}
+	if err := (&roomRingCommand{c.roomUserArguments, c.Ring}).Run(ctx, console, services); err != nil {
+		return fmt.Errorf("the user is invited, but not rung: %w", err)
+	}
+	return nil
 }
 
 type roomKickCommand struct {

@@ -34,8 +34,8 @@ type hallAction struct {
 
 // Each feature has its actions, and its checks after the faults, in a file of its own.
 var (
-	hallActions     = slices.Concat(stageActions, guestActions)
-	hallFinalChecks = []func(*townHall){verifyFinalGuests, verifyFinalStage}
+	hallActions     = slices.Concat(stageActions, guestActions, roomListActions)
+	hallFinalChecks = []func(*townHall){verifyFinalRoomLists, verifyFinalGuests, verifyFinalStage}
 )
 
 func TestTownHallSchedules(t *testing.T) { simulateTownHalls(t, SingleDisk) }
@@ -73,6 +73,8 @@ type townHall struct {
 	moderators, residents []*hallUser
 	stage                 *check.Stage
 	guests                hallGuests
+	roomLists             *roomListModel
+	faults                []scenario.Fault
 	// ctx ends with the hall's devices.
 	ctx context.Context
 }
@@ -116,6 +118,7 @@ func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.S
 			goroutines.Go(func() { h.attendCall(user) })
 		}
 		h.waitUntil(hallSettleTimeout, h.verifyAllJoined)
+		h.roomLists, h.faults = newRoomListModel(f, len(f.Servers)), s.Faults
 
 		var script sync.WaitGroup
 		f.OnStart = func(timeline *check.Timeline) {

@@ -210,7 +210,7 @@ func (t *Table) applyNotice(key store.NoticeKey, notice *pb.Notice, age time.Dur
 	}
 	stored := &pb.Notice{UserId: notice.UserId, RoomId: notice.RoomId, RoomName: notice.RoomName, SenderId: notice.SenderId, Id: notice.Id, IsRing: notice.IsRing}
 	if notice.IsRing {
-		remaining := min(time.Duration(notice.RemainingMs)*time.Millisecond, MaxRingDuration) - age
+		remaining := min(time.Duration(notice.RemainingMs)*time.Millisecond, limits.MaxRingDuration) - age
 		stored.SenderName, stored.EndElapsedUs = event.SanitizeName(notice.SenderName), int64(t.options.GetElapsedTime().Add(remaining))
 		stored.IsClosed = t.options.IsInCall(notice.UserId, notice.RoomId)
 	}

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// MaxRingDuration bounds a ring on every server.
-	MaxRingDuration = 2 * time.Minute
 	// One caller may ring one user ringBurstCount times, and then once in each ringInterval.
 	ringInterval, ringBurstCount = 12 * time.Second, 5
 	// expiryInterval is that of the deletion of ended rings. Readers compare the end themselves.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
-	"github.com/rollcall/rollcall/internal/core/notices"
 	"github.com/rollcall/rollcall/internal/core/roomlist"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
@@ -80,8 +80,8 @@ func (s MyRoomsRequests) writeListing(ctx context.Context, hash store.RoomHash) 
 
 // RingUser rings the member or invitee typedID for duration, or ends that ring if it is zero.
 func (s MyRoomsRequests) RingUser(ctx context.Context, roomID string, caller Caller, typedID string, duration time.Duration) (isDelivered bool, _ error) {
-	if duration > notices.MaxRingDuration {
-		return false, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "duration_ms is %d, limit is %d", duration.Milliseconds(), notices.MaxRingDuration.Milliseconds())
+	if duration > limits.MaxRingDuration {
+		return false, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "duration_ms is %d, limit is %d", duration.Milliseconds(), limits.MaxRingDuration.Milliseconds())
 	}
 	var settled <-chan struct{}
 	var userID string
@@ -145,7 +145,7 @@ func (s MyRoomsRequests) InviteAndRing(ctx context.Context, roomID string, calle
 	if err != nil {
 		return nil, apierror.WrapInvalidArgument(err)
 	}
-	duration := min(ringUntil.Sub(s.rooms.Clock.WallTime()), notices.MaxRingDuration)
+	duration := min(ringUntil.Sub(s.rooms.Clock.WallTime()), limits.MaxRingDuration)
 	if duration <= 0 {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "ring_until is %v before the server's clock; RingUser needs no clock", -duration.Round(time.Millisecond))
 	}

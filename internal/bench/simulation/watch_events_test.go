@@ -1,0 +1,185 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/auth"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+// eventBackend keeps its cursor and its events across its own restarts.
+type eventBackend struct {
+	fixture  *fixture
+	server   int
+	services *client.Services
+
+	mutex            sync.Mutex // guards the fields below
+	request          *pb.WatchEventsRequest
+	events           []*pb.WatchedEvent
+	hasDeletedEvents bool
+	// err is the final error of the last readFor.
+	err error
+}
+
+// newEventBackend returns a backend that has a cursor.
+func (f *fixture) newEventBackend(server int, roomIDs ...string) *eventBackend {
+	endpoint := f.GetEndpoint(server)
+	services, err := client.NewServices(client.Options{
+		ServerURL: endpoint.URL, FallbackURLs: endpoint.OtherURLs, Dial: f.Servers[server].dialAPI,
+		Token: client.NewStaticToken(auth.DeriveToken(f.Servers[server].identity.Secrets, auth.ScopeEvents)),
+	})
+	f.requireNoError(err)
+	f.Cleanup(services.Close)
+	b := &eventBackend{fixture: f, server: server, services: services, request: &pb.WatchEventsRequest{RoomIds: roomIDs}}
+	f.requireNoError(b.readFor(time.Second))
+	return b
+}
+
+// readFor runs the backend for duration. It does nothing while another call runs.
+func (b *eventBackend) readFor(duration time.Duration) error {
+	if !b.mutex.TryLock() { // A blocked Lock would stop the bubble's clock.
+		return nil
+	}
+	defer b.mutex.Unlock()
+	ctx, cancel := context.WithCancel(b.fixture.Context())
+	defer time.AfterFunc(duration, cancel).Stop()
+	defer cancel()
+	b.err = nil
+	for response, err := range b.services.WatchEvents(ctx, b.request) {
+		if b.err = err; err == nil {
+			b.events, b.request.Cursor = append(b.events, response.Events...), response.Cursor
+			b.hasDeletedEvents = b.hasDeletedEvents || response.HasDeletedEvents
+		}
+	}
+	return b.err
+}
+
+// verifyHistory checks that the backend has each event in its server's history of the fixture's room once, except those in earlier.
+func (b *eventBackend) verifyHistory(earlier []*pb.HistoryEvent) error {
+	history, err := b.fixture.readHistory(b.server)
+	if err != nil {
+		return err
+	}
+	counts := map[string]int{}
+	for _, listed := range earlier {
+		counts[string(listed.EventId)]++
+	}
+	for _, watched := range b.events {
+		if watched.RoomId == b.fixture.roomID {
+			counts[string(watched.EventId)]++
+		}
+	}
+	for _, listed := range history {
+		if count := counts[string(listed.EventId)]; count != 1 && listed.Event.GetCallGrant() == nil {
+			return fmt.Errorf("the backend of server %d has got this event %d times: %v", b.server, count, listed.Event)
+		}
+		delete(counts, string(listed.EventId))
+	}
+	if len(counts) > 0 {
+		return fmt.Errorf("the backend of server %d has %d events that its server lacks", b.server, len(counts))
+	}
+	return nil
+}
+
+func TestBackendThatWasDownMissesNoEvent(t *testing.T) {
+	simulate(t, Options{ServerCount: 2, NodeCounts: []int{3}, RoundTrip: defaultRoundTrip}, func(f *fixture) {
+		f.createRoom()
+		earlier, backend, filtered := f.listEvents(serverA, creatorName), f.newEventBackend(serverA), f.newEventBackend(serverA, "!"+strings.Repeat("A", 43)+":other.test")
+		f.join(serverB, "b").hangUp()
+		f.restartLeader(serverA)
+		member := f.join(serverB, "member")
+		f.setLevel(member, 10)
+		f.setSetting("invite_level", "10")
+		f.isolateServer(serverB)
+		f.churnDevices(serverB, 300) // They arrive as a checkpoint and its history.
+		f.Network.HealAll()
+		var reader sync.WaitGroup
+		reader.Go(func() { f.requireNoError(backend.readFor(40 * time.Second)) })
+		time.Sleep(limits.ConvergenceTimeout)
+		f.restartLeader(serverA)
+		f.requireNoError(f.banFromLobby(serverB, "member"))
+		f.endCall()
+		reader.Wait()
+		f.requireNoError(backend.verifyHistory(earlier))
+		if !slices.ContainsFunc(backend.events, func(watched *pb.WatchedEvent) bool {
+			return watched.Event.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_BAN && !watched.IsOverridden
+		}) {
+			f.Error("the backend lacks the ban")
+		}
+		if err := filtered.readFor(time.Second); err != nil || len(filtered.events) > 0 || filtered.request.Cursor != backend.request.Cursor {
+			f.Errorf("the backend of another room has %d events, the cursor %s and the error %v", len(filtered.events), filtered.request.Cursor, err)
+		}
+	})
+}
+
+func TestCursorBeforeAnErasedEventIsRefused(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		backend, current := f.newEventBackend(serverA), f.newEventBackend(serverA)
+		for _, user := range []string{"first", "erased", "last"} {
+			f.join(serverA, user).hangUp()
+		}
+		f.requireNoError(current.readFor(time.Second))
+		_, err := f.newOperatorClient(serverA).EraseUser(f.Context(), &pb.EraseUserRequest{UserId: f.formatUserID(serverA, "erased")})
+		f.requireNoError(err)
+		for range 2 { // During the erasure, and after it.
+			f.expectNamedRefusal(backend.readFor(time.Second), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "an erasure has deleted")
+			time.Sleep(limits.ConvergenceTimeout)
+		}
+		f.requireNoError(current.readFor(time.Second))
+		backend.request.AcceptsDeletions = true
+		f.requireNoError(backend.readFor(time.Second))
+		var senders []string
+		for _, watched := range backend.events {
+			if len(watched.MembershipId) > 0 {
+				senders = append(senders, watched.Event.Sender)
+			}
+		}
+		first, last := f.formatUserID(serverA, "first"), f.formatUserID(serverA, "last")
+		if !slices.Equal(senders, []string{first, first, last, last}) || !backend.hasDeletedEvents {
+			f.Errorf("the backend has call events of %v, and has_deleted_events is %v", senders, backend.hasDeletedEvents)
+		}
+	})
+}
+
+func TestCursorBeyondARestoreIsRefused(t *testing.T) {
+	simulateRoom(t, 3, func(f *fixture) {
+		f.join(serverB, "b")
+		time.Sleep(time.Second)
+		earlier, behind, ahead := f.listEvents(serverA, creatorName), f.newEventBackend(serverA), f.newEventBackend(serverA)
+		f.restartServer(serverA, func(s *Server) error { return s.CopyData(0) })
+		f.join(serverA, "a").hangUp()
+		f.join(serverC, "c").hangUp()
+		f.requireNoError(ahead.readFor(time.Second))
+		f.restartServer(serverA, restoreFirstCopy)
+		f.join(serverA, "later").hangUp() // The index passes the cursor's number again.
+		time.Sleep(limits.ConvergenceTimeout)
+		f.expectNamedRefusal(ahead.readFor(time.Second), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "restored")
+		f.requireNoError(behind.readFor(time.Second))
+		f.requireNoError(behind.verifyHistory(earlier))
+
+		f.restartServer(serverA, (*Server).WipeData)
+		f.expectNamedRefusal(behind.readFor(time.Minute), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "restored")
+		behind.request.Cursor = "12"
+		f.expectNamedRefusal(behind.readFor(time.Minute), pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT, "cursor")
+	})
+}
+
+func TestEventsTokenOpensOnlyWatchEvents(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		backend := f.newEventBackend(serverA)
+		_, err := backend.services.Admin.ListRooms(f.Context(), &pb.ListRoomsRequest{})
+		f.expectNamedRefusal(err, pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "admin token")
+		for _, token := range []string{auth.DeriveToken(f.Servers[serverA].identity.Secrets, auth.ScopeRoster), f.issueToken(serverA, creatorName)} {
+			backend.services = f.newServerServices(serverA, token)
+			f.expectNamedRefusal(backend.readFor(time.Second), pb.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "events token")
+		}
+	})
+}
