@@ -85,15 +85,14 @@ export class Cluster {
     return server;
   }
 
+  /** Runs a command with the configuration of a server, and returns its output. */
+  async runRollcall(serverIndex: number, ...commandArguments: string[]): Promise<string> {
+    const configArguments = ["--config", this.getServer(serverIndex).config_file];
+    return (await runCommand(join(this.binaryDirectory, "rollcall"), [...commandArguments, ...configArguments])).stdout;
+  }
+
   async issueToken(serverIndex: number, user: string, lifetime = "24h"): Promise<string> {
-    const { stdout } = await runCommand(join(this.binaryDirectory, "rollcall"), [
-      "token",
-      user,
-      `--lifetime=${lifetime}`,
-      "--config",
-      this.getServer(serverIndex).config_file,
-    ]);
-    return stdout.trim();
+    return (await this.runRollcall(serverIndex, "token", user, `--lifetime=${lifetime}`)).trim();
   }
 
   /** Returns the link that `rollcall cluster` printed, for another user. */
