@@ -15,7 +15,7 @@ import (
 // a level above maxLevel can promote another one to transferStep above its own, and cannot change its own. Such a transfer is an
 // ordinary promotion for state resolution and for proofs, and so is the new owner's demotion of the former one.
 //
-// A transfer also pins its target's membership: of that key's events among its ancestors, only the one in its state counts. A backdated
+// A transfer to a joined user also pins that join: no other event of that key among its ancestors counts. A backdated
 // lock, or a ban whose revocation is undone, could otherwise exclude an owner whom nobody may unban. A pin changes no event's status.
 //
 // Invariant: some user has a level above maxLevel, and no event of a user below that drops a transfer or excludes its target.
@@ -135,14 +135,15 @@ func (r *resolution) hasTransferBeyond(base nodeIndex) bool {
 	return false
 }
 
-// listPins returns the last transfers in set to the user of key. Their statuses could depend on the pin, so only a retirement excludes one.
+// listPins returns the last transfers in set that pin key. Their statuses could depend on the pin, so only a retirement revokes one.
 func (r *resolution) listPins(key keyIndex, set stateSet) (pins []nodeIndex) {
 	for _, index := range slices.Backward(r.version4.transfers[key]) {
 		isReplaced := func(later nodeIndex) bool {
 			r.countStep()
 			return r.descendsFrom(later, index)
 		}
-		if r.countStep(); r.sets.contains(set, index) && !slices.ContainsFunc(pins, isReplaced) && !r.retired.isRevoked(index) {
+		if r.countStep(); r.sets.contains(set, index) && !slices.ContainsFunc(pins, isReplaced) && !r.retired.isRevoked(index) &&
+			r.nodes.At(r.lookup(r.nodes.At(index).state, key)).getMembership() == membershipJoin {
 			pins = append(pins, index)
 		}
 	}

@@ -126,6 +126,24 @@ func TestTransferPinsTheMembershipOfItsTarget(t *testing.T) {
 	h.expectOrderIndependence(0)
 }
 
+func TestRetirementDropsTheTransferOfAThief(t *testing.T) {
+	f, banned := newRetirementFixture(t)
+	upgraded := f.sendAt(NewUpgradeBody(creator, event.RoomVersion4), banned)
+	f.send(setIntent(kick(creator, member), intentUnban, ""))
+	f.send(join(member))
+	transfer := must(Ownership{f.Graph}.BuildTransfer(creator, member))
+	transfer.Sender = creator
+	f.send(transfer)
+	f.send(ban(member, creator))
+	f.expectMembership(creator, membershipBan)
+	f.sendAt(retireKeys(creator, 1), upgraded)
+	f.expectMembership(creator, membershipJoin)
+	f.expectMembership(member, membershipBan)
+	if owner := (Ownership{f.Graph}).GetOwner(); owner != creator {
+		t.Errorf("the owner is %s, expected %s", owner, creator)
+	}
+}
+
 // A server that has lost its disk and its mirrors can sign a second transfer.
 func TestConcurrentTransfersLeaveAnOwner(t *testing.T) {
 	h := newHistory(t, event.RoomVersion4)
