@@ -52,6 +52,7 @@ export interface Device extends TransportOptions {
   userId: string;
   /** From the last Welcome. */
   hasMessages?: boolean;
+  hasStage?: boolean;
   hasSfuTickets?: boolean;
   readonly getIdentityKey: () => Promise<CryptoKeyPair>;
   readonly findPin: FindPin;
@@ -59,7 +60,7 @@ export interface Device extends TransportOptions {
 
 export function applyWelcome(
   device: Device,
-  { userId, serverName, nodeUrls, hasMessages, hasSfuTickets, hasCrossOriginHealthCheck }: Welcome,
+  { userId, serverName, nodeUrls, hasMessages, hasStage, hasSfuTickets, hasCrossOriginHealthCheck }: Welcome,
 ): void {
   // Every server since release 0.3 sets it.
   if (!hasCrossOriginHealthCheck) {
@@ -70,6 +71,7 @@ export function applyWelcome(
   }
   device.userId = userId;
   device.hasMessages = hasMessages;
+  device.hasStage = hasStage;
   device.hasSfuTickets = hasSfuTickets;
   device.serverUrls.setNodeUrls(nodeUrls);
 }
@@ -126,7 +128,6 @@ export class Session implements TransportListener {
   #comparedMember: Member | undefined;
   #joinReceipt: { readonly membership: Membership; readonly receipt: Receipt } | undefined;
   /** That of the last Welcome. */
-  #hasStage = false;
   #queuedKeyCount = 0;
   /** Whether any membership of this call has had a snapshot. */
   #hasJoined = false;
@@ -327,7 +328,6 @@ export class Session implements TransportListener {
       if (this.membership) void connection.sendRequest(this.#createLeave(this.membership));
       throw error;
     }
-    this.#hasStage = welcome.hasStage;
     this.#tokenRefusal = undefined;
     if (!this.membership) await this.#startConnection(connection);
   }
@@ -511,7 +511,7 @@ export class Session implements TransportListener {
       this.#restoreEntry();
     };
     const { hand } = update;
-    if (hand && !this.#hasStage) {
+    if (hand && !this.device.hasStage) {
       update.result.reject(new Error("the home server runs release 0.3, which has no hands"));
       sendNext();
       return;
