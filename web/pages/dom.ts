@@ -20,6 +20,17 @@ export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   return element;
 }
 
+export function createButton(
+  label: string,
+  handleClick: (button: HTMLButtonElement) => unknown,
+  className = "",
+): HTMLButtonElement {
+  const button = createElement("button", className, label);
+  button.type = "button";
+  button.onclick = () => handleClick(button);
+  return button;
+}
+
 /** Writes only a change, which keeps the selection and does not repeat a screen reader's announcement. */
 export function setText(target: HTMLElement | string, text: string): void {
   const element = typeof target === "string" ? getElement(target, HTMLElement) : target;
@@ -27,11 +38,19 @@ export function setText(target: HTMLElement | string, text: string): void {
 }
 
 export function setVisible(id: string, isVisible: boolean): void {
-  getElement(id, HTMLElement).hidden = !isVisible;
+  const element = getElement(id, HTMLElement);
+  if (element.hidden === isVisible) element.hidden = !isVisible;
 }
 
 export function addClickListener(id: string, listener: () => unknown): void {
   getElement(id, HTMLButtonElement).addEventListener("click", listener);
+}
+
+export function addSubmitListener(id: string, listener: () => unknown): void {
+  getElement(id, HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    listener();
+  });
 }
 
 /** Makes `children` the children of `parent`. Elements that keep their order are not moved, so they keep the focus. */
@@ -51,7 +70,7 @@ export interface Status {
 }
 
 export function setBadge(element: HTMLElement, { severity, label }: Status): HTMLElement {
-  element.className = `badge ${severity}`;
+  if (element.className !== `badge ${severity}`) element.className = `badge ${severity}`;
   setText(element, label);
   return element;
 }
@@ -62,4 +81,8 @@ export function formatCount(count: number | bigint, noun: string): string {
 
 export function formatError(error: unknown): string {
   return ConnectError.from(error).rawMessage;
+}
+
+export function sleep(durationMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
 }

@@ -1,203 +1,120 @@
-import {
-  type Call,
-  type CallState,
-  type Frame,
-  type KeyIndex,
-  LeaveReason,
-  type Member,
-  parseFrameHeader,
-  type RosterSize,
-} from "@rollcall/client";
-import { convertToError } from "../../src/errors.js";
-import { formatCount, getElement, setBadge, setText, setVisible } from "../dom.js";
+import { type Call, type Frame, LeaveReason, type Member } from "@rollcall/client";
+import { getElement, setBadge, setText, setVisible } from "../dom.js";
 import type { PageContext } from "./context.js";
-import { ListenerPages } from "./members/listeners.js";
-import { showMemberDialog } from "./members/member-dialog.js";
+import { CallMedia } from "./media/call-media.js";
+import { isVoiceFrame } from "./media/forwarder-voice.js";
+import { FrameReceiver } from "./media/receiver.js";
+import { MembersPanel } from "./members/members-panel.js";
+import { createKindTag, getDisplayName } from "./members/names.js";
+import { renderComposer, selectRecipient } from "./messages/composer.js";
+import type { Author } from "./messages/message-log.js";
+import { OwnControls } from "./stage/own-controls.js";
+import { StageView } from "./stage/stage-view.js";
+import { type CallStatus, describeCall, isOver } from "./status.js";
 import { showNotice } from "./ui/notice.js";
-import { FrameReceiver, type Reception } from "./media/receiver.js";
-import { getDisplayName, type MemberStatus, RosterView } from "./members/roster-view.js";
-import { describeCall } from "./status.js";
+import { isPanelOnScreen, renderPanel } from "./ui/panels.js";
 
-/** A sender with no frame for this long is shown as silent. */
-const silenceTimeoutMs = 5_000;
-
-const unmuteTimeoutMs = 5_000;
-
-/** The phases in which the roster is not current. */
-const rosterLabels: Partial<Record<CallState["phase"], string>> = {
-  reconnecting: "when last connected",
-  leaving: "when you left",
-  ended: "when you left",
-};
+function describeAuthor(sender: Member | undefined): Author {
+  if (!sender) return { name: "Unknown sender", userId: "no longer in the call" };
+  return { name: getDisplayName(sender), userId: sender.userId, tag: createKindTag(sender) };
+}
 
 /** Shows one call, from its join until the user joins again. */
 export class CallView {
-  readonly listenerPages: ListenerPages;
+  readonly members: MembersPanel;
+  readonly media: CallMedia;
+  readonly controls: OwnControls;
   readonly #receiver: FrameReceiver;
-  readonly #roster: RosterView;
-  #hasRosterChanged = true;
-  #sentKeyIndex: KeyIndex | undefined;
-  /** Resolves once the last unmute has taken effect or failed. */
-  #unmuting: Promise<void> | undefined;
-  /** The size of the roster while the call last had one. */
-  #size: RosterSize = { memberCount: 0, isSummary: false };
+  readonly #stage: StageView;
 
   constructor(
     readonly call: Call,
-    private readonly name: string,
     private readonly context: PageContext,
   ) {
-    this.#roster = new RosterView((member) => showMemberDialog(context, call, member));
-    this.listenerPages = new ListenerPages(call, () => (this.#hasRosterChanged = true));
-    call.on("rosterSize", (size) => {
-      this.#hasRosterChanged ||= size.isSummary !== this.#size.isSummary;
-      if (size.memberCount > 0) this.#size = size;
-    });
+    const { messages } = context;
     this.#receiver = new FrameReceiver(call, (sender, text) =>
-      context.messages.add({
-        name: sender ? getDisplayName(sender) : "Unknown sender",
-        userId: sender?.userId ?? "no longer in the call",
+      messages.add({
+        author: describeAuthor(sender),
         text: text ?? "A message arrived, but it did not decrypt.",
         isError: text === undefined,
       }),
     );
-    call.on("roster", (changes) => {
-      this.#hasRosterChanged = true;
-      context.departedUsers.applyChanges(changes);
-    });
+    this.members = new MembersPanel(call, this.#receiver, context);
+    this.media = new CallMedia(call, context.media, context.link.mediaUrl);
+    this.controls = new OwnControls(call, this.media, context);
+    this.#stage = new StageView(call, context.room);
+    call.on("message", ({ sender, data, isForModerators }) =>
+      messages.add({
+        author: describeAuthor(sender),
+        text: new TextDecoder().decode(data),
+        audience: isForModerators ? "To the moderators" : "Only to you",
+        reply: () => selectRecipient(sender),
+      }),
+    );
+    let hasJoined = false;
     call.on("state", ({ phase }) => {
+      hasJoined ||= phase === "joined";
+      if (isOver({ phase })) this.media.close();
       // A dialog would cover the notice that says why.
-      if (isOver({ phase })) for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-      this.render();
+      if (isOver({ phase }) && hasJoined) for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+      hasJoined &&= !isOver({ phase });
     });
   }
 
   handleFrame(frame: Frame): void {
-    this.#receiver.handleFrame(frame);
+    if (isVoiceFrame(frame)) this.media.handleVoiceFrame(frame);
+    else this.#receiver.handleFrame(frame);
   }
 
-  toggleMute(): void {
-    const { context } = this;
-    context.isMutedByUser = !context.isMutedByUser;
-    this.render(); // Enter submits nothing while the Send button is disabled.
-    if (context.isMutedByUser) {
-      this.call.stopSpeaking();
-      return;
-    }
-    const unmuting = this.call.startSpeaking().catch((error: unknown) => {
-      if (this.#unmuting !== unmuting || context.isMutedByUser || isOver(this.call.getState())) return;
-      context.isMutedByUser = true;
-      const author = { name: this.name || "You", userId: context.client.getUserId() };
-      context.messages.add({ ...author, text: `Not unmuted: ${convertToError(error).message}.`, isError: true });
-    });
-    this.#unmuting = unmuting;
-  }
-
-  /** Sends `text` as one frame, and returns whether it was sent. Empty text stands in for silence. */
-  async sendFrame(text: string): Promise<boolean> {
-    // A message that is typed at once waits for the unmute, but not through an outage.
-    if (text && this.#unmuting)
-      await Promise.race([this.#unmuting, new Promise((resolve) => setTimeout(resolve, unmuteTimeoutMs))]);
-    const { client, media, messages, isMutedByUser } = this.context;
-    if (isMutedByUser) return false;
-    const author = { name: this.name || "You", userId: client.getUserId() };
-    const frame = await this.call.encrypt(new TextEncoder().encode(text)).catch(() => undefined);
-    if (!frame || media.state !== "open") {
-      const cause = frame ? "the media server does not answer" : "your server has not confirmed who is in the call";
-      if (text) messages.add({ ...author, text: `Not sent: ${cause}.`, isError: true });
-      return false;
-    }
-    const delivery = media.send(frame);
-    this.#sentKeyIndex = parseFrameHeader(frame.data).keyIndex;
-    if (text) messages.add({ ...author, text, isError: false, delivery });
-    return true;
+  describeStatus(): CallStatus {
+    const { media, isMutedByUser, admission } = this.context;
+    const mediaState = this.media.hasGateway ? "open" : media.state;
+    const mode = !this.call.getStage().maySend ? "listening" : isMutedByUser ? "muted" : "sending";
+    return admission.status ?? describeCall(this.call.getState(), mediaState, mode);
   }
 
   render(): void {
-    const { client, room, media, messages, isMutedByUser } = this.context;
+    const { client, messages, admission } = this.context;
     const state = this.call.getState();
-    const hasEnded = isOver(state);
+    const hasEnded = isOver(state) || admission.status !== undefined;
     // When the call ends for everyone, its last roster describes nobody.
     const hasRoster = state.reason !== LeaveReason.CALL_ENDED && (!hasEnded || this.#receiver.members.size > 0);
     this.#receiver.expireFrames();
 
-    const status = describeCall(state, media.state, isMutedByUser);
+    const status = this.describeStatus();
     setBadge(getElement("call-status", HTMLElement), status);
     showNotice(status.severity, status.notice);
-    setText("lockout", hasEnded && hasRoster ? this.#describeLockout() : "");
+    setText("lockout", hasEnded && hasRoster ? this.members.describeLockout() : "");
     if (client.getUserId()) setText("room-summary", client.getUserId());
 
     setVisible("call", hasRoster || !messages.isEmpty);
-    setVisible("members", hasRoster);
     setVisible("controls", !hasEnded);
-    setVisible("show-moderation", room.isModerator());
-    setText("mute", isMutedByUser ? "Unmute" : "Mute");
-    const input = getElement("message", HTMLInputElement);
-    input.disabled = hasEnded;
-    input.placeholder = isMutedByUser ? "Unmute to send messages" : "Type a message";
-    getElement("send", HTMLButtonElement).disabled = hasEnded || isMutedByUser;
+    setVisible("show-safety-code", !hasEnded);
+    this.controls.render();
+    this.members.sentKeyIndex = this.controls.sentKeyIndex;
+    this.members.render();
+    if (hasEnded) setVisible("stage", false);
+    else this.#stage.render(this.members, this.media.audioVideo);
+    renderComposer(this.call, this.context);
     messages.render();
-    this.#renderRoster(state.phase);
+    this.#renderPanels(hasRoster, hasEnded);
   }
 
-  async renderSafetyCode(): Promise<void> {
-    setText("safety-code", (await this.call.getSafetyCode()) || "Not in the call");
-    const disclosure = getElement("sender-code-disclosure", HTMLDetailsElement);
-    if (this.#size.isSummary) disclosure.open = true;
-    setText("sender-code", disclosure.open ? (await this.call.getSenderCode()) || "No senders" : "");
-    setVisible("whole-roster-code", !this.#size.isSummary);
+  #renderPanels(hasRoster: boolean, hasEnded: boolean): void {
+    const { room, messages, waitingRoom, handQueue } = this.context;
+    const { handCount } = this.call.getStage();
+    const isChairing = !hasEnded && room.hasSettings && room.isModerator() && this.call.getRoom() !== undefined;
+    waitingRoom.render(isChairing);
+    // In a meeting, the queues appear with their first entry.
+    const hasQueues = isChairing && (room.hasStage || waitingRoom.count + handCount > 0);
+    if (hasQueues) handQueue.render(this.call);
+    const hasTabs = hasRoster && (hasQueues || room.hasStage);
+    if (!hasTabs || isPanelOnScreen("conversation")) messages.unreadCount = 0;
+    setVisible("queues", hasQueues);
+    setVisible("panel-tabs", hasTabs);
+    renderPanel("members", hasRoster);
+    renderPanel("waiting", hasQueues, waitingRoom.count);
+    renderPanel("hands", hasQueues, handCount);
+    renderPanel("conversation", true, messages.unreadCount);
   }
-
-  #renderRoster(phase: CallState["phase"]): void {
-    const { members, receptions } = this.#receiver;
-    const { isSummary, memberCount } = this.#size;
-    const canQuery = isSummary && phase === "joined";
-    if (canQuery) this.listenerPages.refresh(getElement("search", HTMLInputElement).value.trim());
-    setVisible("show-listeners", canQuery && this.listenerPages.hasMore);
-    if (this.#hasRosterChanged) {
-      this.#hasRosterChanged = false;
-      const listeners = isSummary ? this.listenerPages.members.filter(({ id }) => !members.has(id)) : [];
-      this.#roster.setMembers([...members.values(), ...listeners]);
-      if (getElement("safety-dialog", HTMLDialogElement).open) void this.renderSafetyCode();
-    }
-    this.#roster.render((member) => ({
-      ...this.#describeMember(member),
-      isPinned: this.context.pins.isPinned(member),
-    }));
-    let decryptedCount = 0;
-    for (const reception of receptions.values()) if (reception.isDecrypted && isRecent(reception)) decryptedCount++;
-    const total = `${(isSummary ? memberCount : members.size).toLocaleString("en")} ${rosterLabels[phase] ?? "in the call"}`;
-    setText("roster-summary", `${total} · you decrypt ${decryptedCount.toLocaleString("en")}`);
-  }
-
-  #describeMember(member: Member): MemberStatus {
-    if (member.id === this.call.getMembershipId())
-      return { severity: "neutral", label: "You", keyIndex: this.#sentKeyIndex };
-    if (member.isRejected) return { severity: "error", label: "Identity mismatch" };
-    if (!member.isSender) return { severity: "neutral", label: "Listener" };
-    const reception = this.#receiver.receptions.get(member.id);
-    if (!reception) return { severity: "neutral", label: "No frames yet" };
-    const { keyIndex, isDecrypted } = reception;
-    if (!isRecent(reception)) return { severity: "neutral", label: "Silent", keyIndex };
-    if (!isDecrypted) return { severity: "error", label: "Cannot decrypt", keyIndex };
-    return { severity: "success", label: "Decrypts", keyIndex };
-  }
-
-  #describeLockout(): string {
-    const receptions = [...this.#receiver.receptions.values()].filter(isRecent);
-    if (receptions.length === 0) return "";
-    const failureCount = receptions.filter((reception) => !reception.isDecrypted).length;
-    if (failureCount === 0) return "Frames still arrive. Within 15 s this page can no longer decrypt them.";
-    const result = `${failureCount.toLocaleString("en")} of ${formatCount(receptions.length, "sender")}`;
-    return `Frames still arrive, and this page tries its old keys: ${result} no longer decrypt.`;
-  }
-}
-
-/** A hang-up takes effect on this page at once, whenever the server confirms it. */
-export function isOver({ phase }: Pick<CallState, "phase">): boolean {
-  return phase === "leaving" || phase === "ended";
-}
-
-function isRecent({ receivedAtMs }: Reception): boolean {
-  return performance.now() - receivedAtMs <= silenceTimeoutMs;
 }

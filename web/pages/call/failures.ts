@@ -25,6 +25,19 @@ const joinFailureTexts: Partial<Record<ErrorCode, string>> = {
     "The call is full, or you are in too many calls. Hang up on your other devices, or try again later.",
 };
 
+const newLinkAdvice = "Ask the organiser for a new one.";
+const admissionNotices: Partial<Record<DenialCause, Notice>> = {
+  [DenialCause.KNOCK_REFUSED]: {
+    text: "A moderator did not admit you. You can ask again in a minute.",
+    canRejoin: true,
+  },
+  [DenialCause.GUESTS_REFUSED]: { text: "This room admits no guests. Ask the organiser for an invitation." },
+  [DenialCause.LINK_INVALID]: { text: damagedLinkText },
+  [DenialCause.LINK_EXPIRED]: { text: `This guest link has expired. ${newLinkAdvice}` },
+  [DenialCause.LINK_REVOKED]: { text: `This guest link has been revoked. ${newLinkAdvice}` },
+  [DenialCause.LINK_USED_UP]: { text: `This guest link has reached its number of guests. ${newLinkAdvice}` },
+};
+
 /** Returns the server's code for a refused device message or RPC. */
 function getErrorCode(error: unknown): ErrorCode {
   if (error instanceof ServerError) return error.code;
@@ -51,13 +64,16 @@ export function describeDenial(error: unknown): Notice | undefined {
     case DenialCause.LEFT_ROOM:
       return { text: "You left this room, on another device or in another app.", canRejoin: true };
     case DenialCause.NOT_INVITED:
-      return { text: "This room is locked. Ask a moderator to invite you, then join again.", canRejoin: true };
+      return {
+        text: "This room is locked. Ask a moderator to invite you, then join again. A guest needs a new link.",
+        canRejoin: true,
+      };
     case DenialCause.SUSPENDED:
       return { text: "Your server's operator suspended your account. Contact them to get access again." };
     case DenialCause.DEVICE_REVOKED:
       return { text: "Your server's operator revoked this browser's access. Contact them to restore it." };
     default:
-      return undefined;
+      return admissionNotices[denial.cause];
   }
 }
 
@@ -78,6 +94,13 @@ export function describeJoinFailure(error: unknown): Notice {
   return describeDenial(error) ?? describeLinkFailure(error) ?? { text, detail: formatError(error), canRejoin: true };
 }
 
+/** For a failure that another attempt with the same guest link can overcome. */
+export function describeRedemptionFailure(error: unknown): Notice {
+  const cause =
+    error instanceof ServerError ? "The server cannot take another guest just now" : "The server did not answer";
+  return { text: `${cause}. Press Join again in a moment.`, detail: formatError(error) };
+}
+
 export function describeStartFailure(error: unknown): Notice {
   if (error instanceof NoticeError) return error.notice;
   return {
@@ -92,6 +115,7 @@ const inconclusiveCodes = [ErrorCode.UNAVAILABLE, ErrorCode.STORAGE_FAILED, Erro
 /** Describes the failure of a dialog's request. `isChange` is false for a request that only reads. */
 export function describeRequestFailure(error: unknown, isChange = true): string {
   if (error instanceof NoticeError) return error.notice.text;
+  if (!(error instanceof ConnectError || error instanceof ServerError)) return `This failed: ${formatError(error)}.`;
   const code = getErrorCode(error);
   const outcome = isChange ? " The request may or may not have taken effect." : "";
   if (code === ErrorCode.TOKEN_EXPIRED) return "Your link has expired. Open a new one to moderate.";

@@ -1,22 +1,27 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import { type Client, createServices, JoinRule, RoomView, type Services } from "@rollcall/client";
+import {
+  type Call,
+  type Client,
+  createServices,
+  JoinRule,
+  type RoomState,
+  RoomView,
+  type Services,
+} from "@rollcall/client";
 import type { GetRoomResponse } from "../../src/generated/rollcall/v1/room_service_pb.js";
 import { getElement, setBadge, setText } from "../dom.js";
 import { NoticeError } from "./ui/notice.js";
 
 export const callOptions = { timeoutMs: 10_000 };
-/** Longer than the interval of the polls. */
-const maxSettingsAgeMs = 15_000;
-const defaultModeratorLevel = 50n;
+export const moderatorLevel = 50;
+/** The creator's level, unless a later owner has changed it. */
+const creatorLevel = 2 ** 53;
 
-/** The room's settings, as last read. They decide only what is shown: the server authorises each action. */
+/** The room's state, as last known. It decides only what is shown: the server authorises each action. */
 export class Room {
-  #settings: GetRoomResponse | undefined;
+  state: RoomState | undefined;
+  #call: Call | undefined;
   #requestCount = 0;
-  /** Responses can overtake each other. */
-  #appliedRequestNumber = 0;
-  /** When `#settings` arrived, unless a later request has failed. */
-  #refreshedAtMs = -Infinity;
 
   constructor(
     private readonly client: Client,
@@ -25,32 +30,60 @@ export class Room {
   ) {}
 
   /** Uses the node that the call is connected to, so it must not be kept for a later request. */
-  get service(): Services["rooms"] {
-    return createServices({ serverUrl: this.client.getPreferredUrl(), token: this.token }).rooms;
+  get services(): Services {
+    return createServices({ serverUrl: this.client.getPreferredUrl(), token: this.token });
   }
 
-  isModerator(): boolean {
-    return this.#getLevel(this.client.getUserId()) >= (this.#settings?.powerLevels?.kick ?? defaultModeratorLevel);
+  get hasStage(): boolean {
+    return isLevelSet(this.state?.settings.send_level);
+  }
+
+  /** Only users with a level may join the call. */
+  get isClosed(): boolean {
+    return Number(this.state?.settings.join_call_level) > 0;
+  }
+
+  /** Guests, hands and settings need room version 4. */
+  get hasSettings(): boolean {
+    return (this.state?.version ?? 0) >= 4;
+  }
+
+  isModerator(userId = this.client.getUserId()): boolean {
+    return getLevel(this.state, userId) >= moderatorLevel;
+  }
+
+  isOwner(userId = this.client.getUserId()): boolean {
+    return userId === this.state?.owner;
   }
 
   /** Returns whether this page's user may remove or ban another user. */
   canModerate(targetId: string): boolean {
-    return this.isModerator() && this.#getLevel(this.client.getUserId()) > this.#getLevel(targetId);
+    return this.isModerator() && (this.state?.ownLevel ?? 0) > getLevel(this.state, targetId);
+  }
+
+  /** Takes the state from `call`, whose server reports each change. */
+  followCall(call: Call): void {
+    this.#call = call;
+    call.on("room", (state) => (this.state = state));
   }
 
   /** Sends a moderator's request. If the levels explain its refusal, it fails with a NoticeError that says so. */
-  async moderate<Response>(
-    request: (service: Services["rooms"]) => Promise<Response>,
-    targetId?: string,
-  ): Promise<Response> {
+  async moderate<Response>(request: (services: Services) => Promise<Response>, targetId?: string): Promise<Response> {
     try {
-      return await request(this.service);
+      const response = await request(this.services);
+      if (!this.#isLive()) this.refreshSettings().catch(console.warn);
+      return response;
     } catch (error) {
       if (ConnectError.from(error).code !== Code.PermissionDenied) throw error;
-      await this.refreshSettings().catch(() => undefined); // The refusal is the error to report.
-      if (!this.isModerator())
+      // If this read fails too, the refusal is the error to report.
+      const state = await this.refreshSettings().then(
+        (response) => this.#decodeState(response),
+        () => this.state,
+      );
+      const ownLevel = state?.ownLevel ?? 0;
+      if (ownLevel < moderatorLevel)
         throw new NoticeError({ text: "You are no longer a moderator of this room, so nothing was changed." });
-      if (targetId && !this.canModerate(targetId))
+      if (targetId && ownLevel <= getLevel(state, targetId))
         throw new NoticeError({
           text: `Only someone with a higher role than ${targetId} can do this, so nothing was changed.`,
         });
@@ -58,31 +91,57 @@ export class Room {
     }
   }
 
-  /** Reads the settings, and shows the name in the header. */
+  setSetting(name: string, value: string): Promise<unknown> {
+    return this.moderate(({ rooms }) => rooms.setRoomSetting({ roomId: this.roomId, name, value }, callOptions));
+  }
+
+  /** Reads the room. The result becomes `state`, unless a call or a later request has a newer one. */
   async refreshSettings(view = RoomView.SETTINGS): Promise<GetRoomResponse> {
     const requestNumber = ++this.#requestCount;
-    const settings = await this.service.getRoom({ roomId: this.roomId, view }, callOptions).catch((error: unknown) => {
-      if (requestNumber > this.#appliedRequestNumber) this.#refreshedAtMs = -Infinity;
-      throw error;
-    });
-    if (requestNumber < this.#appliedRequestNumber) return settings;
-    this.#appliedRequestNumber = requestNumber;
-    this.#settings = settings;
-    this.#refreshedAtMs = Date.now();
-    document.title = `${settings.name || "Call"} · Rollcall`;
-    setText("room-name", settings.name || "Unnamed room");
-    return settings;
+    const response = await this.services.rooms.getRoom({ roomId: this.roomId, view }, callOptions);
+    if (requestNumber === this.#requestCount && !this.#isLive()) this.state = this.#decodeState(response);
+    return response;
   }
 
-  /** Shows the lock in the header while the settings are current. */
-  renderAccess(): void {
-    const isCurrent = Math.abs(Date.now() - this.#refreshedAtMs) <= maxSettingsAgeMs;
-    const label = this.#settings?.joinRule === JoinRule.INVITE ? "Locked" : "Public";
-    setBadge(getElement("room-access", HTMLElement), { severity: "neutral", label: isCurrent ? label : "" });
+  /** Shows the name, and the lock while it is known to be current. */
+  render(): void {
+    if (this.state) showRoomName(this.state.name);
+    const label = this.state?.isLocked ? "Locked" : this.isClosed ? "Closed" : "Public";
+    setBadge(getElement("room-access", HTMLElement), { severity: "neutral", label: this.#isLive() ? label : "" });
   }
 
-  #getLevel(userId: string): number {
-    const { creator, powerLevels } = this.#settings ?? {};
-    return userId === creator ? Infinity : Number(powerLevels?.users[userId] ?? powerLevels?.usersDefault ?? 0);
+  #isLive(): boolean {
+    return this.#call?.getState().phase === "joined" && this.#call.getRoom() !== undefined;
   }
+
+  #decodeState({ name, creator, owner, joinRule, roomVersion, settings, powerLevels }: GetRoomResponse): RoomState {
+    const levels = Object.entries({ [creator]: creatorLevel, ...powerLevels?.users }).map(
+      ([userId, level]) => [userId, Number(level)] as const,
+    );
+    return {
+      name,
+      creator,
+      owner: owner || creator,
+      isLocked: joinRule === JoinRule.INVITE,
+      version: roomVersion,
+      settings,
+      moderatorLevels: Object.fromEntries(levels.filter(([, level]) => level >= moderatorLevel)),
+      ownLevel: levels.find(([userId]) => userId === this.client.getUserId())?.[1] ?? 0,
+    };
+  }
+}
+
+export function showRoomName(name: string): void {
+  const title = `${name || "Call"} · Rollcall`;
+  if (document.title !== title) document.title = title;
+  setText("room-name", name || "Unnamed room");
+}
+
+function isLevelSet(value = "off"): boolean {
+  return value !== "off";
+}
+
+/** Returns 0 for every level below a moderator's. */
+function getLevel(state: RoomState | undefined, userId: string): number {
+  return state?.moderatorLevels[userId] ?? 0;
 }

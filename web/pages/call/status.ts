@@ -23,7 +23,22 @@ const removalNotices: Partial<Record<LeaveReason, Notice>> = {
   },
 };
 
-export function describeCall(state: CallState, mediaState: MediaState, isMutedByUser: boolean): CallStatus {
+const connectedStatuses = {
+  sending: { severity: "success", label: "Connected" },
+  muted: { severity: "neutral", label: "Muted" },
+  listening: { severity: "success", label: "Listening" },
+} as const;
+
+/** A hang-up takes effect on this page at once, whenever the server confirms it. */
+export function isOver({ phase }: Pick<CallState, "phase">): boolean {
+  return phase === "leaving" || phase === "ended";
+}
+
+export function describeCall(
+  state: CallState,
+  mediaState: MediaState,
+  mode: keyof typeof connectedStatuses,
+): CallStatus {
   if (state.phase === "ended") return describeEnd(state);
   if (state.phase === "leaving") {
     const text = "You hung up. Until your server confirms that, the others may still list you, for up to a minute.";
@@ -32,7 +47,7 @@ export function describeCall(state: CallState, mediaState: MediaState, isMutedBy
   if (state.phase === "joining") return describeJoin(state);
   const mediaFailure =
     mediaState === "failed" ? " The media server does not answer either, so no messages arrive." : "";
-  if (state.isMuted) {
+  if (state.isMuted && mode !== "listening") {
     const text = "Your server has not confirmed who is in the call, so this page sends nothing until it does.";
     const progress = state.phase === "reconnecting" ? " Reconnecting." : "";
     return { severity: "error", label: "Muted for safety", notice: { text: text + mediaFailure + progress } };
@@ -48,7 +63,12 @@ export function describeCall(state: CallState, mediaState: MediaState, isMutedBy
       "The media server does not answer, so you cannot send or receive messages. This page keeps trying. Check that you copied the whole link. If it lasts, tell the organiser.";
     return { severity: "error", label: "No media", notice: { text } };
   }
-  return isMutedByUser ? { severity: "neutral", label: "Muted" } : { severity: "success", label: "Connected" };
+  if (mediaState === "absent") {
+    const text =
+      "Neither your link nor the room names a media server, so nobody is heard. Check that you copied the whole link. A moderator can name one under Settings.";
+    return { severity: "error", label: "No media", notice: { text } };
+  }
+  return connectedStatuses[mode];
 }
 
 function describeJoin({ reason, error }: CallState): CallStatus {

@@ -86,7 +86,10 @@ test("the open dialog follows the room, and claims nothing before it has loaded"
   await alice.route("**/GetRoom", (route) => route.abort());
   await invites.getByText("Unknown").waitFor();
   assert.doesNotMatch(await alice.locator("body").innerText(), /Nobody|The room is/);
-  await alice.getByRole("banner").getByText("Locked").waitFor({ state: "hidden", timeout: 2_000 });
+  // The header has the lock from the call, so it stays current without GetRoom.
+  await alice.getByRole("banner").getByText("Locked").waitFor();
+  await service.setJoinRule({ roomId, joinRule: JoinRule.PUBLIC });
+  await alice.getByRole("banner").getByText("Public").waitFor();
 });
 
 test("Withdraw does not eject a user who has accepted the invitation", async (context) => {

@@ -37,7 +37,7 @@ test("a bad link says what is wrong and what to do, before the user enters a nam
   const [damaged, refused] = [/incomplete or damaged. Copy the whole link/, /does not accept your link. Check that/];
   const cases = [
     ["no fragment", cluster.getServer(0).url, /open the call link that its organiser sent/],
-    ["a cut link", link.slice(0, link.indexOf("&media")), damaged],
+    ["a cut link", link.slice(0, link.indexOf("&token")), damaged],
     ["a cut room ID", changeLink(link, { room: room.roomId.slice(0, 20) }), damaged],
     ["an ellipsis in the token", changeLink(link, { token: `${token.slice(0, 30)}…` }), damaged],
     ["an HTTP media URL", changeLink(link, { media: "http://127.0.0.1/" }), damaged],

@@ -26,8 +26,10 @@ test("a disconnected page does not present its roster as current", async (contex
   context.after(() => proxy.stop());
   const page = await room.openLink(proxy.mapUrl(await room.createLink(0, "bob")));
   await joinCall(page, "bob");
+  await page.getByRole("banner").getByText("Public").waitFor();
   proxy.isHung = true;
   await page.getByText("1 when last connected").waitFor();
+  await page.getByRole("banner").getByText("Public").waitFor({ state: "hidden", timeout: 2_000 });
   proxy.isHung = false;
   await page.getByText("1 in the call").waitFor();
 });
@@ -50,6 +52,16 @@ test("a link that is cut within its media URL is named as a possible cause", asy
   const page = await room.openLink(await room.createLink(0, "bob", { media }));
   await pressButton(page, "Join");
   await page.getByText(/Check that you copied the whole link/).waitFor();
+});
+
+test("a link that is cut before its media URL is named as a possible cause", async (context) => {
+  const room = await createRoom(context);
+  const link = await room.createLink(0, "bob");
+  const page = await room.openLink(link.slice(0, link.indexOf("&media")));
+  await pressButton(page, "Join");
+  await page.getByText(/Neither your link nor the room names a media server.*copied the whole link/).waitFor();
+  await room.service.setRoomSetting({ roomId: room.roomId, name: "sfu_url", value: cluster.description.media_url });
+  await waitForStatus(page, "Connected", 10_000);
 });
 
 test("the federation view does not show a server with a failed health check as ready", async (context) => {

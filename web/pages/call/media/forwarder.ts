@@ -5,8 +5,8 @@ import type { PageMessage, WorkerMessage } from "./media-protocol.js";
 /** Each message of the forwarder is the sender's membership ID followed by an SFrame. */
 const senderSize = 32;
 
-/** "connecting" lasts until the first dial has a result. */
-export type MediaState = "connecting" | "open" | "failed";
+/** It is "absent" without a URL, and "connecting" until the first dial has a result. */
+export type MediaState = "absent" | "connecting" | "open" | "failed";
 
 export interface MediaListener {
   readonly handleFrame: (frame: Frame) => void;
@@ -16,23 +16,30 @@ export interface MediaListener {
 
 /** A connection to the frame forwarder, which redials for as long as the page lives. */
 export class MediaConnection {
-  state: MediaState = "connecting";
-  readonly #worker = new Worker("media-worker.js", { type: "module" });
+  state: MediaState = "absent";
+  #worker: Worker | undefined;
+  #href: string | undefined;
   readonly #resultListeners = new Map<number, (isConfirmed: boolean) => void>();
   #frameCount = 0;
 
   constructor(
-    mediaUrl: URL,
-    roomId: string,
+    private readonly roomId: string,
     private readonly listener: MediaListener,
-  ) {
-    const url = new URL(mediaUrl);
-    if (url.pathname === "/") url.pathname = "/v1/media";
-    url.searchParams.set("room", roomId);
-    url.searchParams.set("ping", "");
-    this.#postToWorker({ type: "connect", url: url.href });
+  ) {}
+
+  /** Replaces the connection, unless it is to that forwarder already. */
+  setUrl(mediaUrl: URL | undefined): void {
+    const href = mediaUrl && formatEndpoint(mediaUrl, this.roomId);
+    if (href === this.#href) return;
+    this.#worker?.terminate();
+    for (const resolve of this.#resultListeners.values()) resolve(false);
+    this.#resultListeners.clear();
+    [this.#href, this.#worker, this.state] = [href, undefined, href ? "connecting" : "absent"];
+    if (!href) return;
+    this.#worker = new Worker("media-worker.js", { type: "module" });
     this.#worker.onmessage = ({ data }: MessageEvent<WorkerMessage>) => this.#handleMessage(data);
     this.#worker.onerror = () => (this.state = "failed");
+    this.#postToWorker({ type: "connect", url: href });
   }
 
   /** P6: Firefox connects one WebSocket to an IP address at a time, so a redial can block that of the device. */
@@ -69,6 +76,23 @@ export class MediaConnection {
   }
 
   #postToWorker(message: PageMessage): void {
-    this.#worker.postMessage(message);
+    this.#worker?.postMessage(message);
   }
+}
+
+/** Accepts the WebSocket URLs that the page's Content-Security-Policy does. */
+export function parseMediaUrl(text: string): URL | undefined {
+  if (!URL.canParse(text)) return undefined;
+  const url = new URL(text);
+  const isAllowed =
+    url.protocol === "wss:" || (url.protocol === "ws:" && ["127.0.0.1", "localhost"].includes(url.hostname));
+  return isAllowed && url.hash === "" ? url : undefined;
+}
+
+function formatEndpoint(mediaUrl: URL, roomId: string): string {
+  const url = new URL(mediaUrl);
+  if (url.pathname === "/") url.pathname = "/v1/media";
+  url.searchParams.set("room", roomId);
+  url.searchParams.set("ping", "");
+  return url.href;
 }

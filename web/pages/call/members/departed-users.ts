@@ -1,5 +1,5 @@
 import { LeaveReason, type RosterChange } from "@rollcall/client";
-import { getDisplayName } from "./roster-view.js";
+import { getDisplayName } from "./names.js";
 
 const maxUserCount = 2_000;
 

@@ -1,16 +1,16 @@
-// The dialog for one member: its identity, and what a moderator can do to it.
+// The dialog for one member: its identity, and what this page's user can do to it.
 
 import type { Call, Member } from "@rollcall/client";
 import { encodeHex } from "../../../src/bytes.js";
 import { getElement, setText, setVisible } from "../../dom.js";
 import type { PageContext } from "../context.js";
-import type { DepartedUser } from "./departed-users.js";
-import { confirmAction } from "../ui/dialog.js";
-import { callOptions, type Room } from "../room.js";
-import { getDisplayName } from "./roster-view.js";
+import { selectRecipient } from "../messages/composer.js";
+import { createMemberButtons } from "../moderation/member-actions.js";
+import { callOptions } from "../room.js";
+import { Dialog } from "../ui/dialog.js";
+import { describeNameSource, getDisplayName } from "./names.js";
 
-const dialog = getElement("member-dialog", HTMLDialogElement);
-const lockoutText = "It can still read messages for up to 15 s.";
+const dialog = new Dialog("member");
 let selectedMember: Member | undefined;
 
 export function showMemberDialog(context: PageContext, call: Call, member: Member): void {
@@ -18,47 +18,18 @@ export function showMemberDialog(context: PageContext, call: Call, member: Membe
   selectedMember = member;
   setText("member-name", getDisplayName(member));
   setText("member-user", member.userId);
+  setText("member-name-source", describeNameSource(member));
   setText("member-device", member.deviceId);
   const isOtherMember = call.getState().phase !== "ended" && member.id !== call.getMembershipId();
-  const isOwnUser = member.userId === client.getUserId();
-  const canModerate = isOtherMember && room.canModerate(member.userId);
-  setVisible("remove-device", canModerate || (isOtherMember && isOwnUser));
-  setText("remove-device", isOwnUser ? "Hang up that device" : "Remove from call");
-  setVisible("ban-user", canModerate);
-  getElement("remove-device", HTMLButtonElement).onclick = () => confirmRemoval(room, member, isOwnUser);
-  getElement("ban-user", HTMLButtonElement).onclick = () => {
+  const buttons = isOtherMember ? createMemberButtons(room, dialog, member, member.userId === client.getUserId()) : [];
+  getElement("member-actions", HTMLElement).replaceChildren(...buttons);
+  setVisible("message-member", isOtherMember && call.getRoom() !== undefined);
+  getElement("message-member", HTMLButtonElement).onclick = () => {
     dialog.close();
-    confirmBan(room, { userId: member.userId, name: getDisplayName(member) });
+    selectRecipient(member);
   };
-  dialog.showModal();
+  dialog.open();
   void showIdentity(context, call, member);
-}
-
-function confirmRemoval(room: Room, member: Member, isOwnUser: boolean): void {
-  const request = { roomId: room.roomId, userId: member.userId, deviceId: member.deviceId };
-  dialog.close();
-  confirmAction({
-    question: isOwnUser ? "Hang up your other device?" : `Remove ${getDisplayName(member)} from the call?`,
-    consequence: `This device of ${member.userId} leaves the call, and can join again. ${lockoutText}`,
-    buttonLabel: isOwnUser ? "Hang up that device" : "Remove",
-    action: () =>
-      isOwnUser
-        ? room.service.removeFromCall(request, callOptions)
-        : room.moderate((service) => service.removeFromCall(request, callOptions), member.userId),
-  });
-}
-
-/** `onSettled` runs when the request has succeeded or failed. */
-export function confirmBan(room: Room, { userId, name }: DepartedUser, onSettled?: () => void): void {
-  const { roomId } = room;
-  confirmAction({
-    question: `Ban ${name}?`,
-    consequence: `Every device of ${userId} leaves the call, and cannot return until you lift the ban under Moderate. ${lockoutText}`,
-    buttonLabel: "Ban",
-    hasReason: true,
-    action: (reason) =>
-      room.moderate((service) => service.banUser({ roomId, userId, reason }, callOptions), userId).finally(onSettled),
-  });
 }
 
 async function showIdentity({ pins }: PageContext, call: Call, member: Member): Promise<void> {

@@ -1,14 +1,29 @@
-import { formatKeyIndex, type KeyIndex, type Member, type MembershipId } from "@rollcall/client";
-import { createElement, formatCount, getElement, setBadge, setChildren, setText, type Status } from "../../dom.js";
+import { formatKeyIndex, type KeyIndex, type Member } from "@rollcall/client";
+import {
+  createButton,
+  createElement,
+  formatCount,
+  getElement,
+  setBadge,
+  setChildren,
+  setText,
+  type Status,
+} from "../../dom.js";
+import { PagedList, type Row } from "../ui/paged-list.js";
+import { createNameLabel, getDisplayName, getSearchText, getServerName } from "./names.js";
 
-/** Each server shows this many rows at first, so the DOM stays small in a call of any size. */
-const pageSize = 25;
-const textDecoder = new TextDecoder();
 const collator = new Intl.Collator();
 
 export interface MemberStatus extends Status {
   readonly keyIndex?: KeyIndex | undefined;
   readonly isPinned?: boolean;
+  /** "Owner", "Moderator" or "". */
+  readonly role?: string;
+}
+
+export interface RosterListener {
+  readonly describeMember: (member: Member) => MemberStatus;
+  readonly selectMember: (member: Member) => void;
 }
 
 /** A member with the strings that the page derives from it. */
@@ -19,14 +34,8 @@ interface Entry {
   readonly searchText: string;
 }
 
-export function getDisplayName(member: Member): string {
-  return textDecoder.decode(member.applicationData).trim() || member.userId.slice(1, member.userId.indexOf(":"));
-}
-
 function createEntry(member: Member): Entry {
-  const name = getDisplayName(member);
-  const serverName = member.userId.slice(member.userId.indexOf(":") + 1);
-  return { member, name, serverName, searchText: `${name} ${member.userId}`.toLowerCase() };
+  return { member, name: getDisplayName(member), serverName: getServerName(member), searchText: getSearchText(member) };
 }
 
 /** The members, grouped by server. */
@@ -35,101 +44,81 @@ export class RosterView {
   readonly #emptyNotice = createElement("p", "empty");
   /** Sorted by name. */
   #entries: Entry[] = [];
-  #entriesByServer = new Map<string, Entry[]>();
+  /** Sorted by server name. A group stays while a search hides it. */
   #groups = new Map<string, ServerGroup>();
+  /** The search that the groups' entries match, unless the members have changed since. */
+  #appliedQuery: string | undefined;
 
-  constructor(private readonly onSelect: (member: Member) => void) {}
+  constructor(private readonly listener: RosterListener) {}
 
   setMembers(members: Iterable<Member>): void {
-    // Keeping the previous order makes the sort linear.
     const newMembers = new Set(members);
-    const entries = this.#entries
-      .filter((entry) => newMembers.delete(entry.member))
-      .concat(Array.from(newMembers, createEntry));
-    this.#entries = entries.sort((left, right) => collator.compare(left.name, right.name));
-    const serverNames = [...new Set(entries.map((entry) => entry.serverName))].sort();
-    this.#entriesByServer = new Map(serverNames.map((name) => [name, []]));
-    for (const entry of entries) this.#entriesByServer.get(entry.serverName)?.push(entry);
+    const kept = this.#entries.filter((entry) => newMembers.delete(entry.member));
+    // Keeping the previous order makes the sort linear.
+    this.#entries = kept.concat(Array.from(newMembers, createEntry));
+    if (newMembers.size > 0) this.#entries.sort((left, right) => collator.compare(left.name, right.name));
+    const serverNames = [...new Set(this.#entries.map((entry) => entry.serverName))].sort();
     this.#groups = new Map(
-      serverNames.map((name) => [name, this.#groups.get(name) ?? new ServerGroup(name, this.onSelect)]),
+      serverNames.map((name) => [name, this.#groups.get(name) ?? new ServerGroup(name, this.listener)]),
     );
+    this.#appliedQuery = undefined;
   }
 
-  render(describeMember: (member: Member) => MemberStatus): void {
+  render(): void {
     const query = getElement("search", HTMLInputElement).value.trim().toLowerCase();
-    const elements: HTMLElement[] = [];
-    for (const [serverName, group] of this.#groups) {
-      const matches = this.#entriesByServer.get(serverName)?.filter((entry) => entry.searchText.includes(query)) ?? [];
-      if (matches.length > 0) elements.push(group.render(matches, describeMember));
+    if (query !== this.#appliedQuery) {
+      this.#appliedQuery = query;
+      for (const group of this.#groups.values()) group.entries = [];
+      for (const entry of this.#entries)
+        if (entry.searchText.includes(query)) this.#groups.get(entry.serverName)?.entries.push(entry);
     }
+    const elements = [...this.#groups.values()].flatMap((group) => (group.entries.length > 0 ? group.render() : []));
     setText(this.#emptyNotice, query ? "No member matches the search." : "No members to show.");
     setChildren(this.#container, elements.length > 0 ? elements : [this.#emptyNotice]);
   }
 }
 
 class ServerGroup {
+  entries: Entry[] = [];
   readonly #count = createElement("span", "secondary");
-  readonly #list = createElement("div");
-  readonly #showMore = createElement("button", "show-more");
+  readonly #list: PagedList<Entry>;
   readonly #element: HTMLDetailsElement;
-  #rows = new Map<MembershipId, MemberRow>();
-  #rowLimit = pageSize;
 
-  constructor(
-    serverName: string,
-    private readonly onSelect: (member: Member) => void,
-  ) {
+  constructor(serverName: string, listener: RosterListener) {
+    this.#list = new PagedList(createElement("ul"), {
+      getKey: ({ member, name }) => `${member.id} ${name}`,
+      createRow: (entry) => createMemberRow(entry, listener),
+    });
     const summary = createElement("summary", "", serverName, this.#count);
-    this.#element = createElement("details", "server", summary, this.#list, this.#showMore);
+    this.#element = createElement("details", "server", summary, this.#list.element);
     this.#element.open = true;
-    this.#showMore.onclick = () => (this.#rowLimit += 4 * pageSize);
   }
 
-  render(entries: Entry[], describeMember: (member: Member) => MemberStatus): HTMLElement {
-    const rows = new Map<MembershipId, MemberRow>();
-    const elements = entries.slice(0, this.#rowLimit).map((entry) => {
-      const row = this.#rows.get(entry.member.id) ?? new MemberRow(entry.member, this.onSelect);
-      rows.set(entry.member.id, row);
-      return row.render(entry, describeMember(entry.member));
-    });
-    this.#rows = rows;
-    setChildren(this.#list, elements);
-    setText(this.#count, formatCount(entries.length, "member"));
-    setText(this.#showMore, `Show more (${(entries.length - elements.length).toLocaleString("en")} hidden)`);
-    this.#showMore.hidden = entries.length === elements.length;
+  render(): HTMLElement {
+    this.#list.render(this.entries);
+    setText(this.#count, formatCount(this.entries.length, "member"));
     return this.#element;
   }
 }
 
-class MemberRow {
-  readonly #avatar = createElement("span", "avatar");
-  readonly #name = createElement("bdi");
-  readonly #pin = createElement("small", "pin", "Pinned");
-  readonly #badge = createElement("span");
-  readonly #keyIndex = createElement("span", "key-index");
-  readonly #element: HTMLElement;
-
-  constructor(
-    member: Member,
-    private readonly onSelect: (member: Member) => void,
-  ) {
-    const hue = new TextEncoder().encode(member.userId).reduce((hash, byte) => (hash * 31 + byte) % 359, 0);
-    this.#avatar.style.setProperty("--hue", String(hue));
-    this.#avatar.ariaHidden = "true";
-    this.#keyIndex.title = "Key index: generation and ratchet step";
-    // Members choose their own names, so the user ID is always shown.
-    const title = createElement("span", "member-title", this.#name, this.#pin);
-    const label = createElement("span", "member-name", title, createElement("small", "detail", member.userId));
-    this.#element = createElement("button", "member", this.#avatar, label, this.#badge, this.#keyIndex);
-  }
-
-  render({ member, name }: Entry, status: MemberStatus): HTMLElement {
-    this.#element.onclick = () => this.onSelect(member);
-    setText(this.#avatar, /[\p{L}\p{N}]/u.exec(name)?.[0].toUpperCase() ?? "");
-    setText(this.#name, name);
-    this.#pin.hidden = !status.isPinned;
-    setBadge(this.#badge, status);
-    setText(this.#keyIndex, status.keyIndex === undefined ? "" : `key ${formatKeyIndex(status.keyIndex)}`);
-    return this.#element;
-  }
+function createMemberRow({ member, name }: Entry, { describeMember, selectMember }: RosterListener): Row<Entry> {
+  const avatar = createElement("span", "avatar", /[\p{L}\p{N}]/u.exec(name)?.[0].toUpperCase() ?? "");
+  const hue = new TextEncoder().encode(member.userId).reduce((hash, byte) => (hash * 31 + byte) % 359, 0);
+  avatar.style.setProperty("--hue", String(hue));
+  avatar.ariaHidden = "true";
+  const [roleTag, pinTag] = [createElement("small", "tag"), createElement("small", "tag")];
+  const [badge, keyIndex] = [createElement("span"), createElement("span", "key-index")];
+  keyIndex.title = "Key index: generation and ratchet step";
+  const button = createButton("", () => selectMember(member), "member");
+  button.append(avatar, createNameLabel(member, roleTag, pinTag), badge, keyIndex);
+  return {
+    element: createElement("li", "", button),
+    update: (entry) => {
+      const status = describeMember((member = entry.member));
+      setText(roleTag, status.role ?? "");
+      setText(pinTag, status.isPinned ? "Pinned" : "");
+      setBadge(badge, status);
+      setText(keyIndex, status.keyIndex === undefined ? "" : `key ${formatKeyIndex(status.keyIndex)}`);
+    },
+  };
 }

@@ -1,6 +1,7 @@
 // Carries the unsent text of the message box across a reload. It is stored only while the page is unloaded.
 
 import type { CallLink } from "../entry/call-link.js";
+import { isDraftPrivate } from "./composer.js";
 
 const storageKey = `draft ${location.pathname}`;
 
@@ -17,6 +18,7 @@ export function persistDraft({ roomId, token }: CallLink, input: HTMLInputElemen
   input.value = saved?.roomId === roomId && saved.token === token ? saved.text : "";
   addEventListener("pagehide", () => {
     const draft: SavedDraft = { roomId, token, text: input.value };
-    if (draft.text) sessionStorage.setItem(storageKey, JSON.stringify(draft));
+    // The recipient is not restored, so a private draft would go to everyone.
+    if (draft.text && !isDraftPrivate()) sessionStorage.setItem(storageKey, JSON.stringify(draft));
   });
 }

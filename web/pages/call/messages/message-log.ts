@@ -1,17 +1,25 @@
-import { createElement, getElement } from "../../dom.js";
+import { createButton, createElement, getElement } from "../../dom.js";
 
 const maxMessageCount = 200;
 /** In UTF-16 code units. It covers the 2,000 characters of the message box. */
 const maxDisplayedLength = 4_000;
 const timeFormat = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
 
-export interface Message {
+export interface Author {
   readonly name: string;
   readonly userId: string;
+  readonly tag?: HTMLElement;
+}
+
+export interface Message {
+  readonly author: Author;
   readonly text: string;
-  readonly isError: boolean;
-  /** For an own message: whether the forwarder confirms it. */
-  readonly delivery?: Promise<boolean>;
+  readonly isError?: boolean;
+  /** Who can read a private message. */
+  readonly audience?: string;
+  readonly reply?: () => void;
+  /** For an own message: why it may not have arrived, or "". */
+  readonly delivery?: Promise<string>;
 }
 
 /**
@@ -19,8 +27,12 @@ export interface Message {
  * anchors the scroll position at the end, whatever resizes the log.
  */
 export class MessageLog {
+  /** The page resets it while the log is on screen. */
+  unreadCount = 0;
   readonly #list = getElement("message-list", HTMLElement);
   readonly #queue: (Message | "gap")[] = [];
+
+  constructor(private readonly getOwnAuthor: () => Author) {}
 
   get isEmpty(): boolean {
     return this.#queue.length === 0 && this.#list.childElementCount === 0;
@@ -28,6 +40,11 @@ export class MessageLog {
 
   add(message: Message | "gap"): void {
     if (this.#queue.push(message) > maxMessageCount) this.#queue.shift();
+    this.unreadCount++;
+  }
+
+  addOwn(message: Omit<Message, "author">): void {
+    this.add({ ...message, author: this.getOwnAuthor() });
   }
 
   /** Marks the position at which messages may be missing. */
@@ -53,11 +70,20 @@ function createGapElement(): HTMLElement {
   return createElement("p", "message-gap secondary", text);
 }
 
-function createMessageElement({ name, userId, text, isError, delivery }: Message): HTMLElement {
+function createMessageElement({ author, text, isError = false, audience, reply, delivery }: Message): HTMLElement {
   const body = createElement("p", "", text.slice(0, maxDisplayedLength));
   body.dir = "auto";
-  const details = createElement("span", "secondary", `${userId} · ${timeFormat.format()}`);
-  const element = createElement("div", "message", createElement("bdi", "", name), details, body);
+  const details = createElement("span", "secondary", `${timeFormat.format()} · ${author.userId}`);
+  const element = createElement(
+    "div",
+    "message",
+    createElement("bdi", "", author.name),
+    author.tag ?? "",
+    details,
+    body,
+  );
+  if (audience) details.after(createElement("bdi", "tag audience", audience));
+  if (reply) element.append(createButton("Reply", reply, "reply"));
   element.classList.toggle("error", isError);
   if (text.length > maxDisplayedLength)
     element.append(createElement("small", "detail", "The rest is too long to show."));
@@ -65,11 +91,11 @@ function createMessageElement({ name, userId, text, isError, delivery }: Message
   return element;
 }
 
-async function showDelivery(message: HTMLElement, delivery: Promise<boolean>): Promise<void> {
+async function showDelivery(message: HTMLElement, delivery: Promise<string>): Promise<void> {
   const progress = createElement("small", "detail", "Sending…");
   message.append(progress);
-  const isConfirmed = await delivery;
-  if (isConfirmed) progress.remove();
-  else progress.textContent = "Not confirmed: the others may not have received this.";
-  message.classList.toggle("error", !isConfirmed);
+  const failure = await delivery;
+  if (failure) progress.textContent = failure;
+  else progress.remove();
+  message.classList.toggle("error", failure !== "");
 }

@@ -1,16 +1,27 @@
 // The dialog for the room: its lock, invitations and bans, and the end of the call.
 
+import { timestampFromMs } from "@bufbuild/protobuf/wkt";
 import { JoinRule, RoomMembership, RoomView } from "@rollcall/client";
 import type { GetRoomResponse } from "../../../src/generated/rollcall/v1/room_service_pb.js";
-import { addClickListener, createElement, getElement, setChildren, setText, setVisible } from "../../dom.js";
+import {
+  addClickListener,
+  addSubmitListener,
+  createButton,
+  createElement,
+  getElement,
+  setText,
+  setVisible,
+} from "../../dom.js";
 import type { DepartedUsers } from "../members/departed-users.js";
 import { confirmAction, Dialog } from "../ui/dialog.js";
+import { PagedList } from "../ui/paged-list.js";
 import { describeRequestFailure } from "../failures.js";
-import { confirmBan } from "../members/member-dialog.js";
+import { confirmBan } from "./member-actions.js";
 import { callOptions, type Room } from "../room.js";
 
-/** Keeps the DOM small in a room with thousands of invitations. The filter reaches the others. */
-const maxRowCount = 50;
+/** Shorter lists get no search box. */
+const maxUnfilteredCount = 20;
+const ringDurationMs = 60_000;
 const pollIntervalMs = 2_000;
 
 interface UserRow {
@@ -23,6 +34,13 @@ export class ModerationDialog {
   readonly #inviteInput = getElement("invitee", HTMLInputElement);
   readonly #banInput = getElement("ban-target", HTMLInputElement);
   readonly #filterInput = getElement("user-filter", HTMLInputElement);
+  readonly #invites = createUserList("invites", "Withdraw", (button, { userId }) =>
+    this.#changeRoom(button, () => this.#withdrawInvite(userId)),
+  );
+  readonly #bans = createUserList("bans", "Lift ban", (button, { userId }) =>
+    this.#changeRoom(button, () => this.#liftBan(userId)),
+  );
+  readonly #departures = createUserList("departures", "Ban…", (_, user) => this.#confirmBan(user));
   /** Its members are the invited and the banned. It is undefined while loading, and after a failed read. */
   #settings: GetRoomResponse | undefined;
   #readFailure = "";
@@ -35,12 +53,8 @@ export class ModerationDialog {
   ) {
     addClickListener("lock-room", () => this.#toggleLock());
     addClickListener("end-call", () => this.#confirmEnd());
-    getElement("invite-form", HTMLFormElement).addEventListener("submit", (event) => {
-      event.preventDefault();
-      this.#inviteUser();
-    });
-    getElement("ban-form", HTMLFormElement).addEventListener("submit", (event) => {
-      event.preventDefault();
+    addSubmitListener("invite-form", () => this.#inviteUser());
+    addSubmitListener("ban-form", () => {
       const userId = this.#readUserId(this.#banInput);
       if (userId) this.#confirmBan({ userId, detail: userId });
     });
@@ -99,7 +113,7 @@ export class ModerationDialog {
   #toggleLock(): void {
     const { roomId } = this.room;
     const setJoinRule = (joinRule: JoinRule) =>
-      this.room.moderate((service) => service.setJoinRule({ roomId, joinRule }, callOptions));
+      this.room.moderate(({ rooms }) => rooms.setJoinRule({ roomId, joinRule }, callOptions));
     const button = getElement("lock-room", HTMLButtonElement);
     // The label is what the moderator saw, and a poll may have changed the room's settings since.
     if (button.textContent === "Lock room") {
@@ -117,13 +131,13 @@ export class ModerationDialog {
   }
 
   #confirmEnd(): void {
-    const { roomId } = this.room;
+    const { roomId, hasStage: closesCall } = this.room;
     this.#dialog.close();
     confirmAction({
       question: "End the call for everyone?",
-      consequence: "Every member leaves the call, you included. They stay in the room, and can start a new call.",
+      consequence: `Every member leaves the call, you included. ${closesCall ? "The call stays closed until a moderator opens it." : "They stay in the room, and can start a new call."}`,
       buttonLabel: "End call",
-      action: () => this.room.moderate((service) => service.endCall({ roomId }, callOptions)),
+      action: () => this.room.moderate(({ rooms }) => rooms.endCall({ roomId, closesCall }, callOptions)),
     });
   }
 
@@ -132,7 +146,12 @@ export class ModerationDialog {
     const userId = this.#readUserId(this.#inviteInput);
     if (!userId) return;
     this.#changeRoom(getElement("invite", HTMLButtonElement), async () => {
-      const { receipt } = await this.room.moderate((service) => service.inviteUser({ roomId, userId }, callOptions));
+      const ringUntil = getElement("ring", HTMLInputElement).checked
+        ? timestampFromMs(Date.now() + ringDurationMs)
+        : undefined;
+      const { receipt } = await this.room.moderate(({ rooms }) =>
+        rooms.inviteUser({ roomId, userId, ringUntil }, callOptions),
+      );
       if (this.#inviteInput.value.trim() === userId) this.#inviteInput.value = "";
       // Servers keep no list of their users, so none can check the name of somebody who has never entered the room.
       if (receipt?.moderation?.isKnownUser !== false) return;
@@ -144,7 +163,7 @@ export class ModerationDialog {
   #withdrawInvite(userId: string): Promise<unknown> {
     const { roomId } = this.room;
     return this.room.moderate(
-      (service) => service.kickUser({ roomId, userId, onlyIfInvited: true }, callOptions),
+      ({ rooms }) => rooms.kickUser({ roomId, userId, onlyIfInvited: true }, callOptions),
       userId,
     );
   }
@@ -156,7 +175,7 @@ export class ModerationDialog {
 
   async #liftBan(userId: string): Promise<void> {
     const { roomId } = this.room;
-    await this.room.moderate((service) => service.unbanUser({ roomId, userId }, callOptions), userId);
+    await this.room.moderate(({ rooms }) => rooms.unbanUser({ roomId, userId }, callOptions), userId);
     if (this.#settings?.joinRule !== JoinRule.INVITE) return;
     this.#showResult(
       "unban-result",
@@ -183,43 +202,28 @@ export class ModerationDialog {
       .filter(({ userId }) => this.#settings && !bannedIds.has(userId) && this.room.canModerate(userId))
       .map(({ userId, name }) => ({ userId, detail: name }));
     this.#filterInput.hidden =
-      invites.length + bans.length + departures.length <= maxRowCount && this.#filterInput.value === "";
-    this.#renderList("invites", invites, "Withdraw", (button, { userId }) =>
-      this.#changeRoom(button, () => this.#withdrawInvite(userId)),
-    );
-    this.#renderList("bans", bans, "Lift ban", (button, { userId }) =>
-      this.#changeRoom(button, () => this.#liftBan(userId)),
-    );
-    this.#renderList("departures", departures, "Ban…", (_, user) => this.#confirmBan(user));
-  }
-
-  #renderList(
-    id: string,
-    users: UserRow[],
-    buttonLabel: string,
-    handleClick: (button: HTMLButtonElement, user: UserRow) => void,
-  ): void {
+      invites.length + bans.length + departures.length <= maxUnfilteredCount && this.#filterInput.value === "";
     const query = this.#filterInput.value.trim().toLowerCase();
-    const matches = users.filter(({ userId }) => userId.toLowerCase().includes(query));
-    const list = getElement(id, HTMLElement);
-    const previousRows = new Map([...list.querySelectorAll("li")].map((row) => [row.dataset.key, row]));
-    const rows = matches.slice(0, maxRowCount).map((user) => {
-      const { userId, detail } = user;
-      // A row that stays keeps its focus, and its button's request.
-      const key = `${userId} ${detail}`;
-      const previous = previousRows.get(key);
-      if (previous) return previous;
-      const button = createElement("button", "", buttonLabel);
-      button.onclick = () => handleClick(button, user);
-      const label = createElement("span", "", createElement("bdi", "", userId), createElement("bdi", "detail", detail));
-      const row = createElement("li", "row", label, button);
-      row.dataset.key = key;
-      return row;
-    });
-    const hiddenCount = matches.length - rows.length;
-    if (hiddenCount > 0) rows.push(createElement("li", "secondary", `${hiddenCount.toLocaleString("en")} more`));
-    const placeholder = this.#readFailure ? "Unknown" : "Loading…";
-    if (matches.length === 0) rows.push(createElement("li", "secondary", this.#settings ? "Nobody" : placeholder));
-    setChildren(list, rows);
+    const emptyText = this.#settings ? "Nobody" : this.#readFailure ? "Unknown" : "Loading…";
+    const filterUsers = (users: UserRow[]) =>
+      users.filter(({ userId, detail }) => `${userId} ${detail}`.toLowerCase().includes(query));
+    this.#invites.render(filterUsers(invites), emptyText);
+    this.#bans.render(filterUsers(bans), emptyText);
+    this.#departures.render(filterUsers(departures), emptyText);
   }
+}
+
+function createUserList(
+  id: string,
+  buttonLabel: string,
+  handleClick: (button: HTMLButtonElement, user: UserRow) => void,
+): PagedList<UserRow> {
+  return new PagedList(getElement(id, HTMLElement), {
+    getKey: ({ userId, detail }) => `${userId} ${detail}`,
+    createRow: (user) => {
+      const label = [createElement("bdi", "", user.userId), createElement("bdi", "detail", user.detail)];
+      const button = createButton(buttonLabel, (pressed) => handleClick(pressed, user));
+      return { element: createElement("li", "row", createElement("span", "", ...label), button) };
+    },
+  });
 }

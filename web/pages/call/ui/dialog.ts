@@ -1,5 +1,6 @@
 import { getElement, setText, setVisible } from "../../dom.js";
 import { describeRequestFailure } from "../failures.js";
+import { runAction } from "./actions.js";
 
 /** The dialog with the ID "NAME-dialog", which shows failures in "NAME-error". */
 export class Dialog {
@@ -30,15 +31,10 @@ export class Dialog {
     if (text) element.scrollIntoView({ block: "nearest" });
   }
 
-  /** Runs `request` and shows its failure. `button` is disabled meanwhile, so that it sends no second one. */
-  async runRequest(request: () => Promise<unknown>, button: HTMLButtonElement): Promise<void> {
-    if (button.ariaDisabled) return;
-    this.showError("");
+  /** Runs `request`, and shows its failure below `button`. */
+  runRequest(request: () => Promise<unknown>, button: HTMLButtonElement): Promise<void> {
     const anchor = button.closest("ul") ?? button; // The request may remove the button's row.
-    // A button with the property `disabled` would lose the focus.
-    button.ariaDisabled = "true";
-    await request().catch((error: unknown) => this.showError(describeRequestFailure(error), anchor));
-    button.ariaDisabled = null;
+    return runAction(button, request, (text) => this.showError(text, anchor));
   }
 }
 
@@ -68,7 +64,7 @@ export function confirmAction({ question, consequence, buttonLabel, hasReason = 
     element.setAttribute("closedby", isPending ? "none" : "closerequest");
     element.oncancel = isPending ? (event) => event.preventDefault() : null; // For browsers without "closedby".
   };
-  const runAction = async () => {
+  const runConfirmed = async () => {
     dialog.showError("");
     setPending(true);
     const failure = await action(reasonInput.value.trim()).then(() => "", describeRequestFailure);
@@ -87,7 +83,7 @@ export function confirmAction({ question, consequence, buttonLabel, hasReason = 
   getElement("cancel", HTMLButtonElement).onclick = () => dialog.close();
   getElement("confirmation-form", HTMLFormElement).onsubmit = (event) => {
     event.preventDefault();
-    if (!button.ariaDisabled) void runAction();
+    if (!button.ariaDisabled) void runConfirmed();
   };
   dialog.open();
 }

@@ -7,6 +7,7 @@ export interface Notice {
   readonly detail?: string | undefined;
   /** Offers "Join again", which must be able to succeed with the same link. */
   readonly canRejoin?: boolean;
+  readonly canStopWaiting?: boolean;
 }
 
 /** A failure that the page has already put into the user's words. */
@@ -23,4 +24,5 @@ export function showNotice(severity: Severity, notice: Notice | undefined): void
   setText("notice-detail", notice?.detail ?? "");
   setVisible("notice-disclosure", Boolean(notice?.detail));
   setVisible("rejoin", notice?.canRejoin ?? false);
+  setVisible("stop-waiting", notice?.canStopWaiting ?? false);
 }

@@ -1,0 +1,47 @@
+import type { Call, Frame } from "@rollcall/client";
+import { formatError } from "../../dom.js";
+import { showActionFailure } from "../ui/actions.js";
+import type { AudioVideo } from "./audio-video.js";
+import { ForwarderVoice } from "./forwarder-voice.js";
+import { type MediaConnection, parseMediaUrl } from "./forwarder.js";
+
+/** Selects the path of one call's sound and pictures by the room's sfu_url, and follows its changes. */
+export class CallMedia {
+  audioVideo: AudioVideo;
+  /** The room names a gateway to an SFU. */
+  hasGateway = false;
+  #isClosed = false;
+
+  constructor(
+    private readonly call: Call,
+    private readonly connection: MediaConnection,
+    linkUrl: URL | undefined,
+  ) {
+    this.audioVideo = new ForwarderVoice(call, connection);
+    call.on("room", ({ settings: { sfu_url: sfuUrl = "" } }) => {
+      // All members must use one forwarder, so the room's setting overrides the link.
+      connection.setUrl(parseMediaUrl(sfuUrl) ?? linkUrl);
+      if (sfuUrl.startsWith("http") === this.hasGateway) return;
+      this.hasGateway = !this.hasGateway;
+      this.#replacePath().catch((error: unknown) =>
+        showActionFailure(`Sound and video could not start: ${formatError(error)}. Reload the page.`),
+      );
+    });
+  }
+
+  handleVoiceFrame(frame: Frame): void {
+    if (this.audioVideo instanceof ForwarderVoice) this.audioVideo.handleFrame(frame);
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    this.audioVideo.close();
+  }
+
+  async #replacePath(): Promise<void> {
+    const sfu = this.hasGateway ? await import("./sfu.js") : undefined;
+    if (this.#isClosed || this.hasGateway !== (sfu !== undefined)) return;
+    this.audioVideo.close();
+    this.audioVideo = sfu ? new sfu.SfuMedia(this.call) : new ForwarderVoice(this.call, this.connection);
+  }
+}
