@@ -68,15 +68,16 @@ linters:
             - pkg: github.com/rollcall/rollcall/internal/sframe
         # The packages in client/internal are in the layer of formats.
         models:
-          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/client/*.go", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory,commit,graph,keyroute,retention,store,keyring,room,roster,lease,stream}/**"]
+          files: ["!$test", "!${base-path}/{cmd,web}/**", "!${base-path}/client/*.go", "!${base-path}/internal/{cli,demo,bench,server,core,edge,edgelink,gateway,auth,config,pages,federation,node,directory,commit,graph,keyroute,retention,store,keyring,room,roster,grant,lease,stream}/**"]
           deny:
             - pkg: github.com/rollcall/rollcall/internal/keyring
             - pkg: github.com/rollcall/rollcall/internal/room
             - pkg: github.com/rollcall/rollcall/internal/roster
+            - pkg: github.com/rollcall/rollcall/internal/grant
             - pkg: github.com/rollcall/rollcall/internal/lease
             - pkg: github.com/rollcall/rollcall/internal/stream
         pure-models:
-          files: ["!$test", "${base-path}/internal/{keyring,room,roster,lease,stream}/**"]
+          files: ["!$test", "${base-path}/internal/{keyring,room,roster,grant,lease,stream}/**"]
           deny:
             - pkg: net
             - pkg: os

@@ -5,13 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/rollcall/rollcall/client"
 	"github.com/rollcall/rollcall/internal/bench/memnet"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+	"github.com/rollcall/rollcall/test/slow"
 )
 
 // filterMembers returns a deviceOptions.filterFrame that changes each member of a snapshot or a delta.
@@ -253,6 +256,29 @@ func TestFloorWritesNoControlEventAndReachesAServerByCheckpoint(t *testing.T) {
 		c := f.joinListener(serverC, "c")
 		f.waitUntil(2*time.Second, verifyHeard(speaker, c))
 		f.requireThroughout(30*time.Second, func() error { return errors.Join(verifyHeard(speaker, c)(), verifyRefused(former, c)()) })
+	})
+}
+
+func TestRaisedHandsCauseNoWriteToABystander(t *testing.T) {
+	slow.SkipIfShort(t)
+	simulateStage(t, "50", func(f stageFixture) {
+		const handCount = 150
+		var frameCount atomic.Int64
+		bystander := f.startDevice(deviceOptions{server: serverA, id: "bystander", isListener: true, filterFrame: func(*pb.ServerFrame) bool { return frameCount.Add(1) > 0 }})
+		var residents []*device
+		for index := range handCount {
+			residents = append(residents, f.joinListener(serverB+index%2, fmt.Sprint("resident", index)))
+		}
+		time.Sleep(5 * time.Second)
+		previousCount, startedAt := frameCount.Load(), time.Now()
+		for _, resident := range residents {
+			f.requireNoError(resident.RaiseHand(f.Context()))
+		}
+		time.Sleep(5 * time.Second)
+		keepAliveCount := int64(time.Since(startedAt)/limits.KeepAliveInterval) + 1
+		if count, stage := frameCount.Load()-previousCount, bystander.GetStage(); count > keepAliveCount || stage.HandCount != handCount {
+			f.Errorf("the bystander got %d frames and has %+v, expected the answers to %d keep-alives and %d hands", count, stage, keepAliveCount, handCount)
+		}
 	})
 }
 

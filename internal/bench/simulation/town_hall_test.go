@@ -42,8 +42,12 @@ func TestTownHallSchedules(t *testing.T) { simulateTownHalls(t, SingleDisk) }
 
 func TestTownHallNodeSchedules(t *testing.T) { simulateTownHalls(t, SeveralNodes) }
 
-// simulateTownHalls plays at most 4 seeds without the flag -seed-count.
-func simulateTownHalls(t *testing.T, profile Profile) {
+func TestTownHallOutageSchedules(t *testing.T) {
+	simulateTownHalls(t, CrashLoops, Snapshots, ShortPauses, LongOutage)
+}
+
+// simulateTownHalls plays at most 4 seeds without the flag -seed-count. The seeds take turns at profiles.
+func simulateTownHalls(t *testing.T, profiles ...Profile) {
 	t.Parallel()
 	count := min(*seedCount, 4)
 	flag.Visit(func(set *flag.Flag) {
@@ -53,7 +57,7 @@ func simulateTownHalls(t *testing.T, profile Profile) {
 	})
 	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			s := GenerateScenario(seed, profile)
+			s := GenerateScenario(seed, profiles[seed%int64(len(profiles))])
 			AddDeviceNodes(s)
 			simulateTownHall(t, s, nil, func(h *townHall, report *check.Report) {
 				for _, example := range report.Examples {

@@ -214,6 +214,7 @@ func (t *Table) deleteJoinTimesOfEvent(deleted *event.Event) {
 func (r *Room) deleteEventRange(named event.Stream, deleted stream.Range) error {
 	return r.table.Store.ScanEventRange(r.Hash, named, deleted, func(stored *event.Event) {
 		r.table.GetWrites().DeleteEvent(r.Hash, store.GetEventKey(stored))
+		r.removeGrant(stored.ID)
 		if stored.Body.GetCallLeave() != nil {
 			r.table.deleteJoinTimesOfEvent(stored)
 		}

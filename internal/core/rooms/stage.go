@@ -72,11 +72,12 @@ func (s *Stage) observeChanges(changes []roomgraph.Change, isRebuilt bool) {
 	for _, change := range changes {
 		isAffected = isAffected || change.Type != roomgraph.TypeCallRemoval && (change.Type != roomgraph.TypeMember || s.room.GetState().WasModerator(change.UserID))
 	}
-	if isAffected {
-		s.isStale, s.policy = s.isStale || s.grants != nil, nil
-		if s.isStale = s.isStale || s.Exists(); s.grants != nil {
-			s.grants.AuthorizeSenders(s.room.GetState().WasModerator)
-		}
+	if !isAffected {
+		return
+	}
+	if s.policy = nil; s.grants != nil || s.Exists() {
+		s.loadGrants().AuthorizeSenders(s.room.GetState().WasModerator)
+		s.isStale = true
 	}
 }
 
@@ -126,8 +127,9 @@ func (s *Stage) loadGrants() *grant.Table {
 }
 
 func (s *Stage) addGrant(added *event.Event) {
-	s.grants.Add(added, elapsed.Time(added.Signed.RemovalElapsedUs), s.room.GetState().WasModerator(added.Body.Sender))
-	s.isStale = true
+	isAuthorized := s.room.GetState().WasModerator(added.Body.Sender)
+	s.grants.Add(added, elapsed.Time(added.Signed.RemovalElapsedUs), isAuthorized)
+	s.isStale = s.isStale || isAuthorized
 }
 
 // applyGrant dates a new event with a CallGrant, and must precede its storage.
