@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
@@ -97,6 +98,9 @@ func retryRequest[Request, Response any](ctx context.Context, send func(context.
 			return response, nil
 		}
 		delay, isRetryable := rand.N(maxDelay), connect.CodeOf(err) == connect.CodeUnavailable //nolint:gosec // It only spreads the retries.
+		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+			return nil, err
+		}
 		if refusal := findRefusal(err); refusal != nil {
 			err, delay, isRetryable = refusal, delay+refusal.RetryAfter, refusal.isRetryable()
 		}

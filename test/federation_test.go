@@ -69,7 +69,7 @@ func TestCommandsExplainStoppedPeer(t *testing.T) {
 	servers := launchFederation(t, 2).Servers
 	first, second := newServerShell(t, servers[0]), newServerShell(t, servers[1])
 	roomID := first.runCommand("room", "create", "--public", "--as", "owner")
-	second.runCommand("room", "join", roomID, "--as", "guest")
+	second.runCommand("room", "join", roomID, "--as", "visitor")
 	first.waitForOutput(servers[1].Name+" direct", "status")
 	first.waitForOutput(servers[1].Name+" 0", "roster", roomID, "--compare", "--as", "owner")
 	first.expectFailure("unauthenticated", "status", "--admin-token", first.runCommand("token", "owner"))

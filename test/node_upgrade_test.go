@@ -39,7 +39,7 @@ func (o *operator) installCurrentRelease() {
 // requireService requires that a member joins through serving, and that the ban holds there.
 func (u *nodeUpgrade) requireService(serving *operator) {
 	u.t.Helper()
-	serving.addMember(u.call, fmt.Sprint("guest", len(u.call.settled)))
+	serving.addMember(u.call, fmt.Sprint("visitor", len(u.call.settled)))
 	serving.expectFailure("banned", "room", "join", u.roomID, "--as", "mallory")
 }
 

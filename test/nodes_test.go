@@ -112,7 +112,7 @@ func runNodeRecipes(t *testing.T, firstExecutable string) {
 	nodes, addresses := growToThreeNodes(t, first)
 	for index, node := range nodes {
 		node.waitUntilReady()
-		node.addMember(call, fmt.Sprint("guest", index))
+		node.addMember(call, fmt.Sprint("visitor", index))
 	}
 	nodes[2].waitForOutput(addresses[0]+" leader true", "status")
 

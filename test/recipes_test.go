@@ -42,7 +42,7 @@ func TestAuthorityKeyIsReplacedDuringACall(t *testing.T) {
 		requireSuccess(t, os.WriteFile(o.resolvePath("rollcall.toml"), []byte(settings), 0o644))
 		requireSuccess(t, os.WriteFile(o.resolvePath("directory.toml"), []byte(readFile(t, authority.resolvePath("directory.toml"))), 0o644))
 		o.restartServer()
-		south.addMember(call, fmt.Sprint("guest", index))
+		south.addMember(call, fmt.Sprint("visitor", index))
 	}
 
 	thief.runCommand("directory", "revoke", "south.test")

@@ -177,7 +177,7 @@ func TestDiskUseLevelsOffWithRetentionAndAWipedServerRecovers(t *testing.T) {
 	for day := range dayCount {
 		dayEnd := time.Now().Add(dayDuration)
 		requireSuccess(t, atomicfile.Replace(offsetFile, fmt.Appendf(nil, "%dh", 24*day), 0o644))
-		record(dayDuration/2, servers[day%len(servers)], "guest")
+		record(dayDuration/2, servers[day%len(servers)], "entrant")
 		var visitors sync.WaitGroup
 		for visitor := range visitorCount {
 			visitors.Go(func() {
@@ -212,7 +212,7 @@ func TestDiskUseLevelsOffWithRetentionAndAWipedServerRecovers(t *testing.T) {
 	recorded.Wait()
 	r.checkLockout()
 	r.checkGhosts()
-	// The last guest's stay and the observer's leave are younger than every period.
+	// The last entrant's stay and the observer's leave are younger than every period.
 	r.receipts = r.receipts[len(r.receipts)-3:]
 	var firstHeads [][]byte
 	for _, server := range servers {

@@ -58,7 +58,7 @@ func TestCommandsNeedNoDeviceListener(t *testing.T) {
 	t.Parallel()
 	north, _ := startTwoOperators(t, executable)
 	requireSuccess(t, os.WriteFile(north.resolvePath("certificate.pem"), []byte("a failed renewal"), 0o600))
-	for _, command := range []string{"status", "backup backup.tar", "user suspend @guest:north.test", "room create --as alice"} {
+	for _, command := range []string{"status", "backup backup.tar", "user suspend @visitor:north.test", "room create --as alice"} {
 		north.runCommand(strings.Fields(command)...)
 	}
 }
@@ -85,7 +85,7 @@ func TestServerOutlivesTheReaderOfItsLog(t *testing.T) {
 	}
 	t.Log("The reader exits.")
 	requireSuccess(t, reader.Close())
-	north.runCommand("user", "suspend", "@guest:north.test")
+	north.runCommand("user", "suspend", "@visitor:north.test")
 	const counter = "\nrollcall_log_dropped_lines_total "
 	if status, text := fetchMetrics(t, server, adminToken); status != http.StatusOK || !strings.Contains(text, counter) || strings.Contains(text, counter+"0\n") {
 		t.Errorf("/metrics has the status %d, and counts no dropped line", status)

@@ -19,7 +19,7 @@ type tokenCommand struct {
 	User     string        `arg:"" optional:"" help:"A user of this server: alice or @alice:server."`
 	Lifetime time.Duration `default:"24h" help:"How long the user's token is valid."`
 	Name     string        `help:"The user's trusted name."`
-	Kind     string        `enum:"person,guest,recorder,captioner" default:"person" help:"person, guest, recorder or captioner."`
+	Kind     string        `enum:"person,recorder,captioner" default:"person" help:"person, recorder or captioner."`
 	Admin    bool          `xor:"scope" help:"Print the admin token instead."`
 	Metrics  bool          `xor:"scope" help:"Print the token that only reads /metrics."`
 	Roster   bool          `xor:"scope" help:"Print the token that only watches rosters, for an SFU."`

@@ -46,11 +46,11 @@ func TestReversedRestrictionEndsNoDeviceDuringABacklog(t *testing.T) {
 		}
 	}
 	applyAction := func(action requests.MemberAction) func(*testServer, string) {
-		return func(a *testServer, roomID string) { a.applyMemberAction("owner", roomID, "@guest:b", action) }
+		return func(a *testServer, roomID string) { a.applyMemberAction("owner", roomID, "@invitee:b", action) }
 	}
 	for name, scenario := range map[string]struct {
 		prepare, restrict, reverse func(*testServer, string)
-		// needsInvite makes bob invite the guest during the cut.
+		// needsInvite makes bob invite the invitee during the cut.
 		needsInvite bool
 	}{
 		"lock":     {setLevel(50), setJoinRule(pb.JoinRule_JOIN_RULE_INVITE), setJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC), false},
@@ -76,9 +76,9 @@ func TestReversedRestrictionEndsNoDeviceDuringABacklog(t *testing.T) {
 					f.sendInvites(roomID)
 					scenario.reverse(a, roomID)
 					if scenario.needsInvite {
-						b.applyMemberAction("bob", roomID, "@guest:b", requests.ActionInvite)
+						b.applyMemberAction("bob", roomID, "@invitee:b", requests.ActionInvite)
 					}
-					guest := b.join("guest", roomID)
+					invitee := b.join("invitee", roomID)
 					time.Sleep(time.Second)
 					if isStalled {
 						f.stallLinks(0)
@@ -86,16 +86,16 @@ func TestReversedRestrictionEndsNoDeviceDuringABacklog(t *testing.T) {
 						f.connect("a", "b")
 					}
 					time.Sleep(15 * time.Second)
-					a.expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
-					if (name == "kick" || name == "ban") && guest.getView().endReason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
-						guest = guest.rejoinAfterEnd()
+					a.expectMembership(roomID, "@invitee:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+					if (name == "kick" || name == "ban") && invitee.getView().endReason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+						invitee = invitee.rejoinAfterEnd()
 						time.Sleep(time.Second)
 					}
-					f.expectRoster(roomID, []string{"a", "b"}, "@bob:b", "@guest:b")
-					if reason := guest.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
-						t.Errorf("the guest's device ended with %v", reason)
+					f.expectRoster(roomID, []string{"a", "b"}, "@bob:b", "@invitee:b")
+					if reason := invitee.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED {
+						t.Errorf("the invitee's device ended with %v", reason)
 					}
-					f.expectSameView(bob, guest)
+					f.expectSameView(bob, invitee)
 				})
 			})
 		}
@@ -113,12 +113,12 @@ func TestJoinDuringABacklogWaitsForAnUnlock(t *testing.T) {
 		f.stallLinks(0)
 		time.Sleep(backlogDuration + time.Second)
 		f.expectJoinRule(roomID, []string{"b"}, pb.JoinRule_JOIN_RULE_INVITE)
-		b.join("guest", roomID)
+		b.join("invitee", roomID)
 		if err := b.joinRoom("visitor", roomID); err != nil {
 			t.Errorf("JoinRoom after the unlock: %v", err)
 		}
 		time.Sleep(2 * time.Second)
-		f.expectRoster(roomID, []string{"a", "b"}, "@guest:b")
+		f.expectRoster(roomID, []string{"a", "b"}, "@invitee:b")
 	})
 }
 
@@ -131,14 +131,14 @@ func TestRestrictionThatStandsEndsADeviceDuringAnEndlessBacklog(t *testing.T) {
 				roomID := f.startModeratedRoom()
 				bob := b.join("bob", roomID)
 				f.stallLinks(delay) // No renewal of a is ever recent again.
-				guest := b.join("guest", roomID)
+				invitee := b.join("invitee", roomID)
 				time.Sleep(time.Second)
 				if name != "ban" {
 					must(a.engine.SetJoinRule(context.Background(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
 				}
 				if name != "lock" {
 					time.Sleep(time.Second)
-					a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
+					a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionBan)
 				}
 				var invites sync.WaitGroup
 				defer invites.Wait()
@@ -149,12 +149,12 @@ func TestRestrictionThatStandsEndsADeviceDuringAnEndlessBacklog(t *testing.T) {
 					}
 				})
 				time.Sleep(delay + linkDelay + hidingLimit)
-				if userIDs := bob.getView().userIDs; slices.Contains(userIDs, "@guest:b") {
+				if userIDs := bob.getView().userIDs; slices.Contains(userIDs, "@invitee:b") {
 					t.Errorf("%v after the event arrived, the roster is %v", hidingLimit, userIDs)
 				}
 				time.Sleep(roomsync.FetchTimeout + 2*tickInterval - hidingLimit)
-				if reason := guest.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
-					t.Errorf("the guest's end reason is %v, expected REMOVED_FROM_ROOM", reason)
+				if reason := invitee.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM {
+					t.Errorf("the invitee's end reason is %v, expected REMOVED_FROM_ROOM", reason)
 				}
 			})
 		})
@@ -170,9 +170,9 @@ func (d *testDevice) rejoinAfterEnd() *testDevice {
 	return next
 }
 
-// startReversedLockBacklog joins a guest on b after a has locked the room for lockDuration. It returns 1 s after the lock
+// startReversedLockBacklog joins an invitee on b after a has locked the room for lockDuration. It returns 1 s after the lock
 // has reached b, and the unlock follows the lock by lockDuration.
-func (f *testFederation) startReversedLockBacklog(lockDuration time.Duration) (roomID string, guest *testDevice) {
+func (f *testFederation) startReversedLockBacklog(lockDuration time.Duration) (roomID string, invitee *testDevice) {
 	a, b := f.servers["a"], f.servers["b"]
 	roomID = f.startModeratedRoom()
 	b.join("bob", roomID)
@@ -184,61 +184,61 @@ func (f *testFederation) startReversedLockBacklog(lockDuration time.Duration) (r
 		time.Sleep(time.Second)
 	}
 	must(a.engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_PUBLIC))
-	guest = b.join("guest", roomID)
+	invitee = b.join("invitee", roomID)
 	time.Sleep(time.Second)
 	f.stallLinks(0)
 	time.Sleep(2 * time.Second)
-	return roomID, guest
+	return roomID, invitee
 }
 
-// expectAutomaticRejoin requires guest to have ended reversibly, and its rejoin to succeed once the unlock has arrived.
-func (f *testFederation) expectAutomaticRejoin(roomID string, guest *testDevice) {
+// expectAutomaticRejoin requires invitee to have ended reversibly, and its rejoin to succeed once the unlock has arrived.
+func (f *testFederation) expectAutomaticRejoin(roomID string, invitee *testDevice) {
 	time.Sleep(15 * time.Second)
 	f.expectJoinRule(roomID, abc[:2], pb.JoinRule_JOIN_RULE_PUBLIC)
-	f.servers["b"].expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
-	if reason := guest.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
-		f.t.Fatalf("the guest's device ended with %v, expected LEASE_EXPIRED", reason)
+	f.servers["b"].expectMembership(roomID, "@invitee:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+	if reason := invitee.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {
+		f.t.Fatalf("the invitee's device ended with %v, expected LEASE_EXPIRED", reason)
 	}
-	rejoined := guest.rejoinAfterEnd()
+	rejoined := invitee.rejoinAfterEnd()
 	time.Sleep(time.Second)
-	if view := rejoined.getView(); !slices.Contains(view.userIDs, "@guest:b") || !slices.Contains(f.servers["a"].listUsers(roomID), "@guest:b") {
+	if view := rejoined.getView(); !slices.Contains(view.userIDs, "@invitee:b") || !slices.Contains(f.servers["a"].listUsers(roomID), "@invitee:b") {
 		f.t.Errorf("the rejoin has the members %v, the reply %v and the end reason %v", view.userIDs, view.lastReply, view.endReason)
 	}
 }
 
 func TestBacklogTimeoutRefusesNothingForGood(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		roomID, guest := f.startReversedLockBacklog(3 * roomsync.FetchTimeout)
+		roomID, invitee := f.startReversedLockBacklog(3 * roomsync.FetchTimeout)
 		time.Sleep(roomsync.FetchTimeout)
 		f.expectRoster(roomID, []string{"b"}, "@bob:b")
 		expectErrorCode(f.t, f.servers["b"].joinRoom("visitor", roomID), pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "still fetching")
 		time.Sleep(roomsync.FetchTimeout)
-		f.expectAutomaticRejoin(roomID, guest)
+		f.expectAutomaticRejoin(roomID, invitee)
 	})
 }
 
 // restartWithinBacklog leaves b with the lock, without the unlock and without links.
-func (f *testFederation) restartWithinBacklog() (roomID string, guest *testDevice) {
-	roomID, guest = f.startReversedLockBacklog(backlogDuration)
+func (f *testFederation) restartWithinBacklog() (roomID string, invitee *testDevice) {
+	roomID, invitee = f.startReversedLockBacklog(backlogDuration)
 	f.expectJoinRule(roomID, []string{"b"}, pb.JoinRule_JOIN_RULE_INVITE)
 	f.servers["b"].restart()
 	f.servers["b"].isolate()
 	time.Sleep(2500 * time.Millisecond)
-	guest.connect(true)
+	invitee.connect(true)
 	time.Sleep(1500 * time.Millisecond)
-	return roomID, guest
+	return roomID, invitee
 }
 
 func TestUnfinishedBacklogOutlastsARestart(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		roomID, guest := f.restartWithinBacklog()
-		early := guest.rejoinAfterEnd()
+		roomID, invitee := f.restartWithinBacklog()
+		early := invitee.rejoinAfterEnd()
 		time.Sleep(time.Second)
 		if view := early.getView(); view.lastReply.GetError().GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || view.endReason != 0 {
 			f.t.Errorf("the early rejoin has the reply %v and the end reason %v, expected UNAVAILABLE", view.lastReply, view.endReason)
 		}
 		f.connect("a", "b")
-		f.expectAutomaticRejoin(roomID, guest)
+		f.expectAutomaticRejoin(roomID, invitee)
 	})
 }
 

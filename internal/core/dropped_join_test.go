@@ -28,13 +28,13 @@ func TestDroppedJoinEndsAMembershipOnlyAfterTheWholeHeal(t *testing.T) {
 				}
 				must(a.engine.SetJoinRule(ctx, roomID, "@owner:a", finalRule))
 				time.Sleep(2 * limits.MaxDatingError) // The join follows the receipts of those removals.
-				b.join("guest", roomID)
+				b.join("invitee", roomID)
 				time.Sleep(time.Second)
 				f.connect("a", "b")
 				time.Sleep(5 * time.Second)
 				var expected []string
 				if finalRule == pb.JoinRule_JOIN_RULE_PUBLIC {
-					expected = []string{"@guest:b"}
+					expected = []string{"@invitee:b"}
 				}
 				f.expectRoster(roomID, abc[:2], expected...)
 				if actual := inspectRoom(b, roomID, func(r *rooms.Room) int { return r.Own.Entries.CountEntries() }); actual != len(expected) {

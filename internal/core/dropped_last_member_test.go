@@ -12,15 +12,15 @@ import (
 func TestLastMemberWhomAConcurrentLockDropsCannotRejoin(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "c")
-		must(0, b.joinRoom("guest", roomID))
+		must(0, b.joinRoom("invitee", roomID))
 		time.Sleep(time.Second)
-		a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionLeave)
+		a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionLeave)
 		time.Sleep(time.Second)
 		a.isolate()
 		must(a.engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
-		device := b.join("guest", roomID)
+		device := b.join("invitee", roomID)
 		time.Sleep(3 * time.Second)
-		f.expectRoster(roomID, abc[1:], "@guest:b")
+		f.expectRoster(roomID, abc[1:], "@invitee:b")
 		f.connectAllExcept("")
 		time.Sleep(10 * time.Second)
 		if reason := device.getView().endReason; reason != pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED {

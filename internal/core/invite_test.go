@@ -33,12 +33,12 @@ func TestServersAgreeOnAMembersInviteFromThePreviousRelease(t *testing.T) {
 		roomID := f.shareRoom(abc...)
 		must(f.servers["a"].engine.SetJoinRule(f.t.Context(), roomID, "@owner:a", pb.JoinRule_JOIN_RULE_INVITE))
 		time.Sleep(time.Second)
-		f.servers["b"].commitBody(roomID, event.NewMemberBody("@u:b", "@guest:c", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
+		f.servers["b"].commitBody(roomID, event.NewMemberBody("@u:b", "@invitee:c", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE, ""))
 		time.Sleep(time.Second)
-		must(0, f.servers["c"].joinRoom("guest", roomID))
+		must(0, f.servers["c"].joinRoom("invitee", roomID))
 		time.Sleep(time.Second)
 		for _, s := range f.servers {
-			s.expectMembership(roomID, "@guest:c", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+			s.expectMembership(roomID, "@invitee:c", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 		}
 	})
 }

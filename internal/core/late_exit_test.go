@@ -33,22 +33,22 @@ func TestRevokedExclusionEndsNoRejoin(t *testing.T) {
 	}
 }
 
-// runWithdrawalSchedule withdraws and renews the invite of @guest:b on a, which is cut off, and heals after that user's rejoin.
+// runWithdrawalSchedule withdraws and renews the invite of @invitee:b on a, which is cut off, and heals after that user's rejoin.
 func (f *testFederation) runWithdrawalSchedule(schedule removalSchedule) {
 	a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoomWithClockOffset(schedule.moderatorOffset)
 	var device *testDevice
 	runStep := func(step string) {
 		if time.Sleep(time.Second); step == schedule.joinStep {
-			device = b.join("guest", roomID)
+			device = b.join("invitee", roomID)
 			device.expireLease()
 		}
 	}
-	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionInvite)
+	a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionInvite)
 	runStep("before the cut")
 	a.isolate()
 	runStep("before the removal")
-	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionLeave)
-	a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionInvite)
+	a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionLeave)
+	a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionInvite)
 	runStep("after the removal")
 	device = device.rejoinAfterEnd()
 	f.connect("a", "b")

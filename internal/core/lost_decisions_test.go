@@ -59,23 +59,23 @@ func TestDelayedJoinUndoesNoKickThatLostWithItsInvite(t *testing.T) {
 				a, b := f.servers["a"], f.servers["b"]
 				roomID := f.startModeratedRoom()
 				must(a.engine.SetPowerLevel(context.Background(), roomID, "@owner:a", "@bob:b", 60))
-				a.applyMemberAction("anna", roomID, "@guest:b", requests.ActionInvite)
+				a.applyMemberAction("anna", roomID, "@invitee:b", requests.ActionInvite)
 				time.Sleep(time.Second)
 				b.isolate()
-				must(0, b.joinRoom("guest", roomID))
+				must(0, b.joinRoom("invitee", roomID))
 				expected := pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 				if isRevoked {
 					expected = pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 					must(b.engine.SetPowerLevel(context.Background(), roomID, "@bob:b", "@anna:a", 0))
 				}
 				time.Sleep(3 * time.Second) // The device decides to join in the middle of this.
-				a.applyMemberAction("anna", roomID, "@guest:b", requests.ActionLeave)
-				a.applyMemberAction("anna", roomID, "@guest:b", requests.ActionInvite)
+				a.applyMemberAction("anna", roomID, "@invitee:b", requests.ActionLeave)
+				a.applyMemberAction("anna", roomID, "@invitee:b", requests.ActionInvite)
 				f.connect("a", "b")
 				time.Sleep(3 * time.Second)
-				b.expectMembership(roomID, "@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
+				b.expectMembership(roomID, "@invitee:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 
-				delayed := &testDevice{server: b, userID: "@guest:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+				delayed := &testDevice{server: b, userID: "@invitee:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
 				delayed.publicKey[0] = 9
 				delayed.session = must(b.edge.OpenSession(&pb.SessionOpen{UserId: delayed.userID, DeviceId: "phone"}, delayed))
 				message := delayed.newJoin(false)
@@ -94,23 +94,23 @@ func TestRemovalAfterARevokedOneForbidsARejoin(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b, ctx := f.servers["a"], f.servers["b"], context.Background()
 		roomID := f.startModeratedRoom()
-		b.join("guest", roomID)
+		b.join("invitee", roomID)
 		time.Sleep(time.Second)
 		b.isolate()
 		must(a.engine.SetPowerLevel(ctx, roomID, "@owner:a", "@bob:b", 0))
-		must(b.engine.RemoveFromCall(ctx, roomID, "@bob:b", "@guest:b", ""))
+		must(b.engine.RemoveFromCall(ctx, roomID, "@bob:b", "@invitee:b", ""))
 		time.Sleep(time.Second)
-		expired := b.join("guest", roomID)
+		expired := b.join("invitee", roomID)
 		expired.stopKeepAlives()
 		time.Sleep(limits.LeaseDelay + 2*limits.ResumeGrace)
 		f.connect("a", "b")
 		time.Sleep(5 * time.Second)
-		laptop := &testDevice{server: b, userID: "@guest:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
+		laptop := &testDevice{server: b, userID: "@invitee:b", roomID: roomID, publicKey: make([]byte, 32), additions: make(map[string]int)}
 		laptop.publicKey[0] = 9
 		laptop.session = must(b.edge.OpenSession(&pb.SessionOpen{UserId: laptop.userID, DeviceId: "laptop"}, laptop))
 		laptop.send(laptop.newJoin(false))
 		time.Sleep(time.Second)
-		must(a.engine.RemoveFromCall(ctx, roomID, "@owner:a", "@guest:b", ""))
+		must(a.engine.RemoveFromCall(ctx, roomID, "@owner:a", "@invitee:b", ""))
 		time.Sleep(time.Second)
 		if actual := expired.rejoinAfterEnd().getView().endReason; actual != pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL {
 			t.Errorf("the rejoin has the end reason %v, expected REMOVED_FROM_CALL", actual)

@@ -14,14 +14,14 @@ import (
 	"github.com/rollcall/rollcall/test/slow"
 )
 
-// createRooms returns public rooms, each with its own creator. The user of the same name on guest, unless that is nil, has joined it.
-func (s *testServer) createRooms(count int, guest *testServer) (roomIDs []string) {
+// createRooms returns public rooms, each with its own creator. The user of the same name on visitor, unless that is nil, has joined it.
+func (s *testServer) createRooms(count int, visitor *testServer) (roomIDs []string) {
 	for index := range count {
 		user := fmt.Sprint("u", index)
 		roomID, _, err := s.engine.CreateRoom(context.Background(), s.getUserID(user), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
 		roomIDs = append(roomIDs, must(roomID, err))
-		if guest != nil {
-			go func() { must(0, guest.joinRoom(user, roomID)) }()
+		if visitor != nil {
+			go func() { must(0, visitor.joinRoom(user, roomID)) }()
 		}
 	}
 	time.Sleep(10 * time.Second)

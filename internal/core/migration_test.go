@@ -105,10 +105,10 @@ func (s *testServer) enableMigration() {
 }
 
 // createForkableRoom returns a public room of abc in which each server has a baseline. @senior:b has level 70 and @junior:b 60,
-// and @guest:b and @troll:b are members.
+// and @invitee:b and @troll:b are members.
 func (f *testFederation) createForkableRoom() string {
 	roomID := f.shareRoom(abc...)
-	for _, user := range []string{"senior", "junior", "guest", "troll"} {
+	for _, user := range []string{"senior", "junior", "invitee", "troll"} {
 		must(0, f.servers["b"].joinRoom(user, roomID))
 	}
 	time.Sleep(time.Second)
@@ -133,10 +133,10 @@ func (f *testFederation) healAll() {
 	time.Sleep(15 * time.Second)
 }
 
-// forkPromotion has b promote @guest:b while a bans the promoter. Only version 2 keeps that promotion.
+// forkPromotion has b promote @invitee:b while a bans the promoter. Only version 2 keeps that promotion.
 func (f *testFederation) forkPromotion(roomID string) {
 	f.servers["b"].isolate()
-	f.setLevel(roomID, "@senior:b", "@guest:b", 50)
+	f.setLevel(roomID, "@senior:b", "@invitee:b", 50)
 	f.setLevel(roomID, "@junior:b", "@other:b", 10)
 	f.servers["a"].applyMemberAction("owner", roomID, "@senior:b", requests.ActionBan)
 	f.connect("a", "b")
@@ -167,14 +167,14 @@ func TestMigrationRestoresWhatVersion2Loses(t *testing.T) {
 		"ban before a resignation": {func(f *testFederation, roomID string) {
 			f.forkResignation(roomID, func(b *testServer) { b.applyMemberAction("junior", roomID, "@late:a", requests.ActionBan) })
 		}, hasMembership("@late:a", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)},
-		"promotion by a banned user": {(*testFederation).forkPromotion, func(r *rooms.Room) bool { return r.GetState().GetPowerLevels().Users["@guest:b"] == 0 }},
+		"promotion by a banned user": {(*testFederation).forkPromotion, func(r *rooms.Room) bool { return r.GetState().GetPowerLevels().Users["@invitee:b"] == 0 }},
 		"second ban and a promotion": {func(f *testFederation, roomID string) {
-			f.servers["b"].applyMemberAction("senior", roomID, "@guest:b", requests.ActionBan)
+			f.servers["b"].applyMemberAction("senior", roomID, "@invitee:b", requests.ActionBan)
 			time.Sleep(time.Second)
 			f.servers["b"].isolate()
-			f.servers["b"].applyMemberAction("senior", roomID, "@guest:b", requests.ActionBan)
-			f.setLevel(roomID, "@owner:a", "@guest:b", 75)
-		}, hasMembership("@guest:b", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)},
+			f.servers["b"].applyMemberAction("senior", roomID, "@invitee:b", requests.ActionBan)
+			f.setLevel(roomID, "@owner:a", "@invitee:b", 75)
+		}, hasMembership("@invitee:b", pb.RoomMembership_ROOM_MEMBERSHIP_BAN)},
 		"invite before a kick": {func(f *testFederation, roomID string) {
 			b := f.servers["b"]
 			b.isolate()
@@ -226,7 +226,7 @@ func TestMigrationKeepsABanThatOnlyVersion2Authorises(t *testing.T) {
 				a, b, c, roomID := f.servers["a"], f.servers["b"], f.servers["c"], f.createForkableRoom()
 				c.isolate()
 				f.forkPromotion(roomID)
-				b.applyMemberAction("guest", roomID, "@troll:b", requests.ActionBan)
+				b.applyMemberAction("invitee", roomID, "@troll:b", requests.ActionBan)
 				time.Sleep(time.Second)
 				f.setKeepsVersion2(false)
 				time.Sleep(15 * time.Second)
@@ -263,7 +263,7 @@ func TestStaleUpgradeLiftsNoBanOfAnOlderServer(t *testing.T) {
 				}
 				c.isolate()
 				f.forkPromotion(roomID)
-				commitOnB(newBan("@guest:b", "@troll:b"))
+				commitOnB(newBan("@invitee:b", "@troll:b"))
 				c.enableMigration()
 				c.isolate()
 				time.Sleep(15 * time.Second)
@@ -379,7 +379,7 @@ func TestMigrationRetainsWhatNoUpgradeRestores(t *testing.T) {
 				f.keepRoomVersion2()
 				roomID := f.createForkableRoom()
 				f.forkPromotion(roomID)
-				f.servers["b"].applyMemberAction("guest", roomID, "@troll:b", requests.ActionBan)
+				f.servers["b"].applyMemberAction("invitee", roomID, "@troll:b", requests.ActionBan)
 				f.healAll()
 				must(f.servers["b"].engine.SetJoinRule(f.t.Context(), roomID, "@junior:b", pb.JoinRule_JOIN_RULE_PUBLIC)) // It defeats the later lock.
 				f.forkResignation(roomID, func(b *testServer) { test.moderate(b, roomID) })

@@ -12,22 +12,22 @@ import (
 func TestUpdateDuringAProvisionalRemovalIsRetryable(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b, roomID := f.servers["a"], f.servers["b"], f.startModeratedRoom()
-		a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionInvite)
+		a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionInvite)
 		b.join("bob", roomID)
 		time.Sleep(time.Second)
 		f.stallLinks(2 * backlogDuration)
-		a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionLeave)
+		a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionLeave)
 		f.sendInvites(roomID)
-		a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionInvite)
-		guest := b.join("guest", roomID)
+		a.applyMemberAction("owner", roomID, "@invitee:b", requests.ActionInvite)
+		invitee := b.join("invitee", roomID)
 		time.Sleep(time.Second)
 		f.stallLinks(0)
 		time.Sleep(backlogDuration)
 
 		expectRefusal := func(requestID uint32, expectedCode pb.ErrorCode, expectedReason pb.LeaveReason) {
-			guest.send(&pb.ClientMessage{RequestId: requestID, Body: &pb.ClientMessage_Update{Update: &pb.Update{ApplicationData: []byte("muted")}}})
+			invitee.send(&pb.ClientMessage{RequestId: requestID, Body: &pb.ClientMessage_Update{Update: &pb.Update{ApplicationData: []byte("muted")}}})
 			time.Sleep(500 * time.Millisecond)
-			view := guest.getView()
+			view := invitee.getView()
 			if view.lastReply.GetRequestId() != requestID || view.lastReply.GetError().GetCode() != expectedCode || view.endReason != expectedReason {
 				t.Errorf("request %d has the reply %v with the end reason %v, expected %v with %v", requestID, view.lastReply, view.endReason, expectedCode, expectedReason)
 			}

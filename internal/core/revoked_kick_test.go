@@ -16,7 +16,7 @@ import (
 // During a catch-up, a kick hides a membership of an earlier run but commits no leave. User u is the last one of server b.
 func TestKickThatIsRevokedDuringACatchUpLeavesNoHiddenMembership(t *testing.T) {
 	for _, isUnattached := range []bool{false, true} {
-		for _, user := range []string{"u", "guest"} {
+		for _, user := range []string{"u", "visitor"} {
 			t.Run(fmt.Sprintf("user=%s,isUnattached=%t", user, isUnattached), func(t *testing.T) {
 				runFederation(t, abc, func(f *testFederation) { f.revokeKickDuringCatchUp(user, isUnattached) })
 			})

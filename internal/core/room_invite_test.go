@@ -64,36 +64,36 @@ func TestLeaveWithoutAnInviteDoesNotShowWhetherTheRoomExists(t *testing.T) {
 	})
 }
 
-// inviteGuests invites guestCount users of b, and @bob:b, to a new private room of a.
-func (f *testFederation) inviteGuests(guestCount int) string {
+// inviteUsers invites inviteeCount users of b, and @bob:b, to a new private room of a.
+func (f *testFederation) inviteUsers(inviteeCount int) string {
 	a := f.servers["a"]
 	roomID := a.createPrivateRoom()
-	for index := range guestCount {
-		a.applyMemberAction("owner", roomID, fmt.Sprintf("@guest%d:b", index), requests.ActionInvite)
+	for index := range inviteeCount {
+		a.applyMemberAction("owner", roomID, fmt.Sprintf("@invitee%d:b", index), requests.ActionInvite)
 	}
 	a.applyMemberAction("owner", roomID, "@bob:b", requests.ActionInvite)
 	return roomID
 }
 
 func TestDeclinesDoNotKeepTheirServerOutOfTheRoom(t *testing.T) {
-	const guestCount = replication.MaxNonMemberEventCount + 10
+	const inviteeCount = replication.MaxNonMemberEventCount + 10
 	for _, roomVersion := range []uint32{event.RoomVersion, event.RoomVersion3} {
 		runFederation(t, abc[:2], func(f *testFederation) {
 			a, b := f.servers["a"], f.servers["b"]
 			if roomVersion == event.RoomVersion {
 				f.keepRoomVersion2()
 			}
-			roomID, declineCount := f.inviteGuests(guestCount), 0
-			for index := range guestCount {
-				if _, err := b.engine.LeaveRoom(context.Background(), roomID, fmt.Sprintf("@guest%d:b", index)); err == nil {
+			roomID, declineCount := f.inviteUsers(inviteeCount), 0
+			for index := range inviteeCount {
+				if _, err := b.engine.LeaveRoom(context.Background(), roomID, fmt.Sprintf("@invitee%d:b", index)); err == nil {
 					declineCount++
 				}
 			}
 			must(0, b.joinRoom("bob", roomID))
-			if time.Sleep(10 * time.Second); declineCount != guestCount {
-				t.Errorf("%d declines succeeded in version %d, expected %d", declineCount, roomVersion, guestCount)
+			if time.Sleep(10 * time.Second); declineCount != inviteeCount {
+				t.Errorf("%d declines succeeded in version %d, expected %d", declineCount, roomVersion, inviteeCount)
 			}
-			a.expectMembership(roomID, fmt.Sprintf("@guest%d:b", guestCount-1), pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
+			a.expectMembership(roomID, fmt.Sprintf("@invitee%d:b", inviteeCount-1), pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE)
 			a.expectMembership(roomID, "@bob:b", pb.RoomMembership_ROOM_MEMBERSHIP_JOIN)
 		})
 	}
@@ -101,7 +101,7 @@ func TestDeclinesDoNotKeepTheirServerOutOfTheRoom(t *testing.T) {
 
 func TestServerThatDeclinedInAnEmptyRoomLearnsOfTheNextJoin(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
-		a, c, roomID := f.servers["a"], f.servers["c"], f.inviteGuests(0)
+		a, c, roomID := f.servers["a"], f.servers["c"], f.inviteUsers(0)
 		a.applyMemberAction("owner", roomID, "@carol:c", requests.ActionInvite)
 		a.leaveRoom("owner", roomID)
 		must(c.engine.LeaveRoom(context.Background(), roomID, "@carol:c"))

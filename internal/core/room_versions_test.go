@@ -105,7 +105,7 @@ func TestInviteLevelDecidesWhoInvites(t *testing.T) {
 		a, b := f.servers["a"], f.servers["b"]
 		b.attend("u", roomID)
 		invite := func() error {
-			_, err := b.engine.ChangeMember(f.t.Context(), roomID, "@u:b", "@guest:a", requests.ActionInvite, "")
+			_, err := b.engine.ChangeMember(f.t.Context(), roomID, "@u:b", "@invitee:a", requests.ActionInvite, "")
 			return err
 		}
 		setLevel := func(senderID, value string) error {
@@ -117,7 +117,7 @@ func TestInviteLevelDecidesWhoInvites(t *testing.T) {
 		must(0, setLevel("@owner:a", "0"))
 		must(0, invite())
 		time.Sleep(time.Second)
-		a.expectMembership(roomID, "@guest:a", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE)
+		a.expectMembership(roomID, "@invitee:a", pb.RoomMembership_ROOM_MEMBERSHIP_INVITE)
 
 		must(0, a.joinRoom("chair", roomID))
 		must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@chair:a", 50))

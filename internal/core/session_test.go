@@ -232,16 +232,16 @@ func TestOnlyMembersReadAndOnlyInvitedUsersEnter(t *testing.T) {
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "not in room")
 		_, err = a.ListEvents(ctx, "@outsider:a", &pb.ListEventsRequest{RoomId: roomID})
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "not in room")
-		_, err = b.JoinRoom(ctx, roomID, "@guest:b")
+		_, err = b.JoinRoom(ctx, roomID, "@invitee:b")
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_FORBIDDEN, "server a refused")
 		if count := f.servers["b"].countEvents(); count != 0 {
 			t.Errorf("the refused server got %v events", count)
 		}
-		_, err = b.JoinRoom(ctx, "!"+strings.Repeat("A", 43)+":a", "@guest:b")
+		_, err = b.JoinRoom(ctx, "!"+strings.Repeat("A", 43)+":a", "@invitee:b")
 		expectError(t, encodeError(err), pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no server")
-		must(a.ChangeMember(ctx, roomID, "@owner:a", "@guest:b", requests.ActionInvite, ""))
-		must(b.JoinRoom(ctx, roomID, "@guest:b"))
-		if name := must(b.GetRoom(ctx, roomID, "@guest:b")).Name; name != "Closed session" {
+		must(a.ChangeMember(ctx, roomID, "@owner:a", "@invitee:b", requests.ActionInvite, ""))
+		must(b.JoinRoom(ctx, roomID, "@invitee:b"))
+		if name := must(b.GetRoom(ctx, roomID, "@invitee:b")).Name; name != "Closed session" {
 			t.Errorf("the room's name is %q", name)
 		}
 	})

@@ -35,9 +35,9 @@ func TestSlowReplayEnforcesOnlyItsOutcome(t *testing.T) {
 	}
 	readmitBy := func(sender string) branch {
 		return func(a *testServer, roomID string) {
-			ban("@guest:a")(a, roomID)
-			a.applyMemberAction(sender, roomID, "@guest:a", requests.ActionUnban)
-			must(0, a.joinRoom("guest", roomID))
+			ban("@visitor:a")(a, roomID)
+			a.applyMemberAction(sender, roomID, "@visitor:a", requests.ActionUnban)
+			must(0, a.joinRoom("visitor", roomID))
 		}
 	}
 	readmit := readmitBy("owner")
@@ -49,32 +49,32 @@ func TestSlowReplayEnforcesOnlyItsOutcome(t *testing.T) {
 		isKept       bool
 	}{
 		"lifted ban":                           {[]branch{readmit}, true},
-		"second ban":                           {[]branch{func(a *testServer, roomID string) { readmit(a, roomID); ban("@guest:a")(a, roomID) }}, false},
-		"ban on another branch":                {[]branch{ban("@guest:a"), readmit}, false},
+		"second ban":                           {[]branch{func(a *testServer, roomID string) { readmit(a, roomID); ban("@visitor:a")(a, roomID) }}, false},
+		"ban on another branch":                {[]branch{ban("@visitor:a"), readmit}, false},
 		"another user's ban on another branch": {[]branch{ban("@other:a"), readmit}, true},
 		"level on another branch":              {[]branch{setLevel, readmit}, true},
 		"revoked unban":                        {[]branch{ban("@moderator:a"), readmitBy("moderator")}, false},
-		"lifted suspension":                    {[]branch{func(a *testServer, _ string) { a.setAccess("@guest:a", true); a.setAccess("@guest:a", false) }, setLevel}, true},
+		"lifted suspension":                    {[]branch{func(a *testServer, _ string) { a.setAccess("@visitor:a", true); a.setAccess("@visitor:a", false) }, setLevel}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runFederation(t, abc[:1], func(f *testFederation) {
 				a, roomID := f.servers["a"], f.shareRoom("a")
-				must(0, a.joinRoom("guest", roomID))
+				must(0, a.joinRoom("visitor", roomID))
 				must(0, a.joinRoom("moderator", roomID))
 				must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@moderator:a", 50))
 				var records [][]byte
 				for _, write := range test.lostBranches {
 					records = append(records, a.loseRecords(func() { write(a, roomID) })...)
 				}
-				guest := a.join("guest", roomID)
+				visitor := a.join("visitor", roomID)
 				time.Sleep(time.Second)
 				a.replaySlowly(roomID, records, 30*time.Second, func() {
 					if !test.isKept && inspectRoom(a, roomID, func(r *rooms.Room) bool { return r.IsPublished && r.Roster.Len() > 0 }) {
-						f.t.Fatal("the banned guest is published during the replay")
+						f.t.Fatal("the banned visitor is published during the replay")
 					}
-				}, guest)
-				if reason := guest.getView().endReason; (reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) != test.isKept || (len(a.listUsers(roomID)) == 1) != test.isKept {
-					f.t.Errorf("the guest's end reason is %v and the roster is %v, expected isKept %t", reason, a.listUsers(roomID), test.isKept)
+				}, visitor)
+				if reason := visitor.getView().endReason; (reason == pb.LeaveReason_LEAVE_REASON_UNSPECIFIED) != test.isKept || (len(a.listUsers(roomID)) == 1) != test.isKept {
+					f.t.Errorf("the visitor's end reason is %v and the roster is %v, expected isKept %t", reason, a.listUsers(roomID), test.isKept)
 				}
 			})
 		})
@@ -86,27 +86,27 @@ func TestSlowReplayHidesNoRemoteUserWhoseBanItLifts(t *testing.T) {
 	runFederation(t, abc[:2], func(f *testFederation) {
 		a, b, roomID := f.servers["a"], f.servers["b"], f.shareRoom("a", "b")
 		must(a.engine.SetPowerLevel(f.t.Context(), roomID, "@owner:a", "@u:b", 50))
-		must(0, b.joinRoom("guest", roomID))
+		must(0, b.joinRoom("visitor", roomID))
 		time.Sleep(time.Second)
 		backup := b.copyDisk()
 		records := a.loseRecords(func() {
-			a.applyMemberAction("owner", roomID, "@guest:b", requests.ActionBan)
+			a.applyMemberAction("owner", roomID, "@visitor:b", requests.ActionBan)
 			time.Sleep(time.Second)
-			b.applyMemberAction("u", roomID, "@guest:b", requests.ActionUnban)
-			must(0, b.joinRoom("guest", roomID))
+			b.applyMemberAction("u", roomID, "@visitor:b", requests.ActionUnban)
+			must(0, b.joinRoom("visitor", roomID))
 			time.Sleep(time.Second)
 			b.crash()
 		})
 		b.disk = backup
 		b.start()
 		time.Sleep(30 * time.Second)
-		b.join("guest", roomID)
+		b.join("visitor", roomID)
 		time.Sleep(time.Second)
 		a.replaySlowly(roomID, records, 30*time.Second, func() {
 			if inspectRoom(a, roomID, func(r *rooms.Room) bool { return r.IsPublished && r.Roster.Len() == 0 }) {
-				f.t.Fatal("a roster without the guest is published during the replay")
+				f.t.Fatal("a roster without the visitor is published during the replay")
 			}
 		})
-		f.expectRoster(roomID, abc[:2], "@guest:b")
+		f.expectRoster(roomID, abc[:2], "@visitor:b")
 	})
 }

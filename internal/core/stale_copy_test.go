@@ -176,7 +176,7 @@ func TestFirstRequestInAnIdleRoomWaitsForItsPeers(t *testing.T) {
 	})
 }
 
-func TestIdleRoomJudgesAGuestAfterHearingItsPeers(t *testing.T) {
+func TestIdleRoomJudgesAnInviteeAfterHearingItsPeers(t *testing.T) {
 	runFederation(t, abc, func(f *testFederation) {
 		a, b := f.servers["a"], f.servers["b"]
 		roomID := a.createPrivateRoom()

@@ -23,7 +23,7 @@ func TestPeriodicComparisonDoesNotGrowWithEarlierRuns(t *testing.T) {
 		link := f.getLink("a", "b")
 		link.configure(func() { link.sentSize = 0 })
 		for range 10 {
-			f.servers["c"].visitCall("guest", roomID)
+			f.servers["c"].visitCall("visitor", roomID)
 		}
 		link.configure(func() {
 			if link.sentSize > 10<<10 {

@@ -76,14 +76,14 @@ func isVisible(r rune) bool {
 // usesJoiners covers the blocks from Arabic to Sinhala.
 func usesJoiners(r rune) bool { return r >= 0x0600 && r <= 0x0dff }
 
-// ParseKind returns the kind that a token names. An empty text is a person.
+// ParseKind returns the kind that an account's token names. An empty text is a person. Only a guest link makes a guest.
 func ParseKind(text string) (pb.MemberKind, error) {
 	for kind := pb.MemberKind_MEMBER_KIND_PERSON; kind <= pb.MemberKind_MEMBER_KIND_CAPTIONER; kind++ {
-		if text == "" || text == FormatKind(kind) {
+		if text == "" || text == FormatKind(kind) && kind != pb.MemberKind_MEMBER_KIND_GUEST {
 			return kind, nil
 		}
 	}
-	return 0, fmt.Errorf("kind is %.40q, expected person, guest, recorder or captioner", text)
+	return 0, fmt.Errorf("kind is %.40q, expected person, recorder or captioner", text)
 }
 
 // FormatKind reverses ParseKind. It returns "unknown" for UNSPECIFIED, and the number of a later release's kind.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	prefixGuestLink     = 'G' // room hash, link ID: GuestLinkRecord
-	prefixKnockDecision = 'K' // user hash, room hash: DecisionRecord
+	prefixGuestLink     = '{' // room hash, link ID: GuestLinkRecord
+	prefixKnockDecision = '|' // user hash, room hash: DecisionRecord
 )
 
 // GuestRows reads the guest links and the decisions on knocks.

@@ -81,6 +81,9 @@ func (f *fixture) newDevice(options deviceOptions) *device {
 		proxyAddress = d.startProxy()
 	}
 	token, err := f.Servers[d.server].identity.IssueNamedToken(d.user, d.profile)
+	if guestToken, isGuest := f.guestTokens.Load(d.user); isGuest {
+		token, err = guestToken.(string), nil
+	}
 	f.requireNoError(err)
 	sdk, err := client.New(client.Options{
 		ServerURL: home.URL, Token: client.NewStaticToken(token), DeviceID: d.id, Clock: f.newClock(d.host, d.wallOffset),

@@ -8,7 +8,7 @@ import (
 // Each case has one round across a partition, and the states after it that the model must accept and refuse.
 func TestModerationModelRefusesLostAndRevokedRequests(t *testing.T) {
 	creator, moderator := roomUser{serverA, creatorName, "creator"}, roomUser{serverB, "moderator", "moderator"}
-	member, guest := roomUser{serverC, "member", "member"}, roomUser{serverC, "guest", "guest"}
+	member, invitee := roomUser{serverC, "member", "member"}, roomUser{serverC, "invitee", "invitee"}
 	before := roomValues{
 		joinRuleKey: rulePublic, moderator.getLevelKey(): moderatorLevel,
 		creator.getMemberKey(): memberJoined, moderator.getMemberKey(): memberJoined, member.getMemberKey(): memberJoined,
@@ -18,7 +18,7 @@ func TestModerationModelRefusesLostAndRevokedRequests(t *testing.T) {
 		r.side = side
 		return r
 	}
-	lock, join := newRequest(1, requestJoinRule, creator, creator, ruleInvite), newRequest(2, requestJoin, guest, guest, 0)
+	lock, join := newRequest(1, requestJoinRule, creator, creator, ruleInvite), newRequest(2, requestJoin, invitee, invitee, 0)
 	ban, failedBan := newRequest(2, requestBan, moderator, member, 0), newRequest(0, requestBan, moderator, member, 0)
 	failedBan.err = errors.New("timeout")
 	demotion, promotion := newRequest(1, requestLevel, creator, moderator, 0), newRequest(1, requestLevel, creator, moderator, 75)
@@ -29,7 +29,7 @@ func TestModerationModelRefusesLostAndRevokedRequests(t *testing.T) {
 		allowed, refused int64
 	}{
 		"a join reverts a lock":               {[]*roomRequest{lock, join}, joinRuleKey, ruleInvite, rulePublic},
-		"a lock keeps an uninvited join":      {[]*roomRequest{lock, join}, guest.getMemberKey(), memberAbsent, memberJoined},
+		"a lock keeps an uninvited join":      {[]*roomRequest{lock, join}, invitee.getMemberKey(), memberAbsent, memberJoined},
 		"an unrelated join drops a ban":       {[]*roomRequest{ban, join}, member.getMemberKey(), memberBanned, memberJoined},
 		"its sender's promotion drops a ban":  {[]*roomRequest{ban, promotion}, member.getMemberKey(), memberBanned, memberJoined},
 		"a demotion keeps its target's ban":   {[]*roomRequest{ban, demotion}, member.getMemberKey(), memberJoined, memberBanned},

@@ -172,7 +172,7 @@ func TestLongBacklogSchedules(t *testing.T) {
 		queueEvents(20 + s.IntN(120))
 		writers.Go(func() { s.setJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC) })
 		time.Sleep(100 * time.Millisecond)
-		guest := s.startDevice(deviceOptions{server: serverB, id: "guest"})
+		invitee := s.startDevice(deviceOptions{server: serverB, id: "invitee"})
 		for range s.IntN(3) {
 			time.Sleep(s.drawDuration(2*time.Second, 15*time.Second))
 			b.Crash()
@@ -190,8 +190,8 @@ func TestLongBacklogSchedules(t *testing.T) {
 			return err
 		})
 		time.Sleep(limits.ConvergenceTimeout)
-		if deviceIDs, err := s.readRoster(guest); !slices.Contains(deviceIDs, "guest") {
-			s.Errorf("the roster is %v with the error %v, and the guest's memberships ended with %v", deviceIDs, err, guest.getObservations().endReasons)
+		if deviceIDs, err := s.readRoster(invitee); !slices.Contains(deviceIDs, "invitee") {
+			s.Errorf("the roster is %v with the error %v, and the invitee's memberships ended with %v", deviceIDs, err, invitee.getObservations().endReasons)
 		}
 	})
 }

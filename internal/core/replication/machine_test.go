@@ -109,7 +109,7 @@ func TestOutsiderIsSentNoEventAndLeavesNoWatermarks(t *testing.T) {
 	}
 }
 
-func TestGuestIsJudgedByACompleteState(t *testing.T) {
+func TestInviteeIsJudgedByACompleteState(t *testing.T) {
 	s := newTranscript(t, "a")
 	s.commitEvent(1)
 	s.progress, s.joinError = GraphBusy, errors.New("the room is invite-only")

@@ -28,11 +28,7 @@ func (q *GuestRequests) Tick() {
 		if err != nil {
 			continue
 		}
-		if r != nil && r.IsCreated() && r.Admissions.GetGate() != waiting.gate {
-			waiting.gate = r.Admissions.GetGate()
-			waiting.WakeKnockers()
-			waiting.MarkChanged()
-		}
+		waiting.observeGate(r)
 		if waiting.HasOwnKnocks() {
 			q.setRecipients(waiting, q.listRecipients(roomID, r, waiting))
 		}

@@ -41,7 +41,7 @@ func newGuestRequests(service *Service) *GuestRequests {
 
 type waitingRoom struct {
 	*knocks.WaitingRoom
-	// gate is that of the last tick.
+	// gate is the one under which the waiting requests were decided.
 	gate roomgraph.Gate
 	// listedAt is the time of the last ListKnocks.
 	listedAt clock.Time
@@ -49,6 +49,15 @@ type waitingRoom struct {
 	// knock, and moderatorServers is the last answer to an update.
 	refusedAt        clock.Time
 	moderatorServers []string
+}
+
+// observeGate has knockers and moderators ask again after a change of the room's gate. r may be nil.
+func (w *waitingRoom) observeGate(r *rooms.Room) {
+	if r != nil && r.IsCreated() && r.Admissions.GetGate() != w.gate {
+		w.gate = r.Admissions.GetGate()
+		w.WakeKnockers()
+		w.MarkChanged()
+	}
 }
 
 func (q *GuestRequests) ensureWaitingRoom(roomID string) *waitingRoom {
@@ -148,6 +157,7 @@ func (q *GuestRequests) placeKnock(roomID string, r *rooms.Room, knock *pb.Knock
 	if waiting.refusedAt = 0; r == nil {
 		waiting.refusedAt = table.Now
 	}
+	waiting.observeGate(r)
 	woken := waiting.RenewKnock(placed, table.Now)
 	if woken == nil {
 		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, limits.KnockPollTimeout,
@@ -183,6 +193,7 @@ func (q *GuestRequests) ListKnocks(ctx context.Context, userID string, request *
 				return err
 			}
 			waiting := q.ensureWaitingRoom(r.ID)
+			waiting.observeGate(r.Room)
 			waiting.listedAt = q.service.rooms.Now
 			if response.Version, changed = waiting.GetVersion(); !mayWait || response.Version != request.KnownVersion {
 				response.Knocks, changed = r.selectKnocks(waiting.ListKnocks), nil
