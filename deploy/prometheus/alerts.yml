@@ -64,7 +64,7 @@ groups:
           summary: A mirror refuses records, so new events have one copy fewer (P1).
 
       - alert: RollcallIdentityProviderDown
-        expr: rollcall_health_check{check="identity_provider"} == 2
+        expr: rollcall_health_check{check=~"identity_provider.*"} == 2
         for: 2m
         labels: {severity: critical}
         annotations:

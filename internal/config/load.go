@@ -51,7 +51,14 @@ func parse(path string, text []byte, environment []string) (Config, error) {
 
 	var errs []error
 	lineNumbers := findLineNumbers(text)
-	for _, problem := range c.findProblems() {
+	problems := c.findProblems()
+	for _, s := range settings {
+		// It would look like a way to publish no name.
+		if strings.HasSuffix(s.key, ".name_claim") && s.value.IsZero() && (lineNumbers[s.key] != 0 || variables[s.key] != "") {
+			problems = append(problems, problem{s.key, errors.New("a value is required: 'name' is the default, and 'none' publishes no name")})
+		}
+	}
+	for _, problem := range problems {
 		source := path
 		if variable := variables[problem.key]; variable != "" {
 			source = variable

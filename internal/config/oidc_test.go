@@ -33,13 +33,14 @@ func TestProviderTables(t *testing.T) {
 
 func TestProviderTableErrors(t *testing.T) {
 	for addition, expected := range map[string]string{
-		"[oidc]\nnamespace = 'city'":                               "f:9: oidc_namespaces.city: [oidc] has the same namespace",
-		"[oidc_namespaces.x]\nissuer = 'https://city.example'":     "f:13: oidc_namespaces.x.issuer: [oidc_namespaces.city] has the same issuer",
-		"[oidc_namespaces.x]":                                      "oidc_namespaces.x.issuer: expected an https URL",
-		"[oidc_namespaces.City]":                                   `oidc_namespaces.City: expected at most 32 lower-case`,
-		"[oidc_namespaces.'']":                                     `oidc_namespaces.: expected at most 32 lower-case`,
-		"namespace = 'other'":                                      "f:12: oidc_namespaces.city.namespace: remove this key",
-		"isuer = 'x'":                                              `f:12: "oidc_namespaces.city.isuer": unknown key`,
+		"[oidc]\nnamespace = 'city'":                           "f:9: oidc_namespaces.city: [oidc] has the same namespace",
+		"[oidc_namespaces.x]\nissuer = 'https://city.example'": "f:13: oidc_namespaces.x.issuer: [oidc_namespaces.city] has the same issuer",
+		"[oidc_namespaces.x]":                                  "oidc_namespaces.x.issuer: expected an https URL",
+		"[oidc_namespaces.City]":                               `oidc_namespaces.City: expected at most 32 lower-case`,
+		"[oidc_namespaces.'']":                                 `oidc_namespaces.: expected at most 32 lower-case`,
+		"namespace = 'other'":                                  "f:12: oidc_namespaces.city.namespace: remove this key",
+		"name_claim = ''":                                      "f:12: oidc_namespaces.city.name_claim: a value is required",
+		"isuer = 'x'":                                          `f:12: "oidc_namespaces.city.isuer": unknown key`,
 		"[oidc_namespaces.city]\nissuer = 'https://other.example'": "f:13: oidc_namespaces.city.issuer: line 10 sets another value",
 		"[oidc]\nissuer = 'https://other.example'":                 "f:13: oidc.issuer: line 7 sets another value",
 		"[[oidc_namespaces]]\nissuer = 'https://other.example'":    "f:12: ",
