@@ -33,6 +33,7 @@ func checkGuestMessage(identity auth.Identity, message *pb.ClientMessage) error 
 	}
 	switch body := message.GetBody().(type) {
 	case *pb.ClientMessage_Join:
+		body.Join.WriteEpoch = nil // A guest has no API write to order, and storing its epochs would evict those of accounts.
 		return checkGuestRoom(identity, body.Join)
 	case *pb.ClientMessage_Leave:
 		return checkGuestRoom(identity, body.Leave)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -460,5 +461,60 @@ func TestFloodOfGuestsIsLimitedAndDelaysNoCall(t *testing.T) {
 		}
 		_, guest := f.addGuest(other, "resident")
 		f.waitUntil(time.Second, f.verifyCall(append(members, guest)...))
+	})
+}
+
+// Each such leave is a write, also from a guest whom nobody has admitted.
+func TestGuestsOfALinkShareOneLimitOfUnjoinedLeaves(t *testing.T) {
+	simulateGuests(t, func(f guestFixture) {
+		link := f.createChairLink()
+		var senders []*rawDevice
+		for range 100 {
+			senders = append(senders, f.connectRawDevice(serverA, f.redeem(link, "flood").user))
+		}
+		for _, sender := range senders {
+			for keyNumber := range 30 {
+				f.requireNoError(sender.send(f.newLeave(keyNumber)))
+			}
+		}
+		for _, sender := range senders {
+			for range 30 {
+				if strings.Contains(sender.readReply().GetError().GetMessage(), "guest link "+link.LinkId) {
+					return
+				}
+			}
+		}
+		f.Error("no leave was refused for the link's limit")
+	})
+}
+
+func TestExpiredLinksAndDecisionsAreDeleted(t *testing.T) {
+	simulateGuests(t, func(f guestFixture) {
+		brief := f.createLink(serverA, f.chair, &pb.CreateGuestLinkRequest{LifetimeSeconds: 3600})
+		f.createChairLink()
+		f.changeSetting("guest_rule", "direct")
+		var guests []*knocker
+		for range 300 { // More than one step of a sweep reads.
+			guests = append(guests, f.redeem(brief, "guest"))
+		}
+		requireStored := func(linkCount, decisionCount int) {
+			f.Helper()
+			listed, err := f.chair.Guests.ListGuestLinks(f.Context(), &pb.ListGuestLinksRequest{RoomId: f.roomID})
+			f.requireNoError(err)
+			storedCount := 0
+			for _, guest := range guests {
+				exported, err := f.newOperatorClient(serverA).ListUserEvents(f.Context(), &pb.ListUserEventsRequest{UserId: guest.id})
+				f.requireNoError(err)
+				storedCount += len(exported.KnockDecisions)
+			}
+			if len(listed.Links) != linkCount || storedCount != decisionCount {
+				f.Fatalf("the server has %d links and %d decisions, expected %d and %d", len(listed.Links), storedCount, linkCount, decisionCount)
+			}
+		}
+		time.Sleep(11 * time.Minute)
+		requireStored(2, len(guests))
+		f.requireNoError(f.Servers[serverA].SetClockOffset(time.Hour + limits.GuestTokenLifetime))
+		time.Sleep(11 * time.Minute)
+		requireStored(1, 0)
 	})
 }

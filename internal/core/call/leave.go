@@ -9,10 +9,12 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A user can send MaxUnjoinedLeaveCount leaves without a join in each unjoinedLeavePeriod.
+// A user can send MaxUnjoinedLeaveCount leaves without a join in each unjoinedLeavePeriod, and all guests of one link
+// maxLinkUnjoinedLeaveCount.
 const (
-	MaxUnjoinedLeaveCount = 64
-	unjoinedLeavePeriod   = 15 * time.Second
+	MaxUnjoinedLeaveCount     = 64
+	maxLinkUnjoinedLeaveCount = 1024
+	unjoinedLeavePeriod       = 15 * time.Second
 )
 
 func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) error {
@@ -63,11 +65,15 @@ func (m *Machine) handleLeave(s *session, requestID uint32, leave *pb.Leave) err
 // admitUnjoinedLeave limits the rate of leaves for memberships that never joined. They are the only write that a
 // device can cause outside its account's request rate.
 func (m *Machine) admitUnjoinedLeave(s *session) error {
-	if m.unjoinedLeaveCounts[s.userID] >= MaxUnjoinedLeaveCount {
-		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, m.unjoinedLeavesResetAt.Sub(m.now),
-			"user %s has sent %d leaves of memberships that never joined", s.userID, MaxUnjoinedLeaveCount)
+	sender, maxCount := "user "+s.userID, MaxUnjoinedLeaveCount
+	if linkID := event.GetGuestLinkID(s.userID); linkID != "" { // A link gives any number of user IDs.
+		sender, maxCount = "guest link "+linkID, maxLinkUnjoinedLeaveCount
 	}
-	m.unjoinedLeaveCounts[s.userID]++
+	if m.unjoinedLeaveCounts[sender] >= maxCount {
+		return apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, m.unjoinedLeavesResetAt.Sub(m.now),
+			"%s has sent %d leaves of memberships that never joined", sender, maxCount)
+	}
+	m.unjoinedLeaveCounts[sender]++
 	return nil
 }
 
