@@ -47,7 +47,7 @@ func TestNamesComeFromTokensOfSeveralProviders(t *testing.T) {
 	mayorToken := staff.signToken(nil, map[string]any{"name": "The Mayor"})
 	roomID := north.runCommand("room", "create", "--public", "--token", mayorToken)
 	mayor := north.joinWithToken(roomID, mayorToken, client.JoinOptions{PrefersSummary: true})
-	resident := north.joinWithToken(roomID, residents.signToken(nil, map[string]any{"name": "=1+1; \u202e@Zoë\n", "role": "guest"}), client.JoinOptions{})
+	resident := north.joinWithToken(roomID, residents.signToken(nil, map[string]any{"name": "=1+1; \u202e@Zoë\n", "role": "person"}), client.JoinOptions{})
 	south.expectFailure("visible characters", "token", "archive", "--name", "a\u202eb")
 	recorder := south.joinWithToken(roomID, south.runCommand("token", "archive", "--kind", "recorder", "--name", "Archive"), client.JoinOptions{})
 
@@ -73,7 +73,7 @@ func TestNamesComeFromTokensOfSeveralProviders(t *testing.T) {
 
 	t.Log("The history and the export have both, and a spreadsheet evaluates neither.")
 	north.waitForOutput("recorder Archive", "roster", roomID, "--token", mayorToken)
-	const cells = ",'=1+1;' @Zoë,guest"
+	const cells = ",'=1+1;' @Zoë,person"
 	requireSuccess(t, checkContains(north.runCommand("history", roomID, "--token", mayorToken), ",The Mayor,person", cells, ",Archive,recorder"))
 	_, err = resident.Leave(newStepContext(t))
 	requireSuccess(t, err)

@@ -17,7 +17,7 @@ type OIDC struct {
 	UserClaim string `toml:"user_claim" comment:"The claim that becomes the user ID. It must be unique, and users must not be able to edit it."`
 	// These are omitted when empty, so that the previous release reads a new file.
 	NameClaim   string `toml:"name_claim,omitempty" comment:"The claim that becomes the trusted name. The default is 'name'."`
-	KindClaim   string `toml:"kind_claim,omitempty" comment:"A claim with person, guest, recorder or captioner. Without it, each user is a person."`
+	KindClaim   string `toml:"kind_claim,omitempty" comment:"A claim with person, recorder or captioner. Without it, each user is a person."`
 	Namespace   string `toml:"namespace,omitempty" comment:"Gives this provider's users accounts of their own: @namespace=/claim:server_name."`
 	SameUsersAs string `toml:"same_users_as,omitempty" comment:"The previous issuer, if its users are the same people and keep their accounts."`
 	// Table is the provider's table in the file, or empty for [oidc].

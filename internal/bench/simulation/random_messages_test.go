@@ -60,7 +60,8 @@ type sentMessage struct {
 }
 
 func getScheduledProfile(deviceID string) event.Profile {
-	return event.Profile{Name: "Zoë " + deviceID, Kind: pb.MemberKind(1 + deviceID[len(deviceID)-1]%4)}
+	kinds := [...]pb.MemberKind{pb.MemberKind_MEMBER_KIND_PERSON, pb.MemberKind_MEMBER_KIND_PERSON, pb.MemberKind_MEMBER_KIND_RECORDER, pb.MemberKind_MEMBER_KIND_CAPTIONER}
+	return event.Profile{Name: "Zoë " + deviceID, Kind: kinds[deviceID[len(deviceID)-1]%4]}
 }
 
 func startMessageSchedule(f *fixture, random *rand.Rand) *messageSchedule {
