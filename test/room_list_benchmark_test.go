@@ -51,7 +51,7 @@ func BenchmarkEventCatchUp(b *testing.B) {
 		roomIDs[index], err = createRoom(ctx, f.newUser(f.home, fmt.Sprint("owner", index)))
 		return err
 	})
-	f.runConcurrently(deviceCount, func(_ context.Context, index int) (err error) {
+	f.runWithConcurrency(deviceCount/4, deviceCount, func(_ context.Context, index int) (err error) {
 		devices[index], err = f.connectDevice(formatLocalpart(index))
 		for round := 0; round < roundCount && err == nil; round++ {
 			if err = devices[index].joinCall(roomIDs[index%len(roomIDs)]); err == nil {

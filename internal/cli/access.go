@@ -23,6 +23,7 @@ type tokenCommand struct {
 	Admin    bool          `xor:"scope" help:"Print the admin token instead."`
 	Metrics  bool          `xor:"scope" help:"Print the token that only reads /metrics."`
 	Roster   bool          `xor:"scope" help:"Print the token that only watches rosters, for an SFU."`
+	Events   bool          `xor:"scope" help:"Print the token that only watches events, for a backend."`
 }
 
 // getScope returns the scope that the flags select, or "" for a user's token.
@@ -32,6 +33,8 @@ func (c *tokenCommand) getScope() auth.Scope {
 		return auth.ScopeAdmin
 	case c.Metrics:
 		return auth.ScopeMetrics
+	case c.Events:
+		return auth.ScopeEvents
 	case c.Roster:
 		return auth.ScopeRoster
 	default:
@@ -42,7 +45,7 @@ func (c *tokenCommand) getScope() auth.Scope {
 // Validate implements kong's hook.
 func (c *tokenCommand) Validate() error {
 	if (c.getScope() == "") == (c.User == "") {
-		return errors.New("expected either a user or --admin, --metrics or --roster")
+		return errors.New("expected either a user or --admin, --metrics, --roster or --events")
 	}
 	if c.User == "" && (c.Name != "" || c.Kind != "person") {
 		return errors.New("--name and --kind need a user")

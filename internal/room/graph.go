@@ -37,7 +37,7 @@ type Result struct {
 	Rejection error
 	// Changes has one element for each key of the resolved state that changed, up to maxChangeCount. Further
 	// changes are summarised by one element for each combination of type, previous and current membership, and
-	// server of a join. A change that starts or ends a join on LocalServer is always listed.
+	// server of a join. A change that starts or ends a join on LocalServer, or an invite by it, is always listed.
 	Changes []Change
 }
 

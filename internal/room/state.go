@@ -124,7 +124,7 @@ func (g *Graph) replaceCurrent(state stateSet) []Change {
 			change.Type = TypeSetting
 			Settings{g}.observeChange(keyIndex, current)
 		}
-		changes.addChange(change)
+		changes.addChange(change, len(changes.elements) >= maxChangeCount && (isLocalInvite(g, previous) || isLocalInvite(g, current)))
 	})
 	g.sets.release(g.current)
 	g.current = state
@@ -185,8 +185,8 @@ type changeList struct {
 	isListed map[Change]bool
 }
 
-func (l *changeList) addChange(change Change) {
-	if len(l.elements) >= maxChangeCount {
+func (l *changeList) addChange(change Change, isRequired bool) {
+	if len(l.elements) >= maxChangeCount && !isRequired {
 		class := change
 		class.UserID = event.GetServerName(change.UserID)
 		isLocalJoin := class.UserID == l.localServer && (change.Previous == membershipJoin) != (change.Current == membershipJoin)

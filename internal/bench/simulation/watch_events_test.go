@@ -109,13 +109,29 @@ func TestBackendThatWasDownMissesNoEvent(t *testing.T) {
 		f.endCall()
 		reader.Wait()
 		f.requireNoError(backend.verifyHistory(earlier))
-		if !slices.ContainsFunc(backend.events, func(watched *pb.WatchedEvent) bool {
-			return watched.Event.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_BAN && !watched.IsOverridden
-		}) {
-			f.Error("the backend lacks the ban")
+		if index := slices.IndexFunc(backend.events, (*pb.WatchedEvent).GetIsOverridden); index >= 0 {
+			f.Errorf("an event without a conflict is overridden: %v", backend.events[index])
 		}
 		if err := filtered.readFor(time.Second); err != nil || len(filtered.events) > 0 || filtered.request.Cursor != backend.request.Cursor {
 			f.Errorf("the backend of another room has %d events, the cursor %s and the error %v", len(filtered.events), filtered.request.Cursor, err)
+		}
+	})
+}
+
+func TestBackendLearnsThatALateEventWasRevoked(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		deputy := f.join(serverB, "deputy")
+		f.setLevel(deputy, moderatorLevel)
+		backend := f.newEventBackend(serverA)
+		f.cutServer(serverB)
+		_, err := f.newRoomClient(serverB, "deputy").SetRoomName(f.Context(), &pb.SetRoomNameRequest{RoomId: f.roomID, Name: "Revoked"})
+		f.requireNoError(err)
+		f.setLevel(deputy, 0)
+		f.Network.HealAll()
+		f.requireNoError(backend.readFor(limits.ConvergenceTimeout))
+		index := slices.IndexFunc(backend.events, (*pb.WatchedEvent).GetIsOverridden)
+		if index < 0 || backend.events[index].Event.GetName() == nil {
+			f.Errorf("the backend has %v, expected an overridden name", backend.events)
 		}
 	})
 }

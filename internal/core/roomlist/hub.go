@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"github.com/rollcall/rollcall/internal/apierror"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// maxWatcherCount bounds the streams of one user.
-const maxWatcherCount = 64
+// maxWatcherCount bounds the streams of one user. The refusal is retryable, since some may be of connections that are lost.
+const maxWatcherCount = 32
 
 type watcherIndex[Key comparable] map[Key]map[*Watcher]struct{}
 
@@ -80,7 +81,7 @@ func (h *Hub) AddWatcher(source Source, userID string) (*Watcher, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.byUser[userID]) >= maxWatcherCount {
-		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "user %s has reached its limit of %d WatchMyRooms streams", userID, maxWatcherCount)
+		return nil, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_RATE_LIMITED, limits.QuietWatchTimeout, "user %s has reached its limit of %d WatchMyRooms streams", userID, maxWatcherCount)
 	}
 	w := &Watcher{Changed: make(chan struct{}, 1), hub: h, source: source, userID: userID, changes: map[store.RoomHash]bool{}, sent: map[store.RoomHash]*sentRoom{}}
 	h.byUser.setWatcher(userID, w, true)
