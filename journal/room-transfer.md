@@ -21,7 +21,7 @@ I expected the resolver to need no change. With a hostile moderator's random bac
 transfer, so the transfer could not revoke it. It had been dropped at that point, and came back when its revoker was dropped. A backdated lock excludes an owner more easily still.
 
 So a transfer pins its target's join. Pinning the *statuses* of those events could change how a cycle is broken, and an incremental resolution would then differ from a full one. The pin therefore
-changes only which event is the key's value. My first pin kept any membership, and seed 3,696 showed a revoked transfer that kept a revoked kick.
+changes only which event is the key's value. My first pin kept any membership, and seed 3,696 showed a revoked transfer that kept a revoked kick. Both random tests then passed 12,000 seeds.
 
 ## Limit
 

@@ -19,9 +19,11 @@ Receipts are exempt from the device's window. With them inside it, a handler tha
 
 A query lets the home server name recipients that the roster lacks, which no safety code would show. So the SDKs accept only listed peers, unless they have a summary.
 
-A streamed envelope between a server's nodes shares their connection with keys. Only the members' rate limits bound that.
+Between the nodes of one server, messages share a connection with keys. Only the members' rate limits bound that.
 
 ## Result
 
 `TestVotesOfAHallArriveBehindKeys`, in simulated time: 2,000 residents on three servers vote at one instant to two devices of a moderator. The servers' links and the
 chair's have 3.3 Mbit/s. All receipts were back after 1.15 s. A speaker who joined at that instant was decrypted after 203 ms, against 183 ms without votes.
+
+On three real servers and three shared cores, 2,000 TypeScript devices and their moderator in one Node process took 2.4, 2.1 and 2.6 s for the same vote, and every message was delivered.
