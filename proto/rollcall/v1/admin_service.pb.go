@@ -178,6 +178,83 @@ func (QuarantineAction) EnumDescriptor() ([]byte, []int) {
 	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{2}
 }
 
+type FindingCause int32
+
+const (
+	FindingCause_FINDING_CAUSE_UNSPECIFIED         FindingCause = 0
+	FindingCause_FINDING_CAUSE_LINK_DOWN           FindingCause = 1
+	FindingCause_FINDING_CAUSE_SERVER_UNCONFIRMED  FindingCause = 2
+	FindingCause_FINDING_CAUSE_NODE_SILENT         FindingCause = 3
+	FindingCause_FINDING_CAUSE_STALE_PIN           FindingCause = 4
+	FindingCause_FINDING_CAUSE_DEVICE_DISCONNECTED FindingCause = 5
+	FindingCause_FINDING_CAUSE_DEVICE_SILENT       FindingCause = 6
+	FindingCause_FINDING_CAUSE_KEYS_UNACKNOWLEDGED FindingCause = 7
+	FindingCause_FINDING_CAUSE_MISSING_KEY         FindingCause = 8
+	// The last three need DiagnoseCallRequest.user_id.
+	FindingCause_FINDING_CAUSE_NOT_IN_CALL   FindingCause = 9
+	FindingCause_FINDING_CAUSE_NOT_PERMITTED FindingCause = 10
+	FindingCause_FINDING_CAUSE_NOT_SENDER    FindingCause = 11
+)
+
+// Enum value maps for FindingCause.
+var (
+	FindingCause_name = map[int32]string{
+		0:  "FINDING_CAUSE_UNSPECIFIED",
+		1:  "FINDING_CAUSE_LINK_DOWN",
+		2:  "FINDING_CAUSE_SERVER_UNCONFIRMED",
+		3:  "FINDING_CAUSE_NODE_SILENT",
+		4:  "FINDING_CAUSE_STALE_PIN",
+		5:  "FINDING_CAUSE_DEVICE_DISCONNECTED",
+		6:  "FINDING_CAUSE_DEVICE_SILENT",
+		7:  "FINDING_CAUSE_KEYS_UNACKNOWLEDGED",
+		8:  "FINDING_CAUSE_MISSING_KEY",
+		9:  "FINDING_CAUSE_NOT_IN_CALL",
+		10: "FINDING_CAUSE_NOT_PERMITTED",
+		11: "FINDING_CAUSE_NOT_SENDER",
+	}
+	FindingCause_value = map[string]int32{
+		"FINDING_CAUSE_UNSPECIFIED":         0,
+		"FINDING_CAUSE_LINK_DOWN":           1,
+		"FINDING_CAUSE_SERVER_UNCONFIRMED":  2,
+		"FINDING_CAUSE_NODE_SILENT":         3,
+		"FINDING_CAUSE_STALE_PIN":           4,
+		"FINDING_CAUSE_DEVICE_DISCONNECTED": 5,
+		"FINDING_CAUSE_DEVICE_SILENT":       6,
+		"FINDING_CAUSE_KEYS_UNACKNOWLEDGED": 7,
+		"FINDING_CAUSE_MISSING_KEY":         8,
+		"FINDING_CAUSE_NOT_IN_CALL":         9,
+		"FINDING_CAUSE_NOT_PERMITTED":       10,
+		"FINDING_CAUSE_NOT_SENDER":          11,
+	}
+)
+
+func (x FindingCause) Enum() *FindingCause {
+	p := new(FindingCause)
+	*p = x
+	return p
+}
+
+func (x FindingCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FindingCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_rollcall_v1_admin_service_proto_enumTypes[3].Descriptor()
+}
+
+func (FindingCause) Type() protoreflect.EnumType {
+	return &file_rollcall_v1_admin_service_proto_enumTypes[3]
+}
+
+func (x FindingCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FindingCause.Descriptor instead.
+func (FindingCause) EnumDescriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{3}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2935,6 +3012,822 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{47}
 }
 
+type RemoveLocalMemberRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	UserId string                 `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	// Empty for all devices.
+	DeviceId      string `protobuf:"bytes,3,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveLocalMemberRequest) Reset() {
+	*x = RemoveLocalMemberRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveLocalMemberRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveLocalMemberRequest) ProtoMessage() {}
+
+func (x *RemoveLocalMemberRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveLocalMemberRequest.ProtoReflect.Descriptor instead.
+func (*RemoveLocalMemberRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *RemoveLocalMemberRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *RemoveLocalMemberRequest) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *RemoveLocalMemberRequest) GetDeviceId() string {
+	if x != nil {
+		return x.DeviceId
+	}
+	return ""
+}
+
+type RemoveLocalMemberResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveLocalMemberResponse) Reset() {
+	*x = RemoveLocalMemberResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveLocalMemberResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveLocalMemberResponse) ProtoMessage() {}
+
+func (x *RemoveLocalMemberResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveLocalMemberResponse.ProtoReflect.Descriptor instead.
+func (*RemoveLocalMemberResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *RemoveLocalMemberResponse) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type EndLocalCallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoomId        string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndLocalCallRequest) Reset() {
+	*x = EndLocalCallRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndLocalCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndLocalCallRequest) ProtoMessage() {}
+
+func (x *EndLocalCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndLocalCallRequest.ProtoReflect.Descriptor instead.
+func (*EndLocalCallRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *EndLocalCallRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+type EndLocalCallResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndLocalCallResponse) Reset() {
+	*x = EndLocalCallResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndLocalCallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndLocalCallResponse) ProtoMessage() {}
+
+func (x *EndLocalCallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndLocalCallResponse.ProtoReflect.Descriptor instead.
+func (*EndLocalCallResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *EndLocalCallResponse) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+type DiagnoseCallRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	RoomId string                 `protobuf:"bytes,1,opt,name=room_id,json=roomId,proto3" json:"room_id,omitempty"`
+	// Limits `members` to this user of any server, and `findings` to those that can affect the user.
+	UserId string `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	// The size of `members`. Defaults to 100, and is capped at 1,000.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiagnoseCallRequest) Reset() {
+	*x = DiagnoseCallRequest{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiagnoseCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiagnoseCallRequest) ProtoMessage() {}
+
+func (x *DiagnoseCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiagnoseCallRequest.ProtoReflect.Descriptor instead.
+func (*DiagnoseCallRequest) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *DiagnoseCallRequest) GetRoomId() string {
+	if x != nil {
+		return x.RoomId
+	}
+	return ""
+}
+
+func (x *DiagnoseCallRequest) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *DiagnoseCallRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type DiagnoseCallResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that a finding concerns come first, then senders, then this server's.
+	Members []*MemberInspection `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// The size of `members` without the limit.
+	MemberCount uint32 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// The servers of the room, this one included.
+	Servers       []*ServerInspection `protobuf:"bytes,3,rep,name=servers,proto3" json:"servers,omitempty"`
+	Findings      []*CallFinding      `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiagnoseCallResponse) Reset() {
+	*x = DiagnoseCallResponse{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiagnoseCallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiagnoseCallResponse) ProtoMessage() {}
+
+func (x *DiagnoseCallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiagnoseCallResponse.ProtoReflect.Descriptor instead.
+func (*DiagnoseCallResponse) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *DiagnoseCallResponse) GetMembers() []*MemberInspection {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *DiagnoseCallResponse) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *DiagnoseCallResponse) GetServers() []*ServerInspection {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *DiagnoseCallResponse) GetFindings() []*CallFinding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+type MemberInspection struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
+	UserId       string                 `protobuf:"bytes,2,opt,name=user_id,json=userId,proto3" json:"user_id,omitempty"`
+	DeviceId     string                 `protobuf:"bytes,3,opt,name=device_id,json=deviceId,proto3" json:"device_id,omitempty"`
+	IsSender     bool                   `protobuf:"varint,4,opt,name=is_sender,json=isSender,proto3" json:"is_sender,omitempty"`
+	StageRole    StageRole              `protobuf:"varint,5,opt,name=stage_role,json=stageRole,proto3,enum=rollcall.v1.StageRole" json:"stage_role,omitempty"`
+	// Its server's confirmations omit it, since it has not resumed after that server's start.
+	IsUnconfirmed bool `protobuf:"varint,6,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// Set for this server's members.
+	Device        *DeviceInspection `protobuf:"bytes,7,opt,name=device,proto3" json:"device,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberInspection) Reset() {
+	*x = MemberInspection{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberInspection) ProtoMessage() {}
+
+func (x *MemberInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberInspection.ProtoReflect.Descriptor instead.
+func (*MemberInspection) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *MemberInspection) GetMembershipId() []byte {
+	if x != nil {
+		return x.MembershipId
+	}
+	return nil
+}
+
+func (x *MemberInspection) GetUserId() string {
+	if x != nil {
+		return x.UserId
+	}
+	return ""
+}
+
+func (x *MemberInspection) GetDeviceId() string {
+	if x != nil {
+		return x.DeviceId
+	}
+	return ""
+}
+
+func (x *MemberInspection) GetIsSender() bool {
+	if x != nil {
+		return x.IsSender
+	}
+	return false
+}
+
+func (x *MemberInspection) GetStageRole() StageRole {
+	if x != nil {
+		return x.StageRole
+	}
+	return StageRole_STAGE_ROLE_UNSPECIFIED
+}
+
+func (x *MemberInspection) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
+func (x *MemberInspection) GetDevice() *DeviceInspection {
+	if x != nil {
+		return x.Device
+	}
+	return nil
+}
+
+type DeviceInspection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 8 bytes, big-endian, of the membership ID.
+	MembershipPrefix uint64 `protobuf:"fixed64,1,opt,name=membership_prefix,json=membershipPrefix,proto3" json:"membership_prefix,omitempty"`
+	// The node of its present or last connection. Empty on a server of one node, and if no node that answered has had one.
+	NodeAddress string `protobuf:"bytes,2,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	IsConnected bool   `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"`
+	// Absent if there has been none since the server's start.
+	KeepAliveAgeMs         *uint32 `protobuf:"varint,4,opt,name=keep_alive_age_ms,json=keepAliveAgeMs,proto3,oneof" json:"keep_alive_age_ms,omitempty"`
+	UnacknowledgedKeyCount uint32  `protobuf:"varint,5,opt,name=unacknowledged_key_count,json=unacknowledgedKeyCount,proto3" json:"unacknowledged_key_count,omitempty"`
+	// That of the oldest one.
+	UnacknowledgedKeyAgeMs uint32 `protobuf:"varint,6,opt,name=unacknowledged_key_age_ms,json=unacknowledgedKeyAgeMs,proto3" json:"unacknowledged_key_age_ms,omitempty"`
+	// Its latest requests for missing keys, to at most 8 senders.
+	KeyRequests []*KeyRequestInspection `protobuf:"bytes,7,rep,name=key_requests,json=keyRequests,proto3" json:"key_requests,omitempty"`
+	// The members of its PinReport, named like `membership_prefix`. An SDK of release 0.3 sends none.
+	RejectedPrefixes []uint64 `protobuf:"fixed64,8,rep,packed,name=rejected_prefixes,json=rejectedPrefixes,proto3" json:"rejected_prefixes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *DeviceInspection) Reset() {
+	*x = DeviceInspection{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeviceInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeviceInspection) ProtoMessage() {}
+
+func (x *DeviceInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeviceInspection.ProtoReflect.Descriptor instead.
+func (*DeviceInspection) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *DeviceInspection) GetMembershipPrefix() uint64 {
+	if x != nil {
+		return x.MembershipPrefix
+	}
+	return 0
+}
+
+func (x *DeviceInspection) GetNodeAddress() string {
+	if x != nil {
+		return x.NodeAddress
+	}
+	return ""
+}
+
+func (x *DeviceInspection) GetIsConnected() bool {
+	if x != nil {
+		return x.IsConnected
+	}
+	return false
+}
+
+func (x *DeviceInspection) GetKeepAliveAgeMs() uint32 {
+	if x != nil && x.KeepAliveAgeMs != nil {
+		return *x.KeepAliveAgeMs
+	}
+	return 0
+}
+
+func (x *DeviceInspection) GetUnacknowledgedKeyCount() uint32 {
+	if x != nil {
+		return x.UnacknowledgedKeyCount
+	}
+	return 0
+}
+
+func (x *DeviceInspection) GetUnacknowledgedKeyAgeMs() uint32 {
+	if x != nil {
+		return x.UnacknowledgedKeyAgeMs
+	}
+	return 0
+}
+
+func (x *DeviceInspection) GetKeyRequests() []*KeyRequestInspection {
+	if x != nil {
+		return x.KeyRequests
+	}
+	return nil
+}
+
+func (x *DeviceInspection) GetRejectedPrefixes() []uint64 {
+	if x != nil {
+		return x.RejectedPrefixes
+	}
+	return nil
+}
+
+type KeyRequestInspection struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SenderPrefix uint64                 `protobuf:"fixed64,1,opt,name=sender_prefix,json=senderPrefix,proto3" json:"sender_prefix,omitempty"`
+	// Empty if the sender has left.
+	SenderUserId string `protobuf:"bytes,2,opt,name=sender_user_id,json=senderUserId,proto3" json:"sender_user_id,omitempty"`
+	RequestCount uint32 `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	FirstAgeMs   uint32 `protobuf:"varint,4,opt,name=first_age_ms,json=firstAgeMs,proto3" json:"first_age_ms,omitempty"`
+	LastAgeMs    uint32 `protobuf:"varint,5,opt,name=last_age_ms,json=lastAgeMs,proto3" json:"last_age_ms,omitempty"`
+	// A key of the sender has followed the last request.
+	IsAnswered    bool `protobuf:"varint,6,opt,name=is_answered,json=isAnswered,proto3" json:"is_answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRequestInspection) Reset() {
+	*x = KeyRequestInspection{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRequestInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRequestInspection) ProtoMessage() {}
+
+func (x *KeyRequestInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRequestInspection.ProtoReflect.Descriptor instead.
+func (*KeyRequestInspection) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *KeyRequestInspection) GetSenderPrefix() uint64 {
+	if x != nil {
+		return x.SenderPrefix
+	}
+	return 0
+}
+
+func (x *KeyRequestInspection) GetSenderUserId() string {
+	if x != nil {
+		return x.SenderUserId
+	}
+	return ""
+}
+
+func (x *KeyRequestInspection) GetRequestCount() uint32 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *KeyRequestInspection) GetFirstAgeMs() uint32 {
+	if x != nil {
+		return x.FirstAgeMs
+	}
+	return 0
+}
+
+func (x *KeyRequestInspection) GetLastAgeMs() uint32 {
+	if x != nil {
+		return x.LastAgeMs
+	}
+	return 0
+}
+
+func (x *KeyRequestInspection) GetIsAnswered() bool {
+	if x != nil {
+		return x.IsAnswered
+	}
+	return false
+}
+
+// NodeInspection is one node's answer to the leader.
+type NodeInspection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Devices       []*DeviceInspection    `protobuf:"bytes,1,rep,name=devices,proto3" json:"devices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeInspection) Reset() {
+	*x = NodeInspection{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeInspection) ProtoMessage() {}
+
+func (x *NodeInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeInspection.ProtoReflect.Descriptor instead.
+func (*NodeInspection) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *NodeInspection) GetDevices() []*DeviceInspection {
+	if x != nil {
+		return x.Devices
+	}
+	return nil
+}
+
+type ServerInspection struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ServerName  string                 `protobuf:"bytes,1,opt,name=server_name,json=serverName,proto3" json:"server_name,omitempty"`
+	MemberCount uint32                 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// Absent if it has never confirmed its members. They get no new key after 6 s, and leave the roster after 35 s.
+	ConfirmationAgeMs *uint32 `protobuf:"varint,3,opt,name=confirmation_age_ms,json=confirmationAgeMs,proto3,oneof" json:"confirmation_age_ms,omitempty"`
+	// Absent for this server.
+	Link *PeerStatus `protobuf:"bytes,4,opt,name=link,proto3" json:"link,omitempty"`
+	// The members that have left the roster for want of confirmations, and may return.
+	HiddenMemberCount uint32 `protobuf:"varint,5,opt,name=hidden_member_count,json=hiddenMemberCount,proto3" json:"hidden_member_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ServerInspection) Reset() {
+	*x = ServerInspection{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServerInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServerInspection) ProtoMessage() {}
+
+func (x *ServerInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServerInspection.ProtoReflect.Descriptor instead.
+func (*ServerInspection) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *ServerInspection) GetServerName() string {
+	if x != nil {
+		return x.ServerName
+	}
+	return ""
+}
+
+func (x *ServerInspection) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *ServerInspection) GetConfirmationAgeMs() uint32 {
+	if x != nil && x.ConfirmationAgeMs != nil {
+		return *x.ConfirmationAgeMs
+	}
+	return 0
+}
+
+func (x *ServerInspection) GetLink() *PeerStatus {
+	if x != nil {
+		return x.Link
+	}
+	return nil
+}
+
+func (x *ServerInspection) GetHiddenMemberCount() uint32 {
+	if x != nil {
+		return x.HiddenMemberCount
+	}
+	return 0
+}
+
+type CallFinding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause FindingCause           `protobuf:"varint,1,opt,name=cause,proto3,enum=rollcall.v1.FindingCause" json:"cause,omitempty"`
+	// An English sentence with the cause, the users and the action.
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// At most 20 of the users whom it affects.
+	UserIds []string `protobuf:"bytes,3,rep,name=user_ids,json=userIds,proto3" json:"user_ids,omitempty"`
+	// The number of affected memberships.
+	MemberCount uint32 `protobuf:"varint,4,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// The rejected user of STALE_PIN, the sender of MISSING_KEY, the server of LINK_DOWN and SERVER_UNCONFIRMED, or the node of NODE_SILENT.
+	Subject       string `protobuf:"bytes,5,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallFinding) Reset() {
+	*x = CallFinding{}
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallFinding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallFinding) ProtoMessage() {}
+
+func (x *CallFinding) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_admin_service_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallFinding.ProtoReflect.Descriptor instead.
+func (*CallFinding) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_admin_service_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *CallFinding) GetCause() FindingCause {
+	if x != nil {
+		return x.Cause
+	}
+	return FindingCause_FINDING_CAUSE_UNSPECIFIED
+}
+
+func (x *CallFinding) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *CallFinding) GetUserIds() []string {
+	if x != nil {
+		return x.UserIds
+	}
+	return nil
+}
+
+func (x *CallFinding) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *CallFinding) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
 var File_rollcall_v1_admin_service_proto protoreflect.FileDescriptor
 
 const file_rollcall_v1_admin_service_proto_rawDesc = "" +
@@ -3129,7 +4022,70 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\v2\x17.rollcall.v1.NodeStatusR\x05nodes\"-\n" +
 	"\x11RemoveNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x14\n" +
-	"\x12RemoveNodeResponse*s\n" +
+	"\x12RemoveNodeResponse\"i\n" +
+	"\x18RemoveLocalMemberRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
+	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +
+	"\tdevice_id\x18\x03 \x01(\tR\bdeviceId\"K\n" +
+	"\x19RemoveLocalMemberResponse\x12.\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\".\n" +
+	"\x13EndLocalCallRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\"F\n" +
+	"\x14EndLocalCallResponse\x12.\n" +
+	"\areceipt\x18\x01 \x01(\v2\x14.rollcall.v1.ReceiptR\areceipt\"]\n" +
+	"\x13DiagnoseCallRequest\x12\x17\n" +
+	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x12\x17\n" +
+	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xe1\x01\n" +
+	"\x14DiagnoseCallResponse\x127\n" +
+	"\amembers\x18\x01 \x03(\v2\x1d.rollcall.v1.MemberInspectionR\amembers\x12!\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x127\n" +
+	"\aservers\x18\x03 \x03(\v2\x1d.rollcall.v1.ServerInspectionR\aservers\x124\n" +
+	"\bfindings\x18\x04 \x03(\v2\x18.rollcall.v1.CallFindingR\bfindings\"\x9f\x02\n" +
+	"\x10MemberInspection\x12#\n" +
+	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\x17\n" +
+	"\auser_id\x18\x02 \x01(\tR\x06userId\x12\x1b\n" +
+	"\tdevice_id\x18\x03 \x01(\tR\bdeviceId\x12\x1b\n" +
+	"\tis_sender\x18\x04 \x01(\bR\bisSender\x125\n" +
+	"\n" +
+	"stage_role\x18\x05 \x01(\x0e2\x16.rollcall.v1.StageRoleR\tstageRole\x12%\n" +
+	"\x0eis_unconfirmed\x18\x06 \x01(\bR\risUnconfirmed\x125\n" +
+	"\x06device\x18\a \x01(\v2\x1d.rollcall.v1.DeviceInspectionR\x06device\"\xb3\x03\n" +
+	"\x10DeviceInspection\x12+\n" +
+	"\x11membership_prefix\x18\x01 \x01(\x06R\x10membershipPrefix\x12!\n" +
+	"\fnode_address\x18\x02 \x01(\tR\vnodeAddress\x12!\n" +
+	"\fis_connected\x18\x03 \x01(\bR\visConnected\x12.\n" +
+	"\x11keep_alive_age_ms\x18\x04 \x01(\rH\x00R\x0ekeepAliveAgeMs\x88\x01\x01\x128\n" +
+	"\x18unacknowledged_key_count\x18\x05 \x01(\rR\x16unacknowledgedKeyCount\x129\n" +
+	"\x19unacknowledged_key_age_ms\x18\x06 \x01(\rR\x16unacknowledgedKeyAgeMs\x12D\n" +
+	"\fkey_requests\x18\a \x03(\v2!.rollcall.v1.KeyRequestInspectionR\vkeyRequests\x12+\n" +
+	"\x11rejected_prefixes\x18\b \x03(\x06R\x10rejectedPrefixesB\x14\n" +
+	"\x12_keep_alive_age_ms\"\xe9\x01\n" +
+	"\x14KeyRequestInspection\x12#\n" +
+	"\rsender_prefix\x18\x01 \x01(\x06R\fsenderPrefix\x12$\n" +
+	"\x0esender_user_id\x18\x02 \x01(\tR\fsenderUserId\x12#\n" +
+	"\rrequest_count\x18\x03 \x01(\rR\frequestCount\x12 \n" +
+	"\ffirst_age_ms\x18\x04 \x01(\rR\n" +
+	"firstAgeMs\x12\x1e\n" +
+	"\vlast_age_ms\x18\x05 \x01(\rR\tlastAgeMs\x12\x1f\n" +
+	"\vis_answered\x18\x06 \x01(\bR\n" +
+	"isAnswered\"I\n" +
+	"\x0eNodeInspection\x127\n" +
+	"\adevices\x18\x01 \x03(\v2\x1d.rollcall.v1.DeviceInspectionR\adevices\"\x80\x02\n" +
+	"\x10ServerInspection\x12\x1f\n" +
+	"\vserver_name\x18\x01 \x01(\tR\n" +
+	"serverName\x12!\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x123\n" +
+	"\x13confirmation_age_ms\x18\x03 \x01(\rH\x00R\x11confirmationAgeMs\x88\x01\x01\x12+\n" +
+	"\x04link\x18\x04 \x01(\v2\x17.rollcall.v1.PeerStatusR\x04link\x12.\n" +
+	"\x13hidden_member_count\x18\x05 \x01(\rR\x11hiddenMemberCountB\x16\n" +
+	"\x14_confirmation_age_ms\"\xb0\x01\n" +
+	"\vCallFinding\x12/\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x19.rollcall.v1.FindingCauseR\x05cause\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x19\n" +
+	"\buser_ids\x18\x03 \x03(\tR\auserIds\x12!\n" +
+	"\fmember_count\x18\x04 \x01(\rR\vmemberCount\x12\x18\n" +
+	"\asubject\x18\x05 \x01(\tR\asubject*s\n" +
 	"\vHealthLevel\x12\x1c\n" +
 	"\x18HEALTH_LEVEL_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fHEALTH_LEVEL_OK\x10\x01\x12\x18\n" +
@@ -3144,14 +4100,31 @@ const file_rollcall_v1_admin_service_proto_rawDesc = "" +
 	"\x10QuarantineAction\x12!\n" +
 	"\x1dQUARANTINE_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17QUARANTINE_ACTION_APPLY\x10\x01\x12\x1d\n" +
-	"\x19QUARANTINE_ACTION_DISCARD\x10\x022\xf2\r\n" +
+	"\x19QUARANTINE_ACTION_DISCARD\x10\x02*\x98\x03\n" +
+	"\fFindingCause\x12\x1d\n" +
+	"\x19FINDING_CAUSE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17FINDING_CAUSE_LINK_DOWN\x10\x01\x12$\n" +
+	" FINDING_CAUSE_SERVER_UNCONFIRMED\x10\x02\x12\x1d\n" +
+	"\x19FINDING_CAUSE_NODE_SILENT\x10\x03\x12\x1b\n" +
+	"\x17FINDING_CAUSE_STALE_PIN\x10\x04\x12%\n" +
+	"!FINDING_CAUSE_DEVICE_DISCONNECTED\x10\x05\x12\x1f\n" +
+	"\x1bFINDING_CAUSE_DEVICE_SILENT\x10\x06\x12%\n" +
+	"!FINDING_CAUSE_KEYS_UNACKNOWLEDGED\x10\a\x12\x1d\n" +
+	"\x19FINDING_CAUSE_MISSING_KEY\x10\b\x12\x1d\n" +
+	"\x19FINDING_CAUSE_NOT_IN_CALL\x10\t\x12\x1f\n" +
+	"\x1bFINDING_CAUSE_NOT_PERMITTED\x10\n" +
+	"\x12\x1c\n" +
+	"\x18FINDING_CAUSE_NOT_SENDER\x10\v2\x80\x10\n" +
 	"\fAdminService\x12J\n" +
 	"\tGetStatus\x12\x1d.rollcall.v1.GetStatusRequest\x1a\x1e.rollcall.v1.GetStatusResponse\x12J\n" +
 	"\tListCalls\x12\x1d.rollcall.v1.ListCallsRequest\x1a\x1e.rollcall.v1.ListCallsResponse\x12U\n" +
 	"\fWatchRosters\x12 .rollcall.v1.WatchRostersRequest\x1a!.rollcall.v1.WatchRostersResponse0\x01\x12h\n" +
 	"\x13GetMembershipStates\x12'.rollcall.v1.GetMembershipStatesRequest\x1a(.rollcall.v1.GetMembershipStatesResponse\x12Q\n" +
 	"\x0eListRoomEvents\x12\x1e.rollcall.v1.ListEventsRequest\x1a\x1f.rollcall.v1.ListEventsResponse\x12N\n" +
-	"\rGetRoomRoster\x12\x1d.rollcall.v1.GetRosterRequest\x1a\x1e.rollcall.v1.GetRosterResponse\x12J\n" +
+	"\rGetRoomRoster\x12\x1d.rollcall.v1.GetRosterRequest\x1a\x1e.rollcall.v1.GetRosterResponse\x12S\n" +
+	"\fDiagnoseCall\x12 .rollcall.v1.DiagnoseCallRequest\x1a!.rollcall.v1.DiagnoseCallResponse\x12b\n" +
+	"\x11RemoveLocalMember\x12%.rollcall.v1.RemoveLocalMemberRequest\x1a&.rollcall.v1.RemoveLocalMemberResponse\x12S\n" +
+	"\fEndLocalCall\x12 .rollcall.v1.EndLocalCallRequest\x1a!.rollcall.v1.EndLocalCallResponse\x12J\n" +
 	"\tSetAccess\x12\x1d.rollcall.v1.SetAccessRequest\x1a\x1e.rollcall.v1.SetAccessResponse\x12P\n" +
 	"\vListDenials\x12\x1f.rollcall.v1.ListDenialsRequest\x1a .rollcall.v1.ListDenialsResponse\x12J\n" +
 	"\tListRooms\x12\x1d.rollcall.v1.ListRoomsRequest\x1a\x1e.rollcall.v1.ListRoomsResponse\x12Y\n" +
@@ -3184,142 +4157,173 @@ func file_rollcall_v1_admin_service_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_admin_service_proto_rawDescData
 }
 
-var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_rollcall_v1_admin_service_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_rollcall_v1_admin_service_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_rollcall_v1_admin_service_proto_goTypes = []any{
 	(HealthLevel)(0),                    // 0: rollcall.v1.HealthLevel
 	(PeerPath)(0),                       // 1: rollcall.v1.PeerPath
 	(QuarantineAction)(0),               // 2: rollcall.v1.QuarantineAction
-	(*GetStatusRequest)(nil),            // 3: rollcall.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),           // 4: rollcall.v1.GetStatusResponse
-	(*HealthCheck)(nil),                 // 5: rollcall.v1.HealthCheck
-	(*PeerStatus)(nil),                  // 6: rollcall.v1.PeerStatus
-	(*MirrorStatus)(nil),                // 7: rollcall.v1.MirrorStatus
-	(*ListCallsRequest)(nil),            // 8: rollcall.v1.ListCallsRequest
-	(*ListCallsResponse)(nil),           // 9: rollcall.v1.ListCallsResponse
-	(*CallStatus)(nil),                  // 10: rollcall.v1.CallStatus
-	(*WatchRostersRequest)(nil),         // 11: rollcall.v1.WatchRostersRequest
-	(*WatchRostersResponse)(nil),        // 12: rollcall.v1.WatchRostersResponse
-	(*RosterChange)(nil),                // 13: rollcall.v1.RosterChange
-	(*GetMembershipStatesRequest)(nil),  // 14: rollcall.v1.GetMembershipStatesRequest
-	(*GetMembershipStatesResponse)(nil), // 15: rollcall.v1.GetMembershipStatesResponse
-	(*MembershipState)(nil),             // 16: rollcall.v1.MembershipState
-	(*SetAccessRequest)(nil),            // 17: rollcall.v1.SetAccessRequest
-	(*SetAccessResponse)(nil),           // 18: rollcall.v1.SetAccessResponse
-	(*ListDenialsRequest)(nil),          // 19: rollcall.v1.ListDenialsRequest
-	(*ListDenialsResponse)(nil),         // 20: rollcall.v1.ListDenialsResponse
-	(*AccessDenial)(nil),                // 21: rollcall.v1.AccessDenial
-	(*ListRoomsRequest)(nil),            // 22: rollcall.v1.ListRoomsRequest
-	(*ListRoomsResponse)(nil),           // 23: rollcall.v1.ListRoomsResponse
-	(*StoredRoom)(nil),                  // 24: rollcall.v1.StoredRoom
-	(*ListUserEventsRequest)(nil),       // 25: rollcall.v1.ListUserEventsRequest
-	(*ListUserEventsResponse)(nil),      // 26: rollcall.v1.ListUserEventsResponse
-	(*EraseUserRequest)(nil),            // 27: rollcall.v1.EraseUserRequest
-	(*EraseUserResponse)(nil),           // 28: rollcall.v1.EraseUserResponse
-	(*GetErasureRequest)(nil),           // 29: rollcall.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),          // 30: rollcall.v1.GetErasureResponse
-	(*GetDirectoryRequest)(nil),         // 31: rollcall.v1.GetDirectoryRequest
-	(*GetDirectoryResponse)(nil),        // 32: rollcall.v1.GetDirectoryResponse
-	(*PublishDirectoryRequest)(nil),     // 33: rollcall.v1.PublishDirectoryRequest
-	(*PublishDirectoryResponse)(nil),    // 34: rollcall.v1.PublishDirectoryResponse
-	(*DiagnosePeerRequest)(nil),         // 35: rollcall.v1.DiagnosePeerRequest
-	(*DiagnosePeerResponse)(nil),        // 36: rollcall.v1.DiagnosePeerResponse
-	(*DiagnosisStep)(nil),               // 37: rollcall.v1.DiagnosisStep
-	(*CreateBackupRequest)(nil),         // 38: rollcall.v1.CreateBackupRequest
-	(*CreateBackupResponse)(nil),        // 39: rollcall.v1.CreateBackupResponse
-	(*AcceptLossRequest)(nil),           // 40: rollcall.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),          // 41: rollcall.v1.AcceptLossResponse
-	(*GetQuarantineRequest)(nil),        // 42: rollcall.v1.GetQuarantineRequest
-	(*GetQuarantineResponse)(nil),       // 43: rollcall.v1.GetQuarantineResponse
-	(*ResolveQuarantineRequest)(nil),    // 44: rollcall.v1.ResolveQuarantineRequest
-	(*ResolveQuarantineResponse)(nil),   // 45: rollcall.v1.ResolveQuarantineResponse
-	(*NodeStatus)(nil),                  // 46: rollcall.v1.NodeStatus
-	(*ListNodesRequest)(nil),            // 47: rollcall.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),           // 48: rollcall.v1.ListNodesResponse
-	(*RemoveNodeRequest)(nil),           // 49: rollcall.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),          // 50: rollcall.v1.RemoveNodeResponse
-	(*RosterDigest)(nil),                // 51: rollcall.v1.RosterDigest
-	(LeaveReason)(0),                    // 52: rollcall.v1.LeaveReason
-	(*Receipt)(nil),                     // 53: rollcall.v1.Receipt
-	(*SignedEvent)(nil),                 // 54: rollcall.v1.SignedEvent
-	(*DecisionRecord)(nil),              // 55: rollcall.v1.DecisionRecord
-	(*Notice)(nil),                      // 56: rollcall.v1.Notice
-	(*ListEventsRequest)(nil),           // 57: rollcall.v1.ListEventsRequest
-	(*GetRosterRequest)(nil),            // 58: rollcall.v1.GetRosterRequest
-	(*ListEventsResponse)(nil),          // 59: rollcall.v1.ListEventsResponse
-	(*GetRosterResponse)(nil),           // 60: rollcall.v1.GetRosterResponse
+	(FindingCause)(0),                   // 3: rollcall.v1.FindingCause
+	(*GetStatusRequest)(nil),            // 4: rollcall.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),           // 5: rollcall.v1.GetStatusResponse
+	(*HealthCheck)(nil),                 // 6: rollcall.v1.HealthCheck
+	(*PeerStatus)(nil),                  // 7: rollcall.v1.PeerStatus
+	(*MirrorStatus)(nil),                // 8: rollcall.v1.MirrorStatus
+	(*ListCallsRequest)(nil),            // 9: rollcall.v1.ListCallsRequest
+	(*ListCallsResponse)(nil),           // 10: rollcall.v1.ListCallsResponse
+	(*CallStatus)(nil),                  // 11: rollcall.v1.CallStatus
+	(*WatchRostersRequest)(nil),         // 12: rollcall.v1.WatchRostersRequest
+	(*WatchRostersResponse)(nil),        // 13: rollcall.v1.WatchRostersResponse
+	(*RosterChange)(nil),                // 14: rollcall.v1.RosterChange
+	(*GetMembershipStatesRequest)(nil),  // 15: rollcall.v1.GetMembershipStatesRequest
+	(*GetMembershipStatesResponse)(nil), // 16: rollcall.v1.GetMembershipStatesResponse
+	(*MembershipState)(nil),             // 17: rollcall.v1.MembershipState
+	(*SetAccessRequest)(nil),            // 18: rollcall.v1.SetAccessRequest
+	(*SetAccessResponse)(nil),           // 19: rollcall.v1.SetAccessResponse
+	(*ListDenialsRequest)(nil),          // 20: rollcall.v1.ListDenialsRequest
+	(*ListDenialsResponse)(nil),         // 21: rollcall.v1.ListDenialsResponse
+	(*AccessDenial)(nil),                // 22: rollcall.v1.AccessDenial
+	(*ListRoomsRequest)(nil),            // 23: rollcall.v1.ListRoomsRequest
+	(*ListRoomsResponse)(nil),           // 24: rollcall.v1.ListRoomsResponse
+	(*StoredRoom)(nil),                  // 25: rollcall.v1.StoredRoom
+	(*ListUserEventsRequest)(nil),       // 26: rollcall.v1.ListUserEventsRequest
+	(*ListUserEventsResponse)(nil),      // 27: rollcall.v1.ListUserEventsResponse
+	(*EraseUserRequest)(nil),            // 28: rollcall.v1.EraseUserRequest
+	(*EraseUserResponse)(nil),           // 29: rollcall.v1.EraseUserResponse
+	(*GetErasureRequest)(nil),           // 30: rollcall.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),          // 31: rollcall.v1.GetErasureResponse
+	(*GetDirectoryRequest)(nil),         // 32: rollcall.v1.GetDirectoryRequest
+	(*GetDirectoryResponse)(nil),        // 33: rollcall.v1.GetDirectoryResponse
+	(*PublishDirectoryRequest)(nil),     // 34: rollcall.v1.PublishDirectoryRequest
+	(*PublishDirectoryResponse)(nil),    // 35: rollcall.v1.PublishDirectoryResponse
+	(*DiagnosePeerRequest)(nil),         // 36: rollcall.v1.DiagnosePeerRequest
+	(*DiagnosePeerResponse)(nil),        // 37: rollcall.v1.DiagnosePeerResponse
+	(*DiagnosisStep)(nil),               // 38: rollcall.v1.DiagnosisStep
+	(*CreateBackupRequest)(nil),         // 39: rollcall.v1.CreateBackupRequest
+	(*CreateBackupResponse)(nil),        // 40: rollcall.v1.CreateBackupResponse
+	(*AcceptLossRequest)(nil),           // 41: rollcall.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),          // 42: rollcall.v1.AcceptLossResponse
+	(*GetQuarantineRequest)(nil),        // 43: rollcall.v1.GetQuarantineRequest
+	(*GetQuarantineResponse)(nil),       // 44: rollcall.v1.GetQuarantineResponse
+	(*ResolveQuarantineRequest)(nil),    // 45: rollcall.v1.ResolveQuarantineRequest
+	(*ResolveQuarantineResponse)(nil),   // 46: rollcall.v1.ResolveQuarantineResponse
+	(*NodeStatus)(nil),                  // 47: rollcall.v1.NodeStatus
+	(*ListNodesRequest)(nil),            // 48: rollcall.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),           // 49: rollcall.v1.ListNodesResponse
+	(*RemoveNodeRequest)(nil),           // 50: rollcall.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),          // 51: rollcall.v1.RemoveNodeResponse
+	(*RemoveLocalMemberRequest)(nil),    // 52: rollcall.v1.RemoveLocalMemberRequest
+	(*RemoveLocalMemberResponse)(nil),   // 53: rollcall.v1.RemoveLocalMemberResponse
+	(*EndLocalCallRequest)(nil),         // 54: rollcall.v1.EndLocalCallRequest
+	(*EndLocalCallResponse)(nil),        // 55: rollcall.v1.EndLocalCallResponse
+	(*DiagnoseCallRequest)(nil),         // 56: rollcall.v1.DiagnoseCallRequest
+	(*DiagnoseCallResponse)(nil),        // 57: rollcall.v1.DiagnoseCallResponse
+	(*MemberInspection)(nil),            // 58: rollcall.v1.MemberInspection
+	(*DeviceInspection)(nil),            // 59: rollcall.v1.DeviceInspection
+	(*KeyRequestInspection)(nil),        // 60: rollcall.v1.KeyRequestInspection
+	(*NodeInspection)(nil),              // 61: rollcall.v1.NodeInspection
+	(*ServerInspection)(nil),            // 62: rollcall.v1.ServerInspection
+	(*CallFinding)(nil),                 // 63: rollcall.v1.CallFinding
+	(*RosterDigest)(nil),                // 64: rollcall.v1.RosterDigest
+	(LeaveReason)(0),                    // 65: rollcall.v1.LeaveReason
+	(*Receipt)(nil),                     // 66: rollcall.v1.Receipt
+	(*SignedEvent)(nil),                 // 67: rollcall.v1.SignedEvent
+	(*DecisionRecord)(nil),              // 68: rollcall.v1.DecisionRecord
+	(*Notice)(nil),                      // 69: rollcall.v1.Notice
+	(StageRole)(0),                      // 70: rollcall.v1.StageRole
+	(*ListEventsRequest)(nil),           // 71: rollcall.v1.ListEventsRequest
+	(*GetRosterRequest)(nil),            // 72: rollcall.v1.GetRosterRequest
+	(*ListEventsResponse)(nil),          // 73: rollcall.v1.ListEventsResponse
+	(*GetRosterResponse)(nil),           // 74: rollcall.v1.GetRosterResponse
 }
 var file_rollcall_v1_admin_service_proto_depIdxs = []int32{
-	6,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
-	7,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
-	5,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
-	46, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	7,  // 0: rollcall.v1.GetStatusResponse.peers:type_name -> rollcall.v1.PeerStatus
+	8,  // 1: rollcall.v1.GetStatusResponse.mirrors:type_name -> rollcall.v1.MirrorStatus
+	6,  // 2: rollcall.v1.GetStatusResponse.checks:type_name -> rollcall.v1.HealthCheck
+	47, // 3: rollcall.v1.GetStatusResponse.nodes:type_name -> rollcall.v1.NodeStatus
 	0,  // 4: rollcall.v1.HealthCheck.level:type_name -> rollcall.v1.HealthLevel
 	1,  // 5: rollcall.v1.PeerStatus.path:type_name -> rollcall.v1.PeerPath
-	10, // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
-	51, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
-	13, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
-	13, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
-	52, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
-	16, // 11: rollcall.v1.GetMembershipStatesResponse.states:type_name -> rollcall.v1.MembershipState
-	52, // 12: rollcall.v1.MembershipState.leave_reason:type_name -> rollcall.v1.LeaveReason
-	53, // 13: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
-	21, // 14: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
-	24, // 15: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
-	54, // 16: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
-	55, // 17: rollcall.v1.ListUserEventsResponse.knock_decisions:type_name -> rollcall.v1.DecisionRecord
-	56, // 18: rollcall.v1.ListUserEventsResponse.notices:type_name -> rollcall.v1.Notice
-	53, // 19: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
-	37, // 20: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
+	11, // 6: rollcall.v1.ListCallsResponse.calls:type_name -> rollcall.v1.CallStatus
+	64, // 7: rollcall.v1.CallStatus.digests:type_name -> rollcall.v1.RosterDigest
+	14, // 8: rollcall.v1.WatchRostersResponse.changes:type_name -> rollcall.v1.RosterChange
+	14, // 9: rollcall.v1.WatchRostersResponse.absent_members:type_name -> rollcall.v1.RosterChange
+	65, // 10: rollcall.v1.RosterChange.leave_reason:type_name -> rollcall.v1.LeaveReason
+	17, // 11: rollcall.v1.GetMembershipStatesResponse.states:type_name -> rollcall.v1.MembershipState
+	65, // 12: rollcall.v1.MembershipState.leave_reason:type_name -> rollcall.v1.LeaveReason
+	66, // 13: rollcall.v1.SetAccessResponse.receipt:type_name -> rollcall.v1.Receipt
+	22, // 14: rollcall.v1.ListDenialsResponse.denials:type_name -> rollcall.v1.AccessDenial
+	25, // 15: rollcall.v1.ListRoomsResponse.rooms:type_name -> rollcall.v1.StoredRoom
+	67, // 16: rollcall.v1.ListUserEventsResponse.events:type_name -> rollcall.v1.SignedEvent
+	68, // 17: rollcall.v1.ListUserEventsResponse.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	69, // 18: rollcall.v1.ListUserEventsResponse.notices:type_name -> rollcall.v1.Notice
+	66, // 19: rollcall.v1.EraseUserResponse.receipt:type_name -> rollcall.v1.Receipt
+	38, // 20: rollcall.v1.DiagnosePeerResponse.steps:type_name -> rollcall.v1.DiagnosisStep
 	2,  // 21: rollcall.v1.ResolveQuarantineRequest.action:type_name -> rollcall.v1.QuarantineAction
-	46, // 22: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
-	3,  // 23: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
-	8,  // 24: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
-	11, // 25: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
-	14, // 26: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
-	57, // 27: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
-	58, // 28: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
-	17, // 29: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
-	19, // 30: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
-	22, // 31: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
-	25, // 32: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
-	27, // 33: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
-	29, // 34: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
-	31, // 35: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
-	33, // 36: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
-	35, // 37: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
-	38, // 38: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
-	40, // 39: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
-	42, // 40: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
-	44, // 41: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
-	47, // 42: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
-	49, // 43: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
-	4,  // 44: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
-	9,  // 45: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
-	12, // 46: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
-	15, // 47: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
-	59, // 48: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
-	60, // 49: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
-	18, // 50: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
-	20, // 51: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
-	23, // 52: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
-	26, // 53: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
-	28, // 54: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
-	30, // 55: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
-	32, // 56: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
-	34, // 57: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
-	36, // 58: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
-	39, // 59: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
-	41, // 60: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
-	43, // 61: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
-	45, // 62: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
-	48, // 63: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
-	50, // 64: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
-	44, // [44:65] is the sub-list for method output_type
-	23, // [23:44] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	47, // 22: rollcall.v1.ListNodesResponse.nodes:type_name -> rollcall.v1.NodeStatus
+	66, // 23: rollcall.v1.RemoveLocalMemberResponse.receipt:type_name -> rollcall.v1.Receipt
+	66, // 24: rollcall.v1.EndLocalCallResponse.receipt:type_name -> rollcall.v1.Receipt
+	58, // 25: rollcall.v1.DiagnoseCallResponse.members:type_name -> rollcall.v1.MemberInspection
+	62, // 26: rollcall.v1.DiagnoseCallResponse.servers:type_name -> rollcall.v1.ServerInspection
+	63, // 27: rollcall.v1.DiagnoseCallResponse.findings:type_name -> rollcall.v1.CallFinding
+	70, // 28: rollcall.v1.MemberInspection.stage_role:type_name -> rollcall.v1.StageRole
+	59, // 29: rollcall.v1.MemberInspection.device:type_name -> rollcall.v1.DeviceInspection
+	60, // 30: rollcall.v1.DeviceInspection.key_requests:type_name -> rollcall.v1.KeyRequestInspection
+	59, // 31: rollcall.v1.NodeInspection.devices:type_name -> rollcall.v1.DeviceInspection
+	7,  // 32: rollcall.v1.ServerInspection.link:type_name -> rollcall.v1.PeerStatus
+	3,  // 33: rollcall.v1.CallFinding.cause:type_name -> rollcall.v1.FindingCause
+	4,  // 34: rollcall.v1.AdminService.GetStatus:input_type -> rollcall.v1.GetStatusRequest
+	9,  // 35: rollcall.v1.AdminService.ListCalls:input_type -> rollcall.v1.ListCallsRequest
+	12, // 36: rollcall.v1.AdminService.WatchRosters:input_type -> rollcall.v1.WatchRostersRequest
+	15, // 37: rollcall.v1.AdminService.GetMembershipStates:input_type -> rollcall.v1.GetMembershipStatesRequest
+	71, // 38: rollcall.v1.AdminService.ListRoomEvents:input_type -> rollcall.v1.ListEventsRequest
+	72, // 39: rollcall.v1.AdminService.GetRoomRoster:input_type -> rollcall.v1.GetRosterRequest
+	56, // 40: rollcall.v1.AdminService.DiagnoseCall:input_type -> rollcall.v1.DiagnoseCallRequest
+	52, // 41: rollcall.v1.AdminService.RemoveLocalMember:input_type -> rollcall.v1.RemoveLocalMemberRequest
+	54, // 42: rollcall.v1.AdminService.EndLocalCall:input_type -> rollcall.v1.EndLocalCallRequest
+	18, // 43: rollcall.v1.AdminService.SetAccess:input_type -> rollcall.v1.SetAccessRequest
+	20, // 44: rollcall.v1.AdminService.ListDenials:input_type -> rollcall.v1.ListDenialsRequest
+	23, // 45: rollcall.v1.AdminService.ListRooms:input_type -> rollcall.v1.ListRoomsRequest
+	26, // 46: rollcall.v1.AdminService.ListUserEvents:input_type -> rollcall.v1.ListUserEventsRequest
+	28, // 47: rollcall.v1.AdminService.EraseUser:input_type -> rollcall.v1.EraseUserRequest
+	30, // 48: rollcall.v1.AdminService.GetErasure:input_type -> rollcall.v1.GetErasureRequest
+	32, // 49: rollcall.v1.AdminService.GetDirectory:input_type -> rollcall.v1.GetDirectoryRequest
+	34, // 50: rollcall.v1.AdminService.PublishDirectory:input_type -> rollcall.v1.PublishDirectoryRequest
+	36, // 51: rollcall.v1.AdminService.DiagnosePeer:input_type -> rollcall.v1.DiagnosePeerRequest
+	39, // 52: rollcall.v1.AdminService.CreateBackup:input_type -> rollcall.v1.CreateBackupRequest
+	41, // 53: rollcall.v1.AdminService.AcceptLoss:input_type -> rollcall.v1.AcceptLossRequest
+	43, // 54: rollcall.v1.AdminService.GetQuarantine:input_type -> rollcall.v1.GetQuarantineRequest
+	45, // 55: rollcall.v1.AdminService.ResolveQuarantine:input_type -> rollcall.v1.ResolveQuarantineRequest
+	48, // 56: rollcall.v1.AdminService.ListNodes:input_type -> rollcall.v1.ListNodesRequest
+	50, // 57: rollcall.v1.AdminService.RemoveNode:input_type -> rollcall.v1.RemoveNodeRequest
+	5,  // 58: rollcall.v1.AdminService.GetStatus:output_type -> rollcall.v1.GetStatusResponse
+	10, // 59: rollcall.v1.AdminService.ListCalls:output_type -> rollcall.v1.ListCallsResponse
+	13, // 60: rollcall.v1.AdminService.WatchRosters:output_type -> rollcall.v1.WatchRostersResponse
+	16, // 61: rollcall.v1.AdminService.GetMembershipStates:output_type -> rollcall.v1.GetMembershipStatesResponse
+	73, // 62: rollcall.v1.AdminService.ListRoomEvents:output_type -> rollcall.v1.ListEventsResponse
+	74, // 63: rollcall.v1.AdminService.GetRoomRoster:output_type -> rollcall.v1.GetRosterResponse
+	57, // 64: rollcall.v1.AdminService.DiagnoseCall:output_type -> rollcall.v1.DiagnoseCallResponse
+	53, // 65: rollcall.v1.AdminService.RemoveLocalMember:output_type -> rollcall.v1.RemoveLocalMemberResponse
+	55, // 66: rollcall.v1.AdminService.EndLocalCall:output_type -> rollcall.v1.EndLocalCallResponse
+	19, // 67: rollcall.v1.AdminService.SetAccess:output_type -> rollcall.v1.SetAccessResponse
+	21, // 68: rollcall.v1.AdminService.ListDenials:output_type -> rollcall.v1.ListDenialsResponse
+	24, // 69: rollcall.v1.AdminService.ListRooms:output_type -> rollcall.v1.ListRoomsResponse
+	27, // 70: rollcall.v1.AdminService.ListUserEvents:output_type -> rollcall.v1.ListUserEventsResponse
+	29, // 71: rollcall.v1.AdminService.EraseUser:output_type -> rollcall.v1.EraseUserResponse
+	31, // 72: rollcall.v1.AdminService.GetErasure:output_type -> rollcall.v1.GetErasureResponse
+	33, // 73: rollcall.v1.AdminService.GetDirectory:output_type -> rollcall.v1.GetDirectoryResponse
+	35, // 74: rollcall.v1.AdminService.PublishDirectory:output_type -> rollcall.v1.PublishDirectoryResponse
+	37, // 75: rollcall.v1.AdminService.DiagnosePeer:output_type -> rollcall.v1.DiagnosePeerResponse
+	40, // 76: rollcall.v1.AdminService.CreateBackup:output_type -> rollcall.v1.CreateBackupResponse
+	42, // 77: rollcall.v1.AdminService.AcceptLoss:output_type -> rollcall.v1.AcceptLossResponse
+	44, // 78: rollcall.v1.AdminService.GetQuarantine:output_type -> rollcall.v1.GetQuarantineResponse
+	46, // 79: rollcall.v1.AdminService.ResolveQuarantine:output_type -> rollcall.v1.ResolveQuarantineResponse
+	49, // 80: rollcall.v1.AdminService.ListNodes:output_type -> rollcall.v1.ListNodesResponse
+	51, // 81: rollcall.v1.AdminService.RemoveNode:output_type -> rollcall.v1.RemoveNodeResponse
+	58, // [58:82] is the sub-list for method output_type
+	34, // [34:58] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_admin_service_proto_init() }
@@ -3333,13 +4337,15 @@ func file_rollcall_v1_admin_service_proto_init() {
 	file_rollcall_v1_notice_proto_init()
 	file_rollcall_v1_room_service_proto_init()
 	file_rollcall_v1_admin_service_proto_msgTypes[3].OneofWrappers = []any{}
+	file_rollcall_v1_admin_service_proto_msgTypes[55].OneofWrappers = []any{}
+	file_rollcall_v1_admin_service_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_admin_service_proto_rawDesc), len(file_rollcall_v1_admin_service_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   48,
+			NumEnums:      4,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -117,6 +117,8 @@ const (
 	// The operator suspended the user.
 	DenialCause_DENIAL_CAUSE_SUSPENDED      DenialCause = 5
 	DenialCause_DENIAL_CAUSE_DEVICE_REVOKED DenialCause = 6
+	// The home server's operator ended the membership. The user may join again.
+	DenialCause_DENIAL_CAUSE_REMOVED_BY_OPERATOR DenialCause = 7
 	// The user's level is below join_call_level.
 	DenialCause_DENIAL_CAUSE_CALL_CLOSED DenialCause = 45
 	// The user needs a moderator's admission, and may knock for it.
@@ -142,6 +144,7 @@ var (
 		4:  "DENIAL_CAUSE_NOT_INVITED",
 		5:  "DENIAL_CAUSE_SUSPENDED",
 		6:  "DENIAL_CAUSE_DEVICE_REVOKED",
+		7:  "DENIAL_CAUSE_REMOVED_BY_OPERATOR",
 		45: "DENIAL_CAUSE_CALL_CLOSED",
 		50: "DENIAL_CAUSE_MUST_KNOCK",
 		51: "DENIAL_CAUSE_KNOCK_REFUSED",
@@ -152,21 +155,22 @@ var (
 		56: "DENIAL_CAUSE_LINK_USED_UP",
 	}
 	DenialCause_value = map[string]int32{
-		"DENIAL_CAUSE_UNSPECIFIED":    0,
-		"DENIAL_CAUSE_BANNED":         1,
-		"DENIAL_CAUSE_KICKED":         2,
-		"DENIAL_CAUSE_LEFT_ROOM":      3,
-		"DENIAL_CAUSE_NOT_INVITED":    4,
-		"DENIAL_CAUSE_SUSPENDED":      5,
-		"DENIAL_CAUSE_DEVICE_REVOKED": 6,
-		"DENIAL_CAUSE_CALL_CLOSED":    45,
-		"DENIAL_CAUSE_MUST_KNOCK":     50,
-		"DENIAL_CAUSE_KNOCK_REFUSED":  51,
-		"DENIAL_CAUSE_GUESTS_REFUSED": 52,
-		"DENIAL_CAUSE_LINK_INVALID":   53,
-		"DENIAL_CAUSE_LINK_EXPIRED":   54,
-		"DENIAL_CAUSE_LINK_REVOKED":   55,
-		"DENIAL_CAUSE_LINK_USED_UP":   56,
+		"DENIAL_CAUSE_UNSPECIFIED":         0,
+		"DENIAL_CAUSE_BANNED":              1,
+		"DENIAL_CAUSE_KICKED":              2,
+		"DENIAL_CAUSE_LEFT_ROOM":           3,
+		"DENIAL_CAUSE_NOT_INVITED":         4,
+		"DENIAL_CAUSE_SUSPENDED":           5,
+		"DENIAL_CAUSE_DEVICE_REVOKED":      6,
+		"DENIAL_CAUSE_REMOVED_BY_OPERATOR": 7,
+		"DENIAL_CAUSE_CALL_CLOSED":         45,
+		"DENIAL_CAUSE_MUST_KNOCK":          50,
+		"DENIAL_CAUSE_KNOCK_REFUSED":       51,
+		"DENIAL_CAUSE_GUESTS_REFUSED":      52,
+		"DENIAL_CAUSE_LINK_INVALID":        53,
+		"DENIAL_CAUSE_LINK_EXPIRED":        54,
+		"DENIAL_CAUSE_LINK_REVOKED":        55,
+		"DENIAL_CAUSE_LINK_USED_UP":        56,
 	}
 )
 
@@ -624,7 +628,7 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\n" +
 	"\x12\x1d\n" +
 	"\x19ERROR_CODE_STORAGE_FAILED\x10\v\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\f*\xcc\x03\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\f*\xf2\x03\n" +
 	"\vDenialCause\x12\x1c\n" +
 	"\x18DENIAL_CAUSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13DENIAL_CAUSE_BANNED\x10\x01\x12\x17\n" +
@@ -632,7 +636,8 @@ const file_rollcall_v1_common_proto_rawDesc = "" +
 	"\x16DENIAL_CAUSE_LEFT_ROOM\x10\x03\x12\x1c\n" +
 	"\x18DENIAL_CAUSE_NOT_INVITED\x10\x04\x12\x1a\n" +
 	"\x16DENIAL_CAUSE_SUSPENDED\x10\x05\x12\x1f\n" +
-	"\x1bDENIAL_CAUSE_DEVICE_REVOKED\x10\x06\x12\x1c\n" +
+	"\x1bDENIAL_CAUSE_DEVICE_REVOKED\x10\x06\x12$\n" +
+	" DENIAL_CAUSE_REMOVED_BY_OPERATOR\x10\a\x12\x1c\n" +
 	"\x18DENIAL_CAUSE_CALL_CLOSED\x10-\x12\x1b\n" +
 	"\x17DENIAL_CAUSE_MUST_KNOCK\x102\x12\x1e\n" +
 	"\x1aDENIAL_CAUSE_KNOCK_REFUSED\x103\x12\x1f\n" +

@@ -144,6 +144,7 @@ type ClientMessage struct {
 	//	*ClientMessage_RecipientQuery
 	//	*ClientMessage_MessageBundle
 	//	*ClientMessage_MessageAcknowledgement
+	//	*ClientMessage_PinReport
 	Body          isClientMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -328,6 +329,15 @@ func (x *ClientMessage) GetMessageAcknowledgement() *MessageAcknowledgement {
 	return nil
 }
 
+func (x *ClientMessage) GetPinReport() *PinReport {
+	if x != nil {
+		if x, ok := x.Body.(*ClientMessage_PinReport); ok {
+			return x.PinReport
+		}
+	}
+	return nil
+}
+
 type isClientMessage_Body interface {
 	isClientMessage_Body()
 }
@@ -392,6 +402,10 @@ type ClientMessage_MessageAcknowledgement struct {
 	MessageAcknowledgement *MessageAcknowledgement `protobuf:"bytes,62,opt,name=message_acknowledgement,json=messageAcknowledgement,proto3,oneof"`
 }
 
+type ClientMessage_PinReport struct {
+	PinReport *PinReport `protobuf:"bytes,80,opt,name=pin_report,json=pinReport,proto3,oneof"`
+}
+
 func (*ClientMessage_Hello) isClientMessage_Body() {}
 
 func (*ClientMessage_Join) isClientMessage_Body() {}
@@ -421,6 +435,8 @@ func (*ClientMessage_RecipientQuery) isClientMessage_Body() {}
 func (*ClientMessage_MessageBundle) isClientMessage_Body() {}
 
 func (*ClientMessage_MessageAcknowledgement) isClientMessage_Body() {}
+
+func (*ClientMessage_PinReport) isClientMessage_Body() {}
 
 // Hello is the first message. Others may follow in the same frame.
 type Hello struct {
@@ -1243,6 +1259,53 @@ func (x *IdentityRequest) GetMembers() []uint32 {
 	return nil
 }
 
+// PinReport names the members that contradict the device's pins, for AdminService.DiagnoseCall. It replaces the previous one, and
+// each Join clears it. It reveals nothing new: the IdentityRequest named those members, and the device's bundles omit them.
+type PinReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 64 handles.
+	RejectedMembers []uint32 `protobuf:"varint,1,rep,packed,name=rejected_members,json=rejectedMembers,proto3" json:"rejected_members,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PinReport) Reset() {
+	*x = PinReport{}
+	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinReport) ProtoMessage() {}
+
+func (x *PinReport) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinReport.ProtoReflect.Descriptor instead.
+func (*PinReport) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PinReport) GetRejectedMembers() []uint32 {
+	if x != nil {
+		return x.RejectedMembers
+	}
+	return nil
+}
+
 // RosterQuery asks for members of the whole roster, in the order of their user IDs and device IDs. Its answer is a
 // RosterPage, or a Reply with an error.
 type RosterQuery struct {
@@ -1260,7 +1323,7 @@ type RosterQuery struct {
 
 func (x *RosterQuery) Reset() {
 	*x = RosterQuery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	mi := &file_rollcall_v1_device_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1335,7 @@ func (x *RosterQuery) String() string {
 func (*RosterQuery) ProtoMessage() {}
 
 func (x *RosterQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[12]
+	mi := &file_rollcall_v1_device_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1348,7 @@ func (x *RosterQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterQuery.ProtoReflect.Descriptor instead.
 func (*RosterQuery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{12}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RosterQuery) GetSearch() string {
@@ -1331,7 +1394,7 @@ type RosterPage struct {
 
 func (x *RosterPage) Reset() {
 	*x = RosterPage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1406,7 @@ func (x *RosterPage) String() string {
 func (*RosterPage) ProtoMessage() {}
 
 func (x *RosterPage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[13]
+	mi := &file_rollcall_v1_device_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1419,7 @@ func (x *RosterPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterPage.ProtoReflect.Descriptor instead.
 func (*RosterPage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{13}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RosterPage) GetRequestId() uint32 {
@@ -1418,7 +1481,7 @@ type ServerFrame struct {
 
 func (x *ServerFrame) Reset() {
 	*x = ServerFrame{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1493,7 @@ func (x *ServerFrame) String() string {
 func (*ServerFrame) ProtoMessage() {}
 
 func (x *ServerFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[14]
+	mi := &file_rollcall_v1_device_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1506,7 @@ func (x *ServerFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerFrame.ProtoReflect.Descriptor instead.
 func (*ServerFrame) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{14}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServerFrame) GetStamp() *Stamp {
@@ -1552,7 +1615,7 @@ type ServerMessage struct {
 
 func (x *ServerMessage) Reset() {
 	*x = ServerMessage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1627,7 @@ func (x *ServerMessage) String() string {
 func (*ServerMessage) ProtoMessage() {}
 
 func (x *ServerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[15]
+	mi := &file_rollcall_v1_device_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1640,7 @@ func (x *ServerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerMessage.ProtoReflect.Descriptor instead.
 func (*ServerMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{15}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServerMessage) GetBody() isServerMessage_Body {
@@ -1885,14 +1948,16 @@ type Welcome struct {
 	// The server knows RecipientQuery and MessageBundle.
 	HasMessages bool `protobuf:"varint,73,opt,name=has_messages,json=hasMessages,proto3" json:"has_messages,omitempty"`
 	// The server knows `Update.hand`.
-	HasStage      bool `protobuf:"varint,45,opt,name=has_stage,json=hasStage,proto3" json:"has_stage,omitempty"`
+	HasStage bool `protobuf:"varint,45,opt,name=has_stage,json=hasStage,proto3" json:"has_stage,omitempty"`
+	// The server knows PinReport.
+	HasPinReports bool `protobuf:"varint,80,opt,name=has_pin_reports,json=hasPinReports,proto3" json:"has_pin_reports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1969,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[16]
+	mi := &file_rollcall_v1_device_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1982,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{16}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Welcome) GetUserId() string {
@@ -1990,6 +2055,13 @@ func (x *Welcome) GetHasStage() bool {
 	return false
 }
 
+func (x *Welcome) GetHasPinReports() bool {
+	if x != nil {
+		return x.HasPinReports
+	}
+	return false
+}
+
 // NodeList replaces `Welcome.node_urls`. After a change, it goes with the answer to the device's next keep-alive at the latest.
 type NodeList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2000,7 +2072,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2084,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[17]
+	mi := &file_rollcall_v1_device_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2097,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{17}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeList) GetNodeUrls() []string {
@@ -2056,7 +2128,7 @@ type RoomState struct {
 
 func (x *RoomState) Reset() {
 	*x = RoomState{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2140,7 @@ func (x *RoomState) String() string {
 func (*RoomState) ProtoMessage() {}
 
 func (x *RoomState) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[18]
+	mi := &file_rollcall_v1_device_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2153,7 @@ func (x *RoomState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoomState.ProtoReflect.Descriptor instead.
 func (*RoomState) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{18}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RoomState) GetName() string {
@@ -2154,7 +2226,7 @@ type ResumeMark struct {
 
 func (x *ResumeMark) Reset() {
 	*x = ResumeMark{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2238,7 @@ func (x *ResumeMark) String() string {
 func (*ResumeMark) ProtoMessage() {}
 
 func (x *ResumeMark) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[19]
+	mi := &file_rollcall_v1_device_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2251,7 @@ func (x *ResumeMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeMark.ProtoReflect.Descriptor instead.
 func (*ResumeMark) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{19}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResumeMark) GetText() string {
@@ -2210,7 +2282,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2294,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[20]
+	mi := &file_rollcall_v1_device_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2307,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{20}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reply) GetRequestId() uint32 {
@@ -2312,7 +2384,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2396,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[21]
+	mi := &file_rollcall_v1_device_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2409,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{21}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Member) GetHandle() uint32 {
@@ -2432,7 +2504,7 @@ type StageState struct {
 
 func (x *StageState) Reset() {
 	*x = StageState{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2444,7 +2516,7 @@ func (x *StageState) String() string {
 func (*StageState) ProtoMessage() {}
 
 func (x *StageState) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[22]
+	mi := &file_rollcall_v1_device_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2457,7 +2529,7 @@ func (x *StageState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageState.ProtoReflect.Descriptor instead.
 func (*StageState) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{22}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StageState) GetHandCount() uint32 {
@@ -2498,7 +2570,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2582,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[23]
+	mi := &file_rollcall_v1_device_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2595,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{23}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Confirmation) GetOrigin() uint32 {
@@ -2566,7 +2638,7 @@ type RosterVersion struct {
 
 func (x *RosterVersion) Reset() {
 	*x = RosterVersion{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2650,7 @@ func (x *RosterVersion) String() string {
 func (*RosterVersion) ProtoMessage() {}
 
 func (x *RosterVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[24]
+	mi := &file_rollcall_v1_device_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2663,7 @@ func (x *RosterVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterVersion.ProtoReflect.Descriptor instead.
 func (*RosterVersion) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{24}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RosterVersion) GetReplicaId() uint64 {
@@ -2627,7 +2699,7 @@ type RosterSnapshot struct {
 
 func (x *RosterSnapshot) Reset() {
 	*x = RosterSnapshot{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2711,7 @@ func (x *RosterSnapshot) String() string {
 func (*RosterSnapshot) ProtoMessage() {}
 
 func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[25]
+	mi := &file_rollcall_v1_device_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2724,7 @@ func (x *RosterSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterSnapshot.ProtoReflect.Descriptor instead.
 func (*RosterSnapshot) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{25}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RosterSnapshot) GetMembers() []*Member {
@@ -2723,7 +2795,7 @@ type RosterDelta struct {
 
 func (x *RosterDelta) Reset() {
 	*x = RosterDelta{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2807,7 @@ func (x *RosterDelta) String() string {
 func (*RosterDelta) ProtoMessage() {}
 
 func (x *RosterDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[26]
+	mi := &file_rollcall_v1_device_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2820,7 @@ func (x *RosterDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RosterDelta.ProtoReflect.Descriptor instead.
 func (*RosterDelta) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{26}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RosterDelta) GetRemovals() []*Removal {
@@ -2830,7 +2902,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2914,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[27]
+	mi := &file_rollcall_v1_device_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2927,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{27}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Removal) GetHandle() uint32 {
@@ -2908,7 +2980,7 @@ type MembershipEnded struct {
 
 func (x *MembershipEnded) Reset() {
 	*x = MembershipEnded{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2992,7 @@ func (x *MembershipEnded) String() string {
 func (*MembershipEnded) ProtoMessage() {}
 
 func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[28]
+	mi := &file_rollcall_v1_device_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3005,7 @@ func (x *MembershipEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipEnded.ProtoReflect.Descriptor instead.
 func (*MembershipEnded) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{28}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MembershipEnded) GetReason() LeaveReason {
@@ -2972,7 +3044,7 @@ type DeliveryReport struct {
 
 func (x *DeliveryReport) Reset() {
 	*x = DeliveryReport{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3056,7 @@ func (x *DeliveryReport) String() string {
 func (*DeliveryReport) ProtoMessage() {}
 
 func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[29]
+	mi := &file_rollcall_v1_device_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3069,7 @@ func (x *DeliveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryReport.ProtoReflect.Descriptor instead.
 func (*DeliveryReport) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{29}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DeliveryReport) GetReportId() uint32 {
@@ -3030,7 +3102,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3114,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[30]
+	mi := &file_rollcall_v1_device_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3127,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *IdentityList) GetIdentities() []*MemberIdentity {
@@ -3076,7 +3148,7 @@ type MemberIdentity struct {
 
 func (x *MemberIdentity) Reset() {
 	*x = MemberIdentity{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3088,7 +3160,7 @@ func (x *MemberIdentity) String() string {
 func (*MemberIdentity) ProtoMessage() {}
 
 func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[31]
+	mi := &file_rollcall_v1_device_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3101,7 +3173,7 @@ func (x *MemberIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberIdentity.ProtoReflect.Descriptor instead.
 func (*MemberIdentity) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MemberIdentity) GetHandle() uint32 {
@@ -3141,7 +3213,7 @@ type LobbyRequest struct {
 
 func (x *LobbyRequest) Reset() {
 	*x = LobbyRequest{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3225,7 @@ func (x *LobbyRequest) String() string {
 func (*LobbyRequest) ProtoMessage() {}
 
 func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[32]
+	mi := &file_rollcall_v1_device_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3238,7 @@ func (x *LobbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRequest.ProtoReflect.Descriptor instead.
 func (*LobbyRequest) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LobbyRequest) GetRoomId() string {
@@ -3226,7 +3298,7 @@ type LobbyRoster struct {
 
 func (x *LobbyRoster) Reset() {
 	*x = LobbyRoster{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3310,7 @@ func (x *LobbyRoster) String() string {
 func (*LobbyRoster) ProtoMessage() {}
 
 func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[33]
+	mi := &file_rollcall_v1_device_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3323,7 @@ func (x *LobbyRoster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyRoster.ProtoReflect.Descriptor instead.
 func (*LobbyRoster) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LobbyRoster) GetRequestId() uint32 {
@@ -3351,7 +3423,7 @@ type LobbyBundle struct {
 
 func (x *LobbyBundle) Reset() {
 	*x = LobbyBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3363,7 +3435,7 @@ func (x *LobbyBundle) String() string {
 func (*LobbyBundle) ProtoMessage() {}
 
 func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[34]
+	mi := &file_rollcall_v1_device_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3376,7 +3448,7 @@ func (x *LobbyBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyBundle.ProtoReflect.Descriptor instead.
 func (*LobbyBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LobbyBundle) GetReplicaId() uint64 {
@@ -3404,7 +3476,7 @@ type RecipientQuery struct {
 
 func (x *RecipientQuery) Reset() {
 	*x = RecipientQuery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3488,7 @@ func (x *RecipientQuery) String() string {
 func (*RecipientQuery) ProtoMessage() {}
 
 func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[35]
+	mi := &file_rollcall_v1_device_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3501,7 @@ func (x *RecipientQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientQuery.ProtoReflect.Descriptor instead.
 func (*RecipientQuery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecipientQuery) GetMembershipIds() [][]byte {
@@ -3450,7 +3522,7 @@ type RecipientList struct {
 
 func (x *RecipientList) Reset() {
 	*x = RecipientList{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3462,7 +3534,7 @@ func (x *RecipientList) String() string {
 func (*RecipientList) ProtoMessage() {}
 
 func (x *RecipientList) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[36]
+	mi := &file_rollcall_v1_device_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3475,7 +3547,7 @@ func (x *RecipientList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecipientList.ProtoReflect.Descriptor instead.
 func (*RecipientList) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{36}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecipientList) GetRequestId() uint32 {
@@ -3507,7 +3579,7 @@ type MessagePeer struct {
 
 func (x *MessagePeer) Reset() {
 	*x = MessagePeer{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3591,7 @@ func (x *MessagePeer) String() string {
 func (*MessagePeer) ProtoMessage() {}
 
 func (x *MessagePeer) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[37]
+	mi := &file_rollcall_v1_device_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3604,7 @@ func (x *MessagePeer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagePeer.ProtoReflect.Descriptor instead.
 func (*MessagePeer) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{37}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MessagePeer) GetMember() *Member {
@@ -3574,7 +3646,7 @@ type MessageBundle struct {
 
 func (x *MessageBundle) Reset() {
 	*x = MessageBundle{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3586,7 +3658,7 @@ func (x *MessageBundle) String() string {
 func (*MessageBundle) ProtoMessage() {}
 
 func (x *MessageBundle) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[38]
+	mi := &file_rollcall_v1_device_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3599,7 +3671,7 @@ func (x *MessageBundle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageBundle.ProtoReflect.Descriptor instead.
 func (*MessageBundle) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{38}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *MessageBundle) GetSequence() uint64 {
@@ -3641,7 +3713,7 @@ type MessageDelivery struct {
 
 func (x *MessageDelivery) Reset() {
 	*x = MessageDelivery{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3725,7 @@ func (x *MessageDelivery) String() string {
 func (*MessageDelivery) ProtoMessage() {}
 
 func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[39]
+	mi := &file_rollcall_v1_device_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3738,7 @@ func (x *MessageDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageDelivery.ProtoReflect.Descriptor instead.
 func (*MessageDelivery) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{39}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MessageDelivery) GetMessages() []*SealedMessage {
@@ -3696,7 +3768,7 @@ type SealedMessage struct {
 
 func (x *SealedMessage) Reset() {
 	*x = SealedMessage{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3780,7 @@ func (x *SealedMessage) String() string {
 func (*SealedMessage) ProtoMessage() {}
 
 func (x *SealedMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[40]
+	mi := &file_rollcall_v1_device_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3793,7 @@ func (x *SealedMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealedMessage.ProtoReflect.Descriptor instead.
 func (*SealedMessage) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{40}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SealedMessage) GetSender() *MessagePeer {
@@ -3763,7 +3835,7 @@ type MessageAcknowledgement struct {
 
 func (x *MessageAcknowledgement) Reset() {
 	*x = MessageAcknowledgement{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3847,7 @@ func (x *MessageAcknowledgement) String() string {
 func (*MessageAcknowledgement) ProtoMessage() {}
 
 func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[41]
+	mi := &file_rollcall_v1_device_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3860,7 @@ func (x *MessageAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageAcknowledgement.ProtoReflect.Descriptor instead.
 func (*MessageAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{41}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MessageAcknowledgement) GetReceipts() []*MessageReceipt {
@@ -3811,7 +3883,7 @@ type MessageReceipt struct {
 
 func (x *MessageReceipt) Reset() {
 	*x = MessageReceipt{}
-	mi := &file_rollcall_v1_device_proto_msgTypes[42]
+	mi := &file_rollcall_v1_device_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3895,7 @@ func (x *MessageReceipt) String() string {
 func (*MessageReceipt) ProtoMessage() {}
 
 func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_device_proto_msgTypes[42]
+	mi := &file_rollcall_v1_device_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3908,7 @@ func (x *MessageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageReceipt.ProtoReflect.Descriptor instead.
 func (*MessageReceipt) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{42}
+	return file_rollcall_v1_device_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MessageReceipt) GetPeerPrefix() uint64 {
@@ -3867,7 +3939,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x18rollcall/v1/device.proto\x12\vrollcall.v1\x1a\x18rollcall/v1/common.proto\x1a\x17rollcall/v1/event.proto\"o\n" +
 	"\vClientFrame\x12(\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x12.rollcall.v1.StampR\x05stamp\x126\n" +
-	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\xe0\a\n" +
+	"\bmessages\x18\x02 \x03(\v2\x1a.rollcall.v1.ClientMessageR\bmessages\"\x99\b\n" +
 	"\rClientMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\rR\trequestId\x12*\n" +
@@ -3889,7 +3961,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\froster_query\x18\x1e \x01(\v2\x18.rollcall.v1.RosterQueryH\x00R\vrosterQuery\x12F\n" +
 	"\x0frecipient_query\x18< \x01(\v2\x1b.rollcall.v1.RecipientQueryH\x00R\x0erecipientQuery\x12C\n" +
 	"\x0emessage_bundle\x18= \x01(\v2\x1a.rollcall.v1.MessageBundleH\x00R\rmessageBundle\x12^\n" +
-	"\x17message_acknowledgement\x18> \x01(\v2#.rollcall.v1.MessageAcknowledgementH\x00R\x16messageAcknowledgementB\x06\n" +
+	"\x17message_acknowledgement\x18> \x01(\v2#.rollcall.v1.MessageAcknowledgementH\x00R\x16messageAcknowledgement\x127\n" +
+	"\n" +
+	"pin_report\x18P \x01(\v2\x16.rollcall.v1.PinReportH\x00R\tpinReportB\x06\n" +
 	"\x04body\"\xb3\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
@@ -3961,7 +4035,9 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"\x12KeyAcknowledgement\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\"+\n" +
 	"\x0fIdentityRequest\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\rR\amembers\"\x87\x01\n" +
+	"\amembers\x18\x01 \x03(\rR\amembers\"6\n" +
+	"\tPinReport\x12)\n" +
+	"\x10rejected_members\x18\x01 \x03(\rR\x0frejectedMembers\"\x87\x01\n" +
 	"\vRosterQuery\x12\x16\n" +
 	"\x06search\x18\x01 \x01(\tR\x06search\x12\"\n" +
 	"\rafter_user_id\x18\x02 \x01(\tR\vafterUserId\x12&\n" +
@@ -4015,7 +4091,7 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"room_state\x18< \x01(\v2\x16.rollcall.v1.RoomStateH\x00R\troomState\x12C\n" +
 	"\x0erecipient_list\x18I \x01(\v2\x1a.rollcall.v1.RecipientListH\x00R\rrecipientList\x12I\n" +
 	"\x10message_delivery\x18J \x01(\v2\x1c.rollcall.v1.MessageDeliveryH\x00R\x0fmessageDeliveryB\x06\n" +
-	"\x04body\"\xf6\x02\n" +
+	"\x04body\"\x9e\x03\n" +
 	"\aWelcome\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x12\x1f\n" +
 	"\vserver_name\x18\x02 \x01(\tR\n" +
@@ -4029,7 +4105,8 @@ const file_rollcall_v1_device_proto_rawDesc = "" +
 	"hasLobbies\x12&\n" +
 	"\x0fhas_sfu_tickets\x18& \x01(\bR\rhasSfuTickets\x12!\n" +
 	"\fhas_messages\x18I \x01(\bR\vhasMessages\x12\x1b\n" +
-	"\thas_stage\x18- \x01(\bR\bhasStage\"'\n" +
+	"\thas_stage\x18- \x01(\bR\bhasStage\x12&\n" +
+	"\x0fhas_pin_reports\x18P \x01(\bR\rhasPinReports\"'\n" +
 	"\bNodeList\x12\x1b\n" +
 	"\tnode_urls\x18\x01 \x03(\tR\bnodeUrls\"\xde\x03\n" +
 	"\tRoomState\x12\x12\n" +
@@ -4209,7 +4286,7 @@ func file_rollcall_v1_device_proto_rawDescGZIP() []byte {
 }
 
 var file_rollcall_v1_device_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_rollcall_v1_device_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_rollcall_v1_device_proto_goTypes = []any{
 	(HandChange)(0),                // 0: rollcall.v1.HandChange
 	(*ClientFrame)(nil),            // 1: rollcall.v1.ClientFrame
@@ -4224,50 +4301,51 @@ var file_rollcall_v1_device_proto_goTypes = []any{
 	(*KeyRequest)(nil),             // 10: rollcall.v1.KeyRequest
 	(*KeyAcknowledgement)(nil),     // 11: rollcall.v1.KeyAcknowledgement
 	(*IdentityRequest)(nil),        // 12: rollcall.v1.IdentityRequest
-	(*RosterQuery)(nil),            // 13: rollcall.v1.RosterQuery
-	(*RosterPage)(nil),             // 14: rollcall.v1.RosterPage
-	(*ServerFrame)(nil),            // 15: rollcall.v1.ServerFrame
-	(*ServerMessage)(nil),          // 16: rollcall.v1.ServerMessage
-	(*Welcome)(nil),                // 17: rollcall.v1.Welcome
-	(*NodeList)(nil),               // 18: rollcall.v1.NodeList
-	(*RoomState)(nil),              // 19: rollcall.v1.RoomState
-	(*ResumeMark)(nil),             // 20: rollcall.v1.ResumeMark
-	(*Reply)(nil),                  // 21: rollcall.v1.Reply
-	(*Member)(nil),                 // 22: rollcall.v1.Member
-	(*StageState)(nil),             // 23: rollcall.v1.StageState
-	(*Confirmation)(nil),           // 24: rollcall.v1.Confirmation
-	(*RosterVersion)(nil),          // 25: rollcall.v1.RosterVersion
-	(*RosterSnapshot)(nil),         // 26: rollcall.v1.RosterSnapshot
-	(*RosterDelta)(nil),            // 27: rollcall.v1.RosterDelta
-	(*Removal)(nil),                // 28: rollcall.v1.Removal
-	(*MembershipEnded)(nil),        // 29: rollcall.v1.MembershipEnded
-	(*DeliveryReport)(nil),         // 30: rollcall.v1.DeliveryReport
-	(*IdentityList)(nil),           // 31: rollcall.v1.IdentityList
-	(*MemberIdentity)(nil),         // 32: rollcall.v1.MemberIdentity
-	(*LobbyRequest)(nil),           // 33: rollcall.v1.LobbyRequest
-	(*LobbyRoster)(nil),            // 34: rollcall.v1.LobbyRoster
-	(*LobbyBundle)(nil),            // 35: rollcall.v1.LobbyBundle
-	(*RecipientQuery)(nil),         // 36: rollcall.v1.RecipientQuery
-	(*RecipientList)(nil),          // 37: rollcall.v1.RecipientList
-	(*MessagePeer)(nil),            // 38: rollcall.v1.MessagePeer
-	(*MessageBundle)(nil),          // 39: rollcall.v1.MessageBundle
-	(*MessageDelivery)(nil),        // 40: rollcall.v1.MessageDelivery
-	(*SealedMessage)(nil),          // 41: rollcall.v1.SealedMessage
-	(*MessageAcknowledgement)(nil), // 42: rollcall.v1.MessageAcknowledgement
-	(*MessageReceipt)(nil),         // 43: rollcall.v1.MessageReceipt
-	nil,                            // 44: rollcall.v1.RoomState.SettingsEntry
-	nil,                            // 45: rollcall.v1.RoomState.ModeratorLevelsEntry
-	(*Stamp)(nil),                  // 46: rollcall.v1.Stamp
-	(*Error)(nil),                  // 47: rollcall.v1.Error
-	(JoinRule)(0),                  // 48: rollcall.v1.JoinRule
-	(*Receipt)(nil),                // 49: rollcall.v1.Receipt
-	(MemberKind)(0),                // 50: rollcall.v1.MemberKind
-	(StageRole)(0),                 // 51: rollcall.v1.StageRole
-	(LeaveReason)(0),               // 52: rollcall.v1.LeaveReason
-	(*Denial)(nil),                 // 53: rollcall.v1.Denial
+	(*PinReport)(nil),              // 13: rollcall.v1.PinReport
+	(*RosterQuery)(nil),            // 14: rollcall.v1.RosterQuery
+	(*RosterPage)(nil),             // 15: rollcall.v1.RosterPage
+	(*ServerFrame)(nil),            // 16: rollcall.v1.ServerFrame
+	(*ServerMessage)(nil),          // 17: rollcall.v1.ServerMessage
+	(*Welcome)(nil),                // 18: rollcall.v1.Welcome
+	(*NodeList)(nil),               // 19: rollcall.v1.NodeList
+	(*RoomState)(nil),              // 20: rollcall.v1.RoomState
+	(*ResumeMark)(nil),             // 21: rollcall.v1.ResumeMark
+	(*Reply)(nil),                  // 22: rollcall.v1.Reply
+	(*Member)(nil),                 // 23: rollcall.v1.Member
+	(*StageState)(nil),             // 24: rollcall.v1.StageState
+	(*Confirmation)(nil),           // 25: rollcall.v1.Confirmation
+	(*RosterVersion)(nil),          // 26: rollcall.v1.RosterVersion
+	(*RosterSnapshot)(nil),         // 27: rollcall.v1.RosterSnapshot
+	(*RosterDelta)(nil),            // 28: rollcall.v1.RosterDelta
+	(*Removal)(nil),                // 29: rollcall.v1.Removal
+	(*MembershipEnded)(nil),        // 30: rollcall.v1.MembershipEnded
+	(*DeliveryReport)(nil),         // 31: rollcall.v1.DeliveryReport
+	(*IdentityList)(nil),           // 32: rollcall.v1.IdentityList
+	(*MemberIdentity)(nil),         // 33: rollcall.v1.MemberIdentity
+	(*LobbyRequest)(nil),           // 34: rollcall.v1.LobbyRequest
+	(*LobbyRoster)(nil),            // 35: rollcall.v1.LobbyRoster
+	(*LobbyBundle)(nil),            // 36: rollcall.v1.LobbyBundle
+	(*RecipientQuery)(nil),         // 37: rollcall.v1.RecipientQuery
+	(*RecipientList)(nil),          // 38: rollcall.v1.RecipientList
+	(*MessagePeer)(nil),            // 39: rollcall.v1.MessagePeer
+	(*MessageBundle)(nil),          // 40: rollcall.v1.MessageBundle
+	(*MessageDelivery)(nil),        // 41: rollcall.v1.MessageDelivery
+	(*SealedMessage)(nil),          // 42: rollcall.v1.SealedMessage
+	(*MessageAcknowledgement)(nil), // 43: rollcall.v1.MessageAcknowledgement
+	(*MessageReceipt)(nil),         // 44: rollcall.v1.MessageReceipt
+	nil,                            // 45: rollcall.v1.RoomState.SettingsEntry
+	nil,                            // 46: rollcall.v1.RoomState.ModeratorLevelsEntry
+	(*Stamp)(nil),                  // 47: rollcall.v1.Stamp
+	(*Error)(nil),                  // 48: rollcall.v1.Error
+	(JoinRule)(0),                  // 49: rollcall.v1.JoinRule
+	(*Receipt)(nil),                // 50: rollcall.v1.Receipt
+	(MemberKind)(0),                // 51: rollcall.v1.MemberKind
+	(StageRole)(0),                 // 52: rollcall.v1.StageRole
+	(LeaveReason)(0),               // 53: rollcall.v1.LeaveReason
+	(*Denial)(nil),                 // 54: rollcall.v1.Denial
 }
 var file_rollcall_v1_device_proto_depIdxs = []int32{
-	46, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
+	47, // 0: rollcall.v1.ClientFrame.stamp:type_name -> rollcall.v1.Stamp
 	2,  // 1: rollcall.v1.ClientFrame.messages:type_name -> rollcall.v1.ClientMessage
 	3,  // 2: rollcall.v1.ClientMessage.hello:type_name -> rollcall.v1.Hello
 	4,  // 3: rollcall.v1.ClientMessage.join:type_name -> rollcall.v1.Join
@@ -4278,68 +4356,69 @@ var file_rollcall_v1_device_proto_depIdxs = []int32{
 	10, // 8: rollcall.v1.ClientMessage.key_request:type_name -> rollcall.v1.KeyRequest
 	11, // 9: rollcall.v1.ClientMessage.key_acknowledgement:type_name -> rollcall.v1.KeyAcknowledgement
 	12, // 10: rollcall.v1.ClientMessage.identity_request:type_name -> rollcall.v1.IdentityRequest
-	33, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
-	35, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
-	13, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
-	36, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
-	39, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
-	42, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
-	25, // 17: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
-	5,  // 18: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
-	0,  // 19: rollcall.v1.Update.hand:type_name -> rollcall.v1.HandChange
-	22, // 20: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
-	46, // 21: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
-	16, // 22: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
-	17, // 23: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
-	21, // 24: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
-	26, // 25: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
-	27, // 26: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
-	29, // 27: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
-	30, // 28: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
-	10, // 29: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
-	31, // 30: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
-	47, // 31: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
-	20, // 32: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
-	18, // 33: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
-	34, // 34: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
-	14, // 35: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
-	23, // 36: rollcall.v1.ServerMessage.stage_state:type_name -> rollcall.v1.StageState
-	19, // 37: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
-	37, // 38: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
-	40, // 39: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
-	48, // 40: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
-	44, // 41: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
-	45, // 42: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
-	49, // 43: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
-	47, // 44: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
-	50, // 45: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
-	51, // 46: rollcall.v1.Member.stage_role:type_name -> rollcall.v1.StageRole
-	22, // 47: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
-	24, // 48: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
-	25, // 49: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
-	28, // 50: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
-	22, // 51: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
-	24, // 52: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
-	52, // 53: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
-	52, // 54: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
-	53, // 55: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
-	32, // 56: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
-	25, // 57: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
-	22, // 58: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
-	24, // 59: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
-	25, // 60: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
-	9,  // 61: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
-	38, // 62: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
-	22, // 63: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
-	41, // 64: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
-	43, // 65: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
-	38, // 66: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
-	43, // 67: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	34, // 11: rollcall.v1.ClientMessage.lobby_request:type_name -> rollcall.v1.LobbyRequest
+	36, // 12: rollcall.v1.ClientMessage.lobby_bundle:type_name -> rollcall.v1.LobbyBundle
+	14, // 13: rollcall.v1.ClientMessage.roster_query:type_name -> rollcall.v1.RosterQuery
+	37, // 14: rollcall.v1.ClientMessage.recipient_query:type_name -> rollcall.v1.RecipientQuery
+	40, // 15: rollcall.v1.ClientMessage.message_bundle:type_name -> rollcall.v1.MessageBundle
+	43, // 16: rollcall.v1.ClientMessage.message_acknowledgement:type_name -> rollcall.v1.MessageAcknowledgement
+	13, // 17: rollcall.v1.ClientMessage.pin_report:type_name -> rollcall.v1.PinReport
+	26, // 18: rollcall.v1.Join.roster_version:type_name -> rollcall.v1.RosterVersion
+	5,  // 19: rollcall.v1.Join.write_epoch:type_name -> rollcall.v1.WriteEpoch
+	0,  // 20: rollcall.v1.Update.hand:type_name -> rollcall.v1.HandChange
+	23, // 21: rollcall.v1.RosterPage.members:type_name -> rollcall.v1.Member
+	47, // 22: rollcall.v1.ServerFrame.stamp:type_name -> rollcall.v1.Stamp
+	17, // 23: rollcall.v1.ServerFrame.messages:type_name -> rollcall.v1.ServerMessage
+	18, // 24: rollcall.v1.ServerMessage.welcome:type_name -> rollcall.v1.Welcome
+	22, // 25: rollcall.v1.ServerMessage.reply:type_name -> rollcall.v1.Reply
+	27, // 26: rollcall.v1.ServerMessage.snapshot:type_name -> rollcall.v1.RosterSnapshot
+	28, // 27: rollcall.v1.ServerMessage.delta:type_name -> rollcall.v1.RosterDelta
+	30, // 28: rollcall.v1.ServerMessage.membership_ended:type_name -> rollcall.v1.MembershipEnded
+	31, // 29: rollcall.v1.ServerMessage.delivery_report:type_name -> rollcall.v1.DeliveryReport
+	10, // 30: rollcall.v1.ServerMessage.key_request:type_name -> rollcall.v1.KeyRequest
+	32, // 31: rollcall.v1.ServerMessage.identities:type_name -> rollcall.v1.IdentityList
+	48, // 32: rollcall.v1.ServerMessage.error:type_name -> rollcall.v1.Error
+	21, // 33: rollcall.v1.ServerMessage.resume_mark:type_name -> rollcall.v1.ResumeMark
+	19, // 34: rollcall.v1.ServerMessage.node_list:type_name -> rollcall.v1.NodeList
+	35, // 35: rollcall.v1.ServerMessage.lobby_roster:type_name -> rollcall.v1.LobbyRoster
+	15, // 36: rollcall.v1.ServerMessage.roster_page:type_name -> rollcall.v1.RosterPage
+	24, // 37: rollcall.v1.ServerMessage.stage_state:type_name -> rollcall.v1.StageState
+	20, // 38: rollcall.v1.ServerMessage.room_state:type_name -> rollcall.v1.RoomState
+	38, // 39: rollcall.v1.ServerMessage.recipient_list:type_name -> rollcall.v1.RecipientList
+	41, // 40: rollcall.v1.ServerMessage.message_delivery:type_name -> rollcall.v1.MessageDelivery
+	49, // 41: rollcall.v1.RoomState.join_rule:type_name -> rollcall.v1.JoinRule
+	45, // 42: rollcall.v1.RoomState.settings:type_name -> rollcall.v1.RoomState.SettingsEntry
+	46, // 43: rollcall.v1.RoomState.moderator_levels:type_name -> rollcall.v1.RoomState.ModeratorLevelsEntry
+	50, // 44: rollcall.v1.Reply.receipt:type_name -> rollcall.v1.Receipt
+	48, // 45: rollcall.v1.Reply.error:type_name -> rollcall.v1.Error
+	51, // 46: rollcall.v1.Member.kind:type_name -> rollcall.v1.MemberKind
+	52, // 47: rollcall.v1.Member.stage_role:type_name -> rollcall.v1.StageRole
+	23, // 48: rollcall.v1.RosterSnapshot.members:type_name -> rollcall.v1.Member
+	25, // 49: rollcall.v1.RosterSnapshot.confirmations:type_name -> rollcall.v1.Confirmation
+	26, // 50: rollcall.v1.RosterSnapshot.version:type_name -> rollcall.v1.RosterVersion
+	29, // 51: rollcall.v1.RosterDelta.removals:type_name -> rollcall.v1.Removal
+	23, // 52: rollcall.v1.RosterDelta.members:type_name -> rollcall.v1.Member
+	25, // 53: rollcall.v1.RosterDelta.confirmations:type_name -> rollcall.v1.Confirmation
+	53, // 54: rollcall.v1.Removal.reason:type_name -> rollcall.v1.LeaveReason
+	53, // 55: rollcall.v1.MembershipEnded.reason:type_name -> rollcall.v1.LeaveReason
+	54, // 56: rollcall.v1.MembershipEnded.denial:type_name -> rollcall.v1.Denial
+	33, // 57: rollcall.v1.IdentityList.identities:type_name -> rollcall.v1.MemberIdentity
+	26, // 58: rollcall.v1.LobbyRequest.version:type_name -> rollcall.v1.RosterVersion
+	23, // 59: rollcall.v1.LobbyRoster.members:type_name -> rollcall.v1.Member
+	25, // 60: rollcall.v1.LobbyRoster.confirmations:type_name -> rollcall.v1.Confirmation
+	26, // 61: rollcall.v1.LobbyRoster.version:type_name -> rollcall.v1.RosterVersion
+	9,  // 62: rollcall.v1.LobbyBundle.bundle:type_name -> rollcall.v1.KeyBundle
+	39, // 63: rollcall.v1.RecipientList.recipients:type_name -> rollcall.v1.MessagePeer
+	23, // 64: rollcall.v1.MessagePeer.member:type_name -> rollcall.v1.Member
+	42, // 65: rollcall.v1.MessageDelivery.messages:type_name -> rollcall.v1.SealedMessage
+	44, // 66: rollcall.v1.MessageDelivery.receipts:type_name -> rollcall.v1.MessageReceipt
+	39, // 67: rollcall.v1.SealedMessage.sender:type_name -> rollcall.v1.MessagePeer
+	44, // 68: rollcall.v1.MessageAcknowledgement.receipts:type_name -> rollcall.v1.MessageReceipt
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_device_proto_init() }
@@ -4365,8 +4444,9 @@ func file_rollcall_v1_device_proto_init() {
 		(*ClientMessage_RecipientQuery)(nil),
 		(*ClientMessage_MessageBundle)(nil),
 		(*ClientMessage_MessageAcknowledgement)(nil),
+		(*ClientMessage_PinReport)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[15].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[16].OneofWrappers = []any{
 		(*ServerMessage_Welcome)(nil),
 		(*ServerMessage_Reply)(nil),
 		(*ServerMessage_Snapshot)(nil),
@@ -4386,7 +4466,7 @@ func file_rollcall_v1_device_proto_init() {
 		(*ServerMessage_RecipientList)(nil),
 		(*ServerMessage_MessageDelivery)(nil),
 	}
-	file_rollcall_v1_device_proto_msgTypes[20].OneofWrappers = []any{
+	file_rollcall_v1_device_proto_msgTypes[21].OneofWrappers = []any{
 		(*Reply_Receipt)(nil),
 		(*Reply_Error)(nil),
 	}
@@ -4396,7 +4476,7 @@ func file_rollcall_v1_device_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_device_proto_rawDesc), len(file_rollcall_v1_device_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

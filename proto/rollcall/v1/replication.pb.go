@@ -2528,6 +2528,9 @@ type Expiry struct {
 	LastJoin *JoinRecord `protobuf:"bytes,11,opt,name=last_join,json=lastJoin,proto3" json:"last_join,omitempty"`
 	// Set if the user has ended the series from another device.
 	IsHungUp bool `protobuf:"varint,12,opt,name=is_hung_up,json=isHungUp,proto3" json:"is_hung_up,omitempty"`
+	// The operator's removals from one room's call, oldest first. Such a record has only this field and `device_key`, which is then
+	// the membership ID for an empty user and device ID and the public key "operator removals".
+	OperatorRemovals []*OperatorRemoval `protobuf:"bytes,13,rep,name=operator_removals,json=operatorRemovals,proto3" json:"operator_removals,omitempty"`
 	// Set if release 0.2 wrote the record. That release admitted rejoins despite a removal of the device, so none is in the baseline.
 	MayFollowDeviceRemoval bool `protobuf:"varint,30,opt,name=may_follow_device_removal,json=mayFollowDeviceRemoval,proto3" json:"may_follow_device_removal,omitempty"`
 	unknownFields          protoimpl.UnknownFields
@@ -2634,6 +2637,13 @@ func (x *Expiry) GetIsHungUp() bool {
 	return false
 }
 
+func (x *Expiry) GetOperatorRemovals() []*OperatorRemoval {
+	if x != nil {
+		return x.OperatorRemovals
+	}
+	return nil
+}
+
 func (x *Expiry) GetMayFollowDeviceRemoval() bool {
 	if x != nil {
 		return x.MayFollowDeviceRemoval
@@ -2646,8 +2656,10 @@ type FirstJoin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The room's heads at the admission, and its last decisions about the user.
 	PrecedingEventIds [][]byte `protobuf:"bytes,4,rep,name=preceding_event_ids,json=precedingEventIds,proto3" json:"preceding_event_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The room's last OperatorRemoval.serial at the admission, or zero.
+	OperatorSerial int64 `protobuf:"varint,7,opt,name=operator_serial,json=operatorSerial,proto3" json:"operator_serial,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FirstJoin) Reset() {
@@ -2687,6 +2699,68 @@ func (x *FirstJoin) GetPrecedingEventIds() [][]byte {
 	return nil
 }
 
+func (x *FirstJoin) GetOperatorSerial() int64 {
+	if x != nil {
+		return x.OperatorSerial
+	}
+	return 0
+}
+
+// OperatorRemoval forbids the automatic rejoins of each series of its target whose FirstJoin has a lower serial.
+type OperatorRemoval struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 8 bytes of the key of the target's LastRemoval.
+	TargetPrefix uint64 `protobuf:"fixed64,1,opt,name=target_prefix,json=targetPrefix,proto3" json:"target_prefix,omitempty"`
+	// The Unix time in milliseconds, raised above the room's previous serial. So it also ascends past a lost record.
+	Serial        int64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperatorRemoval) Reset() {
+	*x = OperatorRemoval{}
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperatorRemoval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperatorRemoval) ProtoMessage() {}
+
+func (x *OperatorRemoval) ProtoReflect() protoreflect.Message {
+	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperatorRemoval.ProtoReflect.Descriptor instead.
+func (*OperatorRemoval) Descriptor() ([]byte, []int) {
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *OperatorRemoval) GetTargetPrefix() uint64 {
+	if x != nil {
+		return x.TargetPrefix
+	}
+	return 0
+}
+
+func (x *OperatorRemoval) GetSerial() int64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 // JoinRecord is what a home server keeps of a live membership besides its entry.
 type JoinRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2709,7 +2783,7 @@ type JoinRecord struct {
 
 func (x *JoinRecord) Reset() {
 	*x = JoinRecord{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2721,7 +2795,7 @@ func (x *JoinRecord) String() string {
 func (*JoinRecord) ProtoMessage() {}
 
 func (x *JoinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[30]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2734,7 +2808,7 @@ func (x *JoinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRecord.ProtoReflect.Descriptor instead.
 func (*JoinRecord) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{30}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *JoinRecord) GetMembershipId() []byte {
@@ -2801,7 +2875,7 @@ type JoinTimes struct {
 
 func (x *JoinTimes) Reset() {
 	*x = JoinTimes{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2887,7 @@ func (x *JoinTimes) String() string {
 func (*JoinTimes) ProtoMessage() {}
 
 func (x *JoinTimes) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[31]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2900,7 @@ func (x *JoinTimes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinTimes.ProtoReflect.Descriptor instead.
 func (*JoinTimes) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{31}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *JoinTimes) GetEarliestRequestElapsedUs() int64 {
@@ -2876,7 +2950,7 @@ type LastRemoval struct {
 
 func (x *LastRemoval) Reset() {
 	*x = LastRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2888,7 +2962,7 @@ func (x *LastRemoval) String() string {
 func (*LastRemoval) ProtoMessage() {}
 
 func (x *LastRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[32]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2901,7 +2975,7 @@ func (x *LastRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastRemoval.ProtoReflect.Descriptor instead.
 func (*LastRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{32}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LastRemoval) GetReason() LeaveReason {
@@ -2957,7 +3031,7 @@ type PendingRemoval struct {
 
 func (x *PendingRemoval) Reset() {
 	*x = PendingRemoval{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3043,7 @@ func (x *PendingRemoval) String() string {
 func (*PendingRemoval) ProtoMessage() {}
 
 func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[33]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3056,7 @@ func (x *PendingRemoval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRemoval.ProtoReflect.Descriptor instead.
 func (*PendingRemoval) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{33}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PendingRemoval) GetRoomId() string {
@@ -3053,7 +3127,7 @@ type AccessRule struct {
 
 func (x *AccessRule) Reset() {
 	*x = AccessRule{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3139,7 @@ func (x *AccessRule) String() string {
 func (*AccessRule) ProtoMessage() {}
 
 func (x *AccessRule) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[34]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3152,7 @@ func (x *AccessRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessRule.ProtoReflect.Descriptor instead.
 func (*AccessRule) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{34}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AccessRule) GetUserId() string {
@@ -3156,7 +3230,7 @@ type AccessDecision struct {
 
 func (x *AccessDecision) Reset() {
 	*x = AccessDecision{}
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3242,7 @@ func (x *AccessDecision) String() string {
 func (*AccessDecision) ProtoMessage() {}
 
 func (x *AccessDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_rollcall_v1_replication_proto_msgTypes[35]
+	mi := &file_rollcall_v1_replication_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3255,7 @@ func (x *AccessDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessDecision.ProtoReflect.Descriptor instead.
 func (*AccessDecision) Descriptor() ([]byte, []int) {
-	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{35}
+	return file_rollcall_v1_replication_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AccessDecision) GetId() int64 {
@@ -3395,7 +3469,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x05marks\x18\x03 \x03(\v2\x17.rollcall.v1.StreamMarkR\x05marks\"g\n" +
 	"\x0eLocalTombstone\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x120\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\x8d\x04\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x18.rollcall.v1.LeaveReasonR\x06reason\"\xd8\x04\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"device_key\x18\x01 \x01(\fR\tdeviceKey\x12#\n" +
@@ -3410,10 +3484,15 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	" \x03(\fR\robservedHeads\x124\n" +
 	"\tlast_join\x18\v \x01(\v2\x17.rollcall.v1.JoinRecordR\blastJoin\x12\x1c\n" +
 	"\n" +
-	"is_hung_up\x18\f \x01(\bR\bisHungUp\x129\n" +
-	"\x19may_follow_device_removal\x18\x1e \x01(\bR\x16mayFollowDeviceRemovalJ\x04\b\x03\x10\x04J\x04\b\b\x10\tR\x0fcall_end_digest\"\x87\x01\n" +
+	"is_hung_up\x18\f \x01(\bR\bisHungUp\x12I\n" +
+	"\x11operator_removals\x18\r \x03(\v2\x1c.rollcall.v1.OperatorRemovalR\x10operatorRemovals\x129\n" +
+	"\x19may_follow_device_removal\x18\x1e \x01(\bR\x16mayFollowDeviceRemovalJ\x04\b\x03\x10\x04J\x04\b\b\x10\tR\x0fcall_end_digest\"\xb0\x01\n" +
 	"\tFirstJoin\x12.\n" +
-	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIdsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\aR\rdecided_at_msR\x13admitted_at_unix_usR\bdelay_us\"\xe2\x02\n" +
+	"\x13preceding_event_ids\x18\x04 \x03(\fR\x11precedingEventIds\x12'\n" +
+	"\x0foperator_serial\x18\a \x01(\x03R\x0eoperatorSerialJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04J\x04\b\x05\x10\x06J\x04\b\x06\x10\aR\rdecided_at_msR\x13admitted_at_unix_usR\bdelay_us\"N\n" +
+	"\x0fOperatorRemoval\x12#\n" +
+	"\rtarget_prefix\x18\x01 \x01(\x06R\ftargetPrefix\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x03R\x06serial\"\xe2\x02\n" +
 	"\n" +
 	"JoinRecord\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12\"\n" +
@@ -3474,7 +3553,7 @@ func file_rollcall_v1_replication_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_replication_proto_rawDescData
 }
 
-var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_rollcall_v1_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*ReplicationFrame)(nil),   // 0: rollcall.v1.ReplicationFrame
 	(*ReplicationMessage)(nil), // 1: rollcall.v1.ReplicationMessage
@@ -3506,26 +3585,27 @@ var file_rollcall_v1_replication_proto_goTypes = []any{
 	(*LocalTombstone)(nil),     // 27: rollcall.v1.LocalTombstone
 	(*Expiry)(nil),             // 28: rollcall.v1.Expiry
 	(*FirstJoin)(nil),          // 29: rollcall.v1.FirstJoin
-	(*JoinRecord)(nil),         // 30: rollcall.v1.JoinRecord
-	(*JoinTimes)(nil),          // 31: rollcall.v1.JoinTimes
-	(*LastRemoval)(nil),        // 32: rollcall.v1.LastRemoval
-	(*PendingRemoval)(nil),     // 33: rollcall.v1.PendingRemoval
-	(*AccessRule)(nil),         // 34: rollcall.v1.AccessRule
-	(*AccessDecision)(nil),     // 35: rollcall.v1.AccessDecision
-	(*Error)(nil),              // 36: rollcall.v1.Error
-	(*NoticeMessage)(nil),      // 37: rollcall.v1.NoticeMessage
-	(*KnockMessage)(nil),       // 38: rollcall.v1.KnockMessage
-	(*SignedEvent)(nil),        // 39: rollcall.v1.SignedEvent
-	(*GuestLinkRecord)(nil),    // 40: rollcall.v1.GuestLinkRecord
-	(*DecisionRecord)(nil),     // 41: rollcall.v1.DecisionRecord
-	(LeaveReason)(0),           // 42: rollcall.v1.LeaveReason
+	(*OperatorRemoval)(nil),    // 30: rollcall.v1.OperatorRemoval
+	(*JoinRecord)(nil),         // 31: rollcall.v1.JoinRecord
+	(*JoinTimes)(nil),          // 32: rollcall.v1.JoinTimes
+	(*LastRemoval)(nil),        // 33: rollcall.v1.LastRemoval
+	(*PendingRemoval)(nil),     // 34: rollcall.v1.PendingRemoval
+	(*AccessRule)(nil),         // 35: rollcall.v1.AccessRule
+	(*AccessDecision)(nil),     // 36: rollcall.v1.AccessDecision
+	(*Error)(nil),              // 37: rollcall.v1.Error
+	(*NoticeMessage)(nil),      // 38: rollcall.v1.NoticeMessage
+	(*KnockMessage)(nil),       // 39: rollcall.v1.KnockMessage
+	(*SignedEvent)(nil),        // 40: rollcall.v1.SignedEvent
+	(*GuestLinkRecord)(nil),    // 41: rollcall.v1.GuestLinkRecord
+	(*DecisionRecord)(nil),     // 42: rollcall.v1.DecisionRecord
+	(LeaveReason)(0),           // 43: rollcall.v1.LeaveReason
 }
 var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.ReplicationFrame.messages:type_name -> rollcall.v1.ReplicationMessage
 	3,  // 1: rollcall.v1.ReplicationMessage.events:type_name -> rollcall.v1.EventBatch
 	7,  // 2: rollcall.v1.ReplicationMessage.summary:type_name -> rollcall.v1.RoomSummary
 	9,  // 3: rollcall.v1.ReplicationMessage.renewal:type_name -> rollcall.v1.Renewal
-	36, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
+	37, // 4: rollcall.v1.ReplicationMessage.refusal:type_name -> rollcall.v1.Error
 	13, // 5: rollcall.v1.ReplicationMessage.offer:type_name -> rollcall.v1.RoomOffer
 	17, // 6: rollcall.v1.ReplicationMessage.history_request:type_name -> rollcall.v1.HistoryRequest
 	3,  // 7: rollcall.v1.ReplicationMessage.history_page:type_name -> rollcall.v1.EventBatch
@@ -3542,10 +3622,10 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	2,  // 18: rollcall.v1.ReplicationMessage.introduction:type_name -> rollcall.v1.Introduction
 	5,  // 19: rollcall.v1.ReplicationMessage.erasure_request:type_name -> rollcall.v1.Erasure
 	5,  // 20: rollcall.v1.ReplicationMessage.erasure_confirmation:type_name -> rollcall.v1.Erasure
-	37, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
-	38, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
+	38, // 21: rollcall.v1.ReplicationMessage.notices:type_name -> rollcall.v1.NoticeMessage
+	39, // 22: rollcall.v1.ReplicationMessage.knocks:type_name -> rollcall.v1.KnockMessage
 	6,  // 23: rollcall.v1.Introduction.marks:type_name -> rollcall.v1.StreamMark
-	39, // 24: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
+	40, // 24: rollcall.v1.EventBatch.events:type_name -> rollcall.v1.SignedEvent
 	6,  // 25: rollcall.v1.EventBatch.checkpoint:type_name -> rollcall.v1.StreamMark
 	4,  // 26: rollcall.v1.EventBatch.deletions:type_name -> rollcall.v1.StreamDeletion
 	6,  // 27: rollcall.v1.EventBatch.withheld:type_name -> rollcall.v1.StreamMark
@@ -3561,37 +3641,38 @@ var file_rollcall_v1_replication_proto_depIdxs = []int32{
 	16, // 37: rollcall.v1.RoomListPage.rooms:type_name -> rollcall.v1.RoomDigest
 	6,  // 38: rollcall.v1.HistoryRequest.cursors:type_name -> rollcall.v1.StreamMark
 	21, // 39: rollcall.v1.ProofPage.links:type_name -> rollcall.v1.ProofLink
-	39, // 40: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
-	39, // 41: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
-	34, // 42: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
+	40, // 40: rollcall.v1.ProofLink.event:type_name -> rollcall.v1.SignedEvent
+	40, // 41: rollcall.v1.LogRecord.events:type_name -> rollcall.v1.SignedEvent
+	35, // 42: rollcall.v1.LogRecord.access_rules:type_name -> rollcall.v1.AccessRule
 	27, // 43: rollcall.v1.LogRecord.tombstones:type_name -> rollcall.v1.LocalTombstone
 	28, // 44: rollcall.v1.LogRecord.expiries:type_name -> rollcall.v1.Expiry
-	30, // 45: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
+	31, // 45: rollcall.v1.LogRecord.joins:type_name -> rollcall.v1.JoinRecord
 	4,  // 46: rollcall.v1.LogRecord.deletions:type_name -> rollcall.v1.StreamDeletion
 	5,  // 47: rollcall.v1.LogRecord.erasures:type_name -> rollcall.v1.Erasure
 	25, // 48: rollcall.v1.LogRecord.fetch_markers:type_name -> rollcall.v1.FetchMarker
 	24, // 49: rollcall.v1.LogRecord.write_values:type_name -> rollcall.v1.WriteValue
 	26, // 50: rollcall.v1.LogRecord.readable_ranges:type_name -> rollcall.v1.ReadableRange
-	40, // 51: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
-	41, // 52: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
+	41, // 51: rollcall.v1.LogRecord.guest_links:type_name -> rollcall.v1.GuestLinkRecord
+	42, // 52: rollcall.v1.LogRecord.knock_decisions:type_name -> rollcall.v1.DecisionRecord
 	6,  // 53: rollcall.v1.FetchMarker.offers:type_name -> rollcall.v1.StreamMark
 	6,  // 54: rollcall.v1.ReadableRange.marks:type_name -> rollcall.v1.StreamMark
-	42, // 55: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
+	43, // 55: rollcall.v1.LocalTombstone.reason:type_name -> rollcall.v1.LeaveReason
 	29, // 56: rollcall.v1.Expiry.first_join:type_name -> rollcall.v1.FirstJoin
-	30, // 57: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
-	28, // 58: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
-	29, // 59: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
-	31, // 60: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
-	42, // 61: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
-	24, // 62: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
-	32, // 63: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
-	32, // 64: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
-	35, // 65: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	31, // 57: rollcall.v1.Expiry.last_join:type_name -> rollcall.v1.JoinRecord
+	30, // 58: rollcall.v1.Expiry.operator_removals:type_name -> rollcall.v1.OperatorRemoval
+	28, // 59: rollcall.v1.JoinRecord.predecessor:type_name -> rollcall.v1.Expiry
+	29, // 60: rollcall.v1.JoinRecord.first_join:type_name -> rollcall.v1.FirstJoin
+	32, // 61: rollcall.v1.JoinRecord.times:type_name -> rollcall.v1.JoinTimes
+	43, // 62: rollcall.v1.LastRemoval.reason:type_name -> rollcall.v1.LeaveReason
+	24, // 63: rollcall.v1.LastRemoval.write_epoch:type_name -> rollcall.v1.WriteValue
+	33, // 64: rollcall.v1.LastRemoval.previous:type_name -> rollcall.v1.LastRemoval
+	33, // 65: rollcall.v1.PendingRemoval.removal:type_name -> rollcall.v1.LastRemoval
+	36, // 66: rollcall.v1.AccessRule.local_decision:type_name -> rollcall.v1.AccessDecision
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_replication_proto_init() }
@@ -3631,14 +3712,14 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_Notices)(nil),
 		(*ReplicationMessage_Knocks)(nil),
 	}
-	file_rollcall_v1_replication_proto_msgTypes[34].OneofWrappers = []any{}
+	file_rollcall_v1_replication_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_replication_proto_rawDesc), len(file_rollcall_v1_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -49,6 +49,15 @@ const (
 	// AdminServiceGetRoomRosterProcedure is the fully-qualified name of the AdminService's
 	// GetRoomRoster RPC.
 	AdminServiceGetRoomRosterProcedure = "/rollcall.v1.AdminService/GetRoomRoster"
+	// AdminServiceDiagnoseCallProcedure is the fully-qualified name of the AdminService's DiagnoseCall
+	// RPC.
+	AdminServiceDiagnoseCallProcedure = "/rollcall.v1.AdminService/DiagnoseCall"
+	// AdminServiceRemoveLocalMemberProcedure is the fully-qualified name of the AdminService's
+	// RemoveLocalMember RPC.
+	AdminServiceRemoveLocalMemberProcedure = "/rollcall.v1.AdminService/RemoveLocalMember"
+	// AdminServiceEndLocalCallProcedure is the fully-qualified name of the AdminService's EndLocalCall
+	// RPC.
+	AdminServiceEndLocalCallProcedure = "/rollcall.v1.AdminService/EndLocalCall"
 	// AdminServiceSetAccessProcedure is the fully-qualified name of the AdminService's SetAccess RPC.
 	AdminServiceSetAccessProcedure = "/rollcall.v1.AdminService/SetAccess"
 	// AdminServiceListDenialsProcedure is the fully-qualified name of the AdminService's ListDenials
@@ -104,6 +113,13 @@ type AdminServiceClient interface {
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// GetRoomRoster is RoomService.GetRoster for a room that the server is in. Its attendees may all have left the call.
 	GetRoomRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error)
+	// DiagnoseCall describes the devices and the servers of a call, and names the causes of missing media that this server can see.
+	DiagnoseCall(context.Context, *v1.DiagnoseCallRequest) (*v1.DiagnoseCallResponse, error)
+	// RemoveLocalMember ends the memberships of one of this server's users in one call, with the reason ACCESS_REVOKED and the denial
+	// REMOVED_BY_OPERATOR. No device of the user rejoins by itself, but the user may join again.
+	RemoveLocalMember(context.Context, *v1.RemoveLocalMemberRequest) (*v1.RemoveLocalMemberResponse, error)
+	// EndLocalCall is RemoveLocalMember for all users of this server. The call goes on among the other servers.
+	EndLocalCall(context.Context, *v1.EndLocalCallRequest) (*v1.EndLocalCallResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	// ListDenials lists the suspended users and the revoked devices.
@@ -179,6 +195,24 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+AdminServiceGetRoomRosterProcedure,
 			connect.WithSchema(adminServiceMethods.ByName("GetRoomRoster")),
+			connect.WithClientOptions(opts...),
+		),
+		diagnoseCall: connect.NewClient[v1.DiagnoseCallRequest, v1.DiagnoseCallResponse](
+			httpClient,
+			baseURL+AdminServiceDiagnoseCallProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("DiagnoseCall")),
+			connect.WithClientOptions(opts...),
+		),
+		removeLocalMember: connect.NewClient[v1.RemoveLocalMemberRequest, v1.RemoveLocalMemberResponse](
+			httpClient,
+			baseURL+AdminServiceRemoveLocalMemberProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("RemoveLocalMember")),
+			connect.WithClientOptions(opts...),
+		),
+		endLocalCall: connect.NewClient[v1.EndLocalCallRequest, v1.EndLocalCallResponse](
+			httpClient,
+			baseURL+AdminServiceEndLocalCallProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("EndLocalCall")),
 			connect.WithClientOptions(opts...),
 		),
 		setAccess: connect.NewClient[v1.SetAccessRequest, v1.SetAccessResponse](
@@ -282,6 +316,9 @@ type adminServiceClient struct {
 	getMembershipStates *connect.Client[v1.GetMembershipStatesRequest, v1.GetMembershipStatesResponse]
 	listRoomEvents      *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
 	getRoomRoster       *connect.Client[v1.GetRosterRequest, v1.GetRosterResponse]
+	diagnoseCall        *connect.Client[v1.DiagnoseCallRequest, v1.DiagnoseCallResponse]
+	removeLocalMember   *connect.Client[v1.RemoveLocalMemberRequest, v1.RemoveLocalMemberResponse]
+	endLocalCall        *connect.Client[v1.EndLocalCallRequest, v1.EndLocalCallResponse]
 	setAccess           *connect.Client[v1.SetAccessRequest, v1.SetAccessResponse]
 	listDenials         *connect.Client[v1.ListDenialsRequest, v1.ListDenialsResponse]
 	listRooms           *connect.Client[v1.ListRoomsRequest, v1.ListRoomsResponse]
@@ -343,6 +380,33 @@ func (c *adminServiceClient) ListRoomEvents(ctx context.Context, req *v1.ListEve
 // GetRoomRoster calls rollcall.v1.AdminService.GetRoomRoster.
 func (c *adminServiceClient) GetRoomRoster(ctx context.Context, req *v1.GetRosterRequest) (*v1.GetRosterResponse, error) {
 	response, err := c.getRoomRoster.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DiagnoseCall calls rollcall.v1.AdminService.DiagnoseCall.
+func (c *adminServiceClient) DiagnoseCall(ctx context.Context, req *v1.DiagnoseCallRequest) (*v1.DiagnoseCallResponse, error) {
+	response, err := c.diagnoseCall.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveLocalMember calls rollcall.v1.AdminService.RemoveLocalMember.
+func (c *adminServiceClient) RemoveLocalMember(ctx context.Context, req *v1.RemoveLocalMemberRequest) (*v1.RemoveLocalMemberResponse, error) {
+	response, err := c.removeLocalMember.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// EndLocalCall calls rollcall.v1.AdminService.EndLocalCall.
+func (c *adminServiceClient) EndLocalCall(ctx context.Context, req *v1.EndLocalCallRequest) (*v1.EndLocalCallResponse, error) {
+	response, err := c.endLocalCall.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -495,6 +559,13 @@ type AdminServiceHandler interface {
 	ListRoomEvents(context.Context, *v1.ListEventsRequest) (*v1.ListEventsResponse, error)
 	// GetRoomRoster is RoomService.GetRoster for a room that the server is in. Its attendees may all have left the call.
 	GetRoomRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error)
+	// DiagnoseCall describes the devices and the servers of a call, and names the causes of missing media that this server can see.
+	DiagnoseCall(context.Context, *v1.DiagnoseCallRequest) (*v1.DiagnoseCallResponse, error)
+	// RemoveLocalMember ends the memberships of one of this server's users in one call, with the reason ACCESS_REVOKED and the denial
+	// REMOVED_BY_OPERATOR. No device of the user rejoins by itself, but the user may join again.
+	RemoveLocalMember(context.Context, *v1.RemoveLocalMemberRequest) (*v1.RemoveLocalMemberResponse, error)
+	// EndLocalCall is RemoveLocalMember for all users of this server. The call goes on among the other servers.
+	EndLocalCall(context.Context, *v1.EndLocalCallRequest) (*v1.EndLocalCallResponse, error)
 	// SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.
 	SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error)
 	// ListDenials lists the suspended users and the revoked devices.
@@ -566,6 +637,24 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		AdminServiceGetRoomRosterProcedure,
 		svc.GetRoomRoster,
 		connect.WithSchema(adminServiceMethods.ByName("GetRoomRoster")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceDiagnoseCallHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceDiagnoseCallProcedure,
+		svc.DiagnoseCall,
+		connect.WithSchema(adminServiceMethods.ByName("DiagnoseCall")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceRemoveLocalMemberHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceRemoveLocalMemberProcedure,
+		svc.RemoveLocalMember,
+		connect.WithSchema(adminServiceMethods.ByName("RemoveLocalMember")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminServiceEndLocalCallHandler := connect.NewUnaryHandlerSimple(
+		AdminServiceEndLocalCallProcedure,
+		svc.EndLocalCall,
+		connect.WithSchema(adminServiceMethods.ByName("EndLocalCall")),
 		connect.WithHandlerOptions(opts...),
 	)
 	adminServiceSetAccessHandler := connect.NewUnaryHandlerSimple(
@@ -672,6 +761,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListRoomEventsHandler.ServeHTTP(w, r)
 		case AdminServiceGetRoomRosterProcedure:
 			adminServiceGetRoomRosterHandler.ServeHTTP(w, r)
+		case AdminServiceDiagnoseCallProcedure:
+			adminServiceDiagnoseCallHandler.ServeHTTP(w, r)
+		case AdminServiceRemoveLocalMemberProcedure:
+			adminServiceRemoveLocalMemberHandler.ServeHTTP(w, r)
+		case AdminServiceEndLocalCallProcedure:
+			adminServiceEndLocalCallHandler.ServeHTTP(w, r)
 		case AdminServiceSetAccessProcedure:
 			adminServiceSetAccessHandler.ServeHTTP(w, r)
 		case AdminServiceListDenialsProcedure:
@@ -733,6 +828,18 @@ func (UnimplementedAdminServiceHandler) ListRoomEvents(context.Context, *v1.List
 
 func (UnimplementedAdminServiceHandler) GetRoomRoster(context.Context, *v1.GetRosterRequest) (*v1.GetRosterResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.GetRoomRoster is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) DiagnoseCall(context.Context, *v1.DiagnoseCallRequest) (*v1.DiagnoseCallResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.DiagnoseCall is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) RemoveLocalMember(context.Context, *v1.RemoveLocalMemberRequest) (*v1.RemoveLocalMemberResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.RemoveLocalMember is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) EndLocalCall(context.Context, *v1.EndLocalCallRequest) (*v1.EndLocalCallResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("rollcall.v1.AdminService.EndLocalCall is not implemented"))
 }
 
 func (UnimplementedAdminServiceHandler) SetAccess(context.Context, *v1.SetAccessRequest) (*v1.SetAccessResponse, error) {

@@ -6,7 +6,7 @@ import type { GenEnum, GenFile, GenMessage, GenService } from "@bufbuild/protobu
 import { enumDesc, fileDesc, messageDesc, serviceDesc } from "@bufbuild/protobuf/codegenv2";
 import type { Receipt } from "./common_pb.js";
 import { file_rollcall_v1_common } from "./common_pb.js";
-import type { LeaveReason, SignedEvent } from "./event_pb.js";
+import type { LeaveReason, SignedEvent, StageRole } from "./event_pb.js";
 import { file_rollcall_v1_event } from "./event_pb.js";
 import type { DecisionRecord } from "./knock_pb.js";
 import { file_rollcall_v1_knock } from "./knock_pb.js";
@@ -20,7 +20,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/admin_service.proto.
  */
 export const file_rollcall_v1_admin_service: GenFile = /*@__PURE__*/
-  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IvwCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cxIRCglub2RlX3VybHMYHiADKAkiVAoLSGVhbHRoQ2hlY2sSDAoEbmFtZRgBIAEoCRInCgVsZXZlbBgCIAEoDjIYLnJvbGxjYWxsLnYxLkhlYWx0aExldmVsEg4KBmRldGFpbBgDIAEoCSLhAQoKUGVlclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIjCgRwYXRoGAIgASgOMhUucm9sbGNhbGwudjEuUGVlclBhdGgSEgoKcmVsYXlfbmFtZRgDIAEoCRIVCg1yb3VuZF90cmlwX21zGAQgASgBEhsKDnJlbmV3YWxfYWdlX21zGAUgASgBSACIAQESGQoRc2hhcmVkX3Jvb21fY291bnQYBiABKA0SEgoKbGFzdF9lcnJvchgHIAEoCRIPCgd2ZXJzaW9uGAggASgJQhEKD19yZW5ld2FsX2FnZV9tcyJTCgxNaXJyb3JTdGF0dXMSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaXNfY29ubmVjdGVkGAIgASgIEhgKEGxhZ19yZWNvcmRfY291bnQYAyABKAQiMgoQTGlzdENhbGxzUmVxdWVzdBINCgVsaW1pdBgBIAEoDRIPCgdjb21wYXJlGAIgASgIIjsKEUxpc3RDYWxsc1Jlc3BvbnNlEiYKBWNhbGxzGAEgAygLMhcucm9sbGNhbGwudjEuQ2FsbFN0YXR1cyKaAQoKQ2FsbFN0YXR1cxIPCgdyb29tX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSFAoMbWVtYmVyX2NvdW50GAMgASgNEhoKEmxvY2FsX21lbWJlcl9jb3VudBgEIAEoDRIPCgdzZXJ2ZXJzGAUgAygJEioKB2RpZ2VzdHMYBiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJEaWdlc3QiQQoTV2F0Y2hSb3N0ZXJzUmVxdWVzdBIQCghyb29tX2lkcxgBIAMoCRIYChBpbmNsdWRlc191cGRhdGVzGAIgASgIInUKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2USMQoOYWJzZW50X21lbWJlcnMYAiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2Ui7wEKDFJvc3RlckNoYW5nZRIPCgdyb29tX2lkGAEgASgJEhUKDW1lbWJlcnNoaXBfaWQYAiABKAwSLgoMbGVhdmVfcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFQoNY2hhbmdlZF9hdF91cxgEIAEoAxIPCgd1c2VyX2lkGAUgASgJEhEKCWRldmljZV9pZBgGIAEoCRIRCglpc191cGRhdGUYByABKAgSEQoJaXNfc2VuZGVyGAggASgIEhAKCG1heV9zZW5kGAkgASgIEhQKDGlkZW50aXR5X2tleRgKIAEoDCJFChpHZXRNZW1iZXJzaGlwU3RhdGVzUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhYKDm1lbWJlcnNoaXBfaWRzGAIgAygMInQKG0dldE1lbWJlcnNoaXBTdGF0ZXNSZXNwb25zZRIsCgZzdGF0ZXMYASADKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwU3RhdGUSEgoKaXNfaW5fcm9vbRgCIAEoCBITCgtzZXJ2ZXJfbmFtZRgDIAEoCSJ3Cg9NZW1iZXJzaGlwU3RhdGUSEQoJaXNfbGlzdGVkGAEgASgIEi4KDGxlYXZlX3JlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEg8KB3VzZXJfaWQYAyABKAkSEAoIbWF5X3NlbmQYBCABKAgiSQoQU2V0QWNjZXNzUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIRCglpc19kZW5pZWQYAyABKAgiOgoRU2V0QWNjZXNzUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiFAoSTGlzdERlbmlhbHNSZXF1ZXN0IkEKE0xpc3REZW5pYWxzUmVzcG9uc2USKgoHZGVuaWFscxgBIAMoCzIZLnJvbGxjYWxsLnYxLkFjY2Vzc0RlbmlhbCJICgxBY2Nlc3NEZW5pYWwSDwoHdXNlcl9pZBgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSFAoMZGVuaWVkX2F0X21zGAMgASgDIiYKEExpc3RSb29tc1JlcXVlc3QSEgoKcGFnZV90b2tlbhgBIAEoDCJUChFMaXN0Um9vbXNSZXNwb25zZRImCgVyb29tcxgBIAMoCzIXLnJvbGxjYWxsLnYxLlN0b3JlZFJvb20SFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgMIqABCgpTdG9yZWRSb29tEg8KB3Jvb21faWQYASABKAkSDwoHY3JlYXRvchgCIAEoCRIUCgxpbml0aWFsX25hbWUYAyABKAkSFQoNY3JlYXRlZF9hdF9tcxgEIAEoAxIYChBsYXN0X2V2ZW50X2F0X21zGAUgASgDEg8KB3NlcnZlcnMYBiADKAkSGAoQY2FsbF9ldmVudF9jb3VudBgHIAEoBCI8ChVMaXN0VXNlckV2ZW50c1JlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCRISCgpwYWdlX3Rva2VuGAIgASgMIvABChZMaXN0VXNlckV2ZW50c1Jlc3BvbnNlEigKBmV2ZW50cxgBIAMoCzIYLnJvbGxjYWxsLnYxLlNpZ25lZEV2ZW50EhcKD25leHRfcGFnZV90b2tlbhgCIAEoDBIXCg9zaW1pbGFyX3VzZXJfaWQYAyABKAkSHgoWZGVsZXRlZF9tZW1iZXJzaGlwX2lkcxgEIAMoDBI0Cg9rbm9ja19kZWNpc2lvbnMYMiADKAsyGy5yb2xsY2FsbC52MS5EZWNpc2lvblJlY29yZBIkCgdub3RpY2VzGDwgAygLMhMucm9sbGNhbGwudjEuTm90aWNlIiMKEEVyYXNlVXNlclJlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCSJOChFFcmFzZVVzZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdBISCgpzdGF5X2NvdW50GAIgASgNIiQKEUdldEVyYXN1cmVSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkiYwoSR2V0RXJhc3VyZVJlc3BvbnNlEhkKEWNvbmZpcm1lZF9zZXJ2ZXJzGAEgAygJEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYAiADKAkSFQoNc3RhbGVfbWlycm9ycxgDIAMoCSIVChNHZXREaXJlY3RvcnlSZXF1ZXN0IikKFEdldERpcmVjdG9yeVJlc3BvbnNlEhEKCWRpcmVjdG9yeRgBIAEoDCIsChdQdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBIRCglkaXJlY3RvcnkYASABKAwiKwoYUHVibGlzaERpcmVjdG9yeVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQiKgoTRGlhZ25vc2VQZWVyUmVxdWVzdBITCgtzZXJ2ZXJfbmFtZRgBIAEoCSJBChREaWFnbm9zZVBlZXJSZXNwb25zZRIpCgVzdGVwcxgBIAMoCzIaLnJvbGxjYWxsLnYxLkRpYWdub3Npc1N0ZXAiQQoNRGlhZ25vc2lzU3RlcBIMCgRuYW1lGAEgASgJEhIKCmhhc19wYXNzZWQYAiABKAgSDgoGZGV0YWlsGAMgASgJIhUKE0NyZWF0ZUJhY2t1cFJlcXVlc3QiJQoUQ3JlYXRlQmFja3VwUmVzcG9uc2USDQoFY2h1bmsYASABKAwiSAoRQWNjZXB0TG9zc1JlcXVlc3QSFAoMc2VydmVyX25hbWVzGAEgAygJEh0KFWFsbG93c19lbXB0eV9kYXRhYmFzZRgCIAEoCCIsChJBY2NlcHRMb3NzUmVzcG9uc2USFgoOcmVtYWluaW5nX3dhaXQYASABKAkiFgoUR2V0UXVhcmFudGluZVJlcXVlc3QiYQoVR2V0UXVhcmFudGluZVJlc3BvbnNlEhQKDHJlY29yZF9jb3VudBgBIAEoDRIOCgZ3cml0ZXMYAiADKAkSEAoIcm9vbV9pZHMYAyADKAkSEAoIdXNlcl9pZHMYBCADKAkiSQoYUmVzb2x2ZVF1YXJhbnRpbmVSZXF1ZXN0Ei0KBmFjdGlvbhgBIAEoDjIdLnJvbGxjYWxsLnYxLlF1YXJhbnRpbmVBY3Rpb24iMQoZUmVzb2x2ZVF1YXJhbnRpbmVSZXNwb25zZRIUCgxyZWNvcmRfY291bnQYASABKA0isAEKCk5vZGVTdGF0dXMSDwoHYWRkcmVzcxgBIAEoCRIRCglpc19sZWFkZXIYAiABKAgSEAoIaXNfdm90ZXIYAyABKAgSFAoMaXNfcmVhY2hhYmxlGAQgASgIEhcKD2xhZ19lbnRyeV9jb3VudBgFIAEoBBIPCgd2ZXJzaW9uGAYgASgJEg8KB3Byb2JsZW0YByABKAkSGwoTc2VydmVzX29ubHlfZGV2aWNlcxgIIAEoCCISChBMaXN0Tm9kZXNSZXF1ZXN0Ik4KEUxpc3ROb2Rlc1Jlc3BvbnNlEhEKCWlzX2xlYWRlchgBIAEoCBImCgVub2RlcxgCIAMoCzIXLnJvbGxjYWxsLnYxLk5vZGVTdGF0dXMiJAoRUmVtb3ZlTm9kZVJlcXVlc3QSDwoHYWRkcmVzcxgBIAEoCSIUChJSZW1vdmVOb2RlUmVzcG9uc2UqcwoLSGVhbHRoTGV2ZWwSHAoYSEVBTFRIX0xFVkVMX1VOU1BFQ0lGSUVEEAASEwoPSEVBTFRIX0xFVkVMX09LEAESGAoUSEVBTFRIX0xFVkVMX1dBUk5JTkcQAhIXChNIRUFMVEhfTEVWRUxfRkFJTEVEEAMqegoIUGVlclBhdGgSGQoVUEVFUl9QQVRIX1VOU1BFQ0lGSUVEEAASEgoOUEVFUl9QQVRIX0lETEUQARISCg5QRUVSX1BBVEhfRE9XThACEhQKEFBFRVJfUEFUSF9ESVJFQ1QQAxIVChFQRUVSX1BBVEhfUkVMQVlFRBAEKnEKEFF1YXJhbnRpbmVBY3Rpb24SIQodUVVBUkFOVElORV9BQ1RJT05fVU5TUEVDSUZJRUQQABIbChdRVUFSQU5USU5FX0FDVElPTl9BUFBMWRABEh0KGVFVQVJBTlRJTkVfQUNUSU9OX0RJU0NBUkQQAjLyDQoMQWRtaW5TZXJ2aWNlEkoKCUdldFN0YXR1cxIdLnJvbGxjYWxsLnYxLkdldFN0YXR1c1JlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRTdGF0dXNSZXNwb25zZRJKCglMaXN0Q2FsbHMSHS5yb2xsY2FsbC52MS5MaXN0Q2FsbHNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdENhbGxzUmVzcG9uc2USVQoMV2F0Y2hSb3N0ZXJzEiAucm9sbGNhbGwudjEuV2F0Y2hSb3N0ZXJzUmVxdWVzdBohLnJvbGxjYWxsLnYxLldhdGNoUm9zdGVyc1Jlc3BvbnNlMAESaAoTR2V0TWVtYmVyc2hpcFN0YXRlcxInLnJvbGxjYWxsLnYxLkdldE1lbWJlcnNoaXBTdGF0ZXNSZXF1ZXN0Gigucm9sbGNhbGwudjEuR2V0TWVtYmVyc2hpcFN0YXRlc1Jlc3BvbnNlElEKDkxpc3RSb29tRXZlbnRzEh4ucm9sbGNhbGwudjEuTGlzdEV2ZW50c1JlcXVlc3QaHy5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVzcG9uc2USTgoNR2V0Um9vbVJvc3RlchIdLnJvbGxjYWxsLnYxLkdldFJvc3RlclJlcXVlc3QaHi5yb2xsY2FsbC52MS5HZXRSb3N0ZXJSZXNwb25zZRJKCglTZXRBY2Nlc3MSHS5yb2xsY2FsbC52MS5TZXRBY2Nlc3NSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuU2V0QWNjZXNzUmVzcG9uc2USUAoLTGlzdERlbmlhbHMSHy5yb2xsY2FsbC52MS5MaXN0RGVuaWFsc1JlcXVlc3QaIC5yb2xsY2FsbC52MS5MaXN0RGVuaWFsc1Jlc3BvbnNlEkoKCUxpc3RSb29tcxIdLnJvbGxjYWxsLnYxLkxpc3RSb29tc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Um9vbXNSZXNwb25zZRJZCg5MaXN0VXNlckV2ZW50cxIiLnJvbGxjYWxsLnYxLkxpc3RVc2VyRXZlbnRzUmVxdWVzdBojLnJvbGxjYWxsLnYxLkxpc3RVc2VyRXZlbnRzUmVzcG9uc2USSgoJRXJhc2VVc2VyEh0ucm9sbGNhbGwudjEuRXJhc2VVc2VyUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkVyYXNlVXNlclJlc3BvbnNlEk0KCkdldEVyYXN1cmUSHi5yb2xsY2FsbC52MS5HZXRFcmFzdXJlUmVxdWVzdBofLnJvbGxjYWxsLnYxLkdldEVyYXN1cmVSZXNwb25zZRJTCgxHZXREaXJlY3RvcnkSIC5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXF1ZXN0GiEucm9sbGNhbGwudjEuR2V0RGlyZWN0b3J5UmVzcG9uc2USXwoQUHVibGlzaERpcmVjdG9yeRIkLnJvbGxjYWxsLnYxLlB1Ymxpc2hEaXJlY3RvcnlSZXF1ZXN0GiUucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlc3BvbnNlElMKDERpYWdub3NlUGVlchIgLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlcXVlc3QaIS5yb2xsY2FsbC52MS5EaWFnbm9zZVBlZXJSZXNwb25zZRJVCgxDcmVhdGVCYWNrdXASIC5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXF1ZXN0GiEucm9sbGNhbGwudjEuQ3JlYXRlQmFja3VwUmVzcG9uc2UwARJNCgpBY2NlcHRMb3NzEh4ucm9sbGNhbGwudjEuQWNjZXB0TG9zc1JlcXVlc3QaHy5yb2xsY2FsbC52MS5BY2NlcHRMb3NzUmVzcG9uc2USVgoNR2V0UXVhcmFudGluZRIhLnJvbGxjYWxsLnYxLkdldFF1YXJhbnRpbmVSZXF1ZXN0GiIucm9sbGNhbGwudjEuR2V0UXVhcmFudGluZVJlc3BvbnNlEmIKEVJlc29sdmVRdWFyYW50aW5lEiUucm9sbGNhbGwudjEuUmVzb2x2ZVF1YXJhbnRpbmVSZXF1ZXN0GiYucm9sbGNhbGwudjEuUmVzb2x2ZVF1YXJhbnRpbmVSZXNwb25zZRJKCglMaXN0Tm9kZXMSHS5yb2xsY2FsbC52MS5MaXN0Tm9kZXNSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuTGlzdE5vZGVzUmVzcG9uc2USTQoKUmVtb3ZlTm9kZRIeLnJvbGxjYWxsLnYxLlJlbW92ZU5vZGVSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuUmVtb3ZlTm9kZVJlc3BvbnNlYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_knock, file_rollcall_v1_notice, file_rollcall_v1_room_service]);
+  fileDesc("Ch9yb2xsY2FsbC92MS9hZG1pbl9zZXJ2aWNlLnByb3RvEgtyb2xsY2FsbC52MSISChBHZXRTdGF0dXNSZXF1ZXN0IvwCChFHZXRTdGF0dXNSZXNwb25zZRITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIPCgd2ZXJzaW9uGAIgASgJEhAKCGlzX3JlYWR5GAMgASgIEhYKDnVucmVhZHlfcmVhc29uGAQgASgJEhkKEWRpcmVjdG9yeV92ZXJzaW9uGAUgASgEEhQKDGRldmljZV9jb3VudBgGIAEoDRISCgpjYWxsX2NvdW50GAcgASgNEhkKEWxvYWRlZF9yb29tX2NvdW50GAggASgNEiYKBXBlZXJzGAkgAygLMhcucm9sbGNhbGwudjEuUGVlclN0YXR1cxIqCgdtaXJyb3JzGAogAygLMhkucm9sbGNhbGwudjEuTWlycm9yU3RhdHVzEigKBmNoZWNrcxgLIAMoCzIYLnJvbGxjYWxsLnYxLkhlYWx0aENoZWNrEiYKBW5vZGVzGBQgAygLMhcucm9sbGNhbGwudjEuTm9kZVN0YXR1cxIRCglub2RlX3VybHMYHiADKAkiVAoLSGVhbHRoQ2hlY2sSDAoEbmFtZRgBIAEoCRInCgVsZXZlbBgCIAEoDjIYLnJvbGxjYWxsLnYxLkhlYWx0aExldmVsEg4KBmRldGFpbBgDIAEoCSLhAQoKUGVlclN0YXR1cxITCgtzZXJ2ZXJfbmFtZRgBIAEoCRIjCgRwYXRoGAIgASgOMhUucm9sbGNhbGwudjEuUGVlclBhdGgSEgoKcmVsYXlfbmFtZRgDIAEoCRIVCg1yb3VuZF90cmlwX21zGAQgASgBEhsKDnJlbmV3YWxfYWdlX21zGAUgASgBSACIAQESGQoRc2hhcmVkX3Jvb21fY291bnQYBiABKA0SEgoKbGFzdF9lcnJvchgHIAEoCRIPCgd2ZXJzaW9uGAggASgJQhEKD19yZW5ld2FsX2FnZV9tcyJTCgxNaXJyb3JTdGF0dXMSEwoLc2VydmVyX25hbWUYASABKAkSFAoMaXNfY29ubmVjdGVkGAIgASgIEhgKEGxhZ19yZWNvcmRfY291bnQYAyABKAQiMgoQTGlzdENhbGxzUmVxdWVzdBINCgVsaW1pdBgBIAEoDRIPCgdjb21wYXJlGAIgASgIIjsKEUxpc3RDYWxsc1Jlc3BvbnNlEiYKBWNhbGxzGAEgAygLMhcucm9sbGNhbGwudjEuQ2FsbFN0YXR1cyKaAQoKQ2FsbFN0YXR1cxIPCgdyb29tX2lkGAEgASgJEgwKBG5hbWUYAiABKAkSFAoMbWVtYmVyX2NvdW50GAMgASgNEhoKEmxvY2FsX21lbWJlcl9jb3VudBgEIAEoDRIPCgdzZXJ2ZXJzGAUgAygJEioKB2RpZ2VzdHMYBiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJEaWdlc3QiQQoTV2F0Y2hSb3N0ZXJzUmVxdWVzdBIQCghyb29tX2lkcxgBIAMoCRIYChBpbmNsdWRlc191cGRhdGVzGAIgASgIInUKFFdhdGNoUm9zdGVyc1Jlc3BvbnNlEioKB2NoYW5nZXMYASADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2USMQoOYWJzZW50X21lbWJlcnMYAiADKAsyGS5yb2xsY2FsbC52MS5Sb3N0ZXJDaGFuZ2Ui7wEKDFJvc3RlckNoYW5nZRIPCgdyb29tX2lkGAEgASgJEhUKDW1lbWJlcnNoaXBfaWQYAiABKAwSLgoMbGVhdmVfcmVhc29uGAMgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFQoNY2hhbmdlZF9hdF91cxgEIAEoAxIPCgd1c2VyX2lkGAUgASgJEhEKCWRldmljZV9pZBgGIAEoCRIRCglpc191cGRhdGUYByABKAgSEQoJaXNfc2VuZGVyGAggASgIEhAKCG1heV9zZW5kGAkgASgIEhQKDGlkZW50aXR5X2tleRgKIAEoDCJFChpHZXRNZW1iZXJzaGlwU3RhdGVzUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhYKDm1lbWJlcnNoaXBfaWRzGAIgAygMInQKG0dldE1lbWJlcnNoaXBTdGF0ZXNSZXNwb25zZRIsCgZzdGF0ZXMYASADKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwU3RhdGUSEgoKaXNfaW5fcm9vbRgCIAEoCBITCgtzZXJ2ZXJfbmFtZRgDIAEoCSJ3Cg9NZW1iZXJzaGlwU3RhdGUSEQoJaXNfbGlzdGVkGAEgASgIEi4KDGxlYXZlX3JlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEg8KB3VzZXJfaWQYAyABKAkSEAoIbWF5X3NlbmQYBCABKAgiSQoQU2V0QWNjZXNzUmVxdWVzdBIPCgd1c2VyX2lkGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIRCglpc19kZW5pZWQYAyABKAgiOgoRU2V0QWNjZXNzUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiFAoSTGlzdERlbmlhbHNSZXF1ZXN0IkEKE0xpc3REZW5pYWxzUmVzcG9uc2USKgoHZGVuaWFscxgBIAMoCzIZLnJvbGxjYWxsLnYxLkFjY2Vzc0RlbmlhbCJICgxBY2Nlc3NEZW5pYWwSDwoHdXNlcl9pZBgBIAEoCRIRCglkZXZpY2VfaWQYAiABKAkSFAoMZGVuaWVkX2F0X21zGAMgASgDIiYKEExpc3RSb29tc1JlcXVlc3QSEgoKcGFnZV90b2tlbhgBIAEoDCJUChFMaXN0Um9vbXNSZXNwb25zZRImCgVyb29tcxgBIAMoCzIXLnJvbGxjYWxsLnYxLlN0b3JlZFJvb20SFwoPbmV4dF9wYWdlX3Rva2VuGAIgASgMIqABCgpTdG9yZWRSb29tEg8KB3Jvb21faWQYASABKAkSDwoHY3JlYXRvchgCIAEoCRIUCgxpbml0aWFsX25hbWUYAyABKAkSFQoNY3JlYXRlZF9hdF9tcxgEIAEoAxIYChBsYXN0X2V2ZW50X2F0X21zGAUgASgDEg8KB3NlcnZlcnMYBiADKAkSGAoQY2FsbF9ldmVudF9jb3VudBgHIAEoBCI8ChVMaXN0VXNlckV2ZW50c1JlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCRISCgpwYWdlX3Rva2VuGAIgASgMIvABChZMaXN0VXNlckV2ZW50c1Jlc3BvbnNlEigKBmV2ZW50cxgBIAMoCzIYLnJvbGxjYWxsLnYxLlNpZ25lZEV2ZW50EhcKD25leHRfcGFnZV90b2tlbhgCIAEoDBIXCg9zaW1pbGFyX3VzZXJfaWQYAyABKAkSHgoWZGVsZXRlZF9tZW1iZXJzaGlwX2lkcxgEIAMoDBI0Cg9rbm9ja19kZWNpc2lvbnMYMiADKAsyGy5yb2xsY2FsbC52MS5EZWNpc2lvblJlY29yZBIkCgdub3RpY2VzGDwgAygLMhMucm9sbGNhbGwudjEuTm90aWNlIiMKEEVyYXNlVXNlclJlcXVlc3QSDwoHdXNlcl9pZBgBIAEoCSJOChFFcmFzZVVzZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdBISCgpzdGF5X2NvdW50GAIgASgNIiQKEUdldEVyYXN1cmVSZXF1ZXN0Eg8KB3VzZXJfaWQYASABKAkiYwoSR2V0RXJhc3VyZVJlc3BvbnNlEhkKEWNvbmZpcm1lZF9zZXJ2ZXJzGAEgAygJEhsKE3VuY29uZmlybWVkX3NlcnZlcnMYAiADKAkSFQoNc3RhbGVfbWlycm9ycxgDIAMoCSIVChNHZXREaXJlY3RvcnlSZXF1ZXN0IikKFEdldERpcmVjdG9yeVJlc3BvbnNlEhEKCWRpcmVjdG9yeRgBIAEoDCIsChdQdWJsaXNoRGlyZWN0b3J5UmVxdWVzdBIRCglkaXJlY3RvcnkYASABKAwiKwoYUHVibGlzaERpcmVjdG9yeVJlc3BvbnNlEg8KB3ZlcnNpb24YASABKAQiKgoTRGlhZ25vc2VQZWVyUmVxdWVzdBITCgtzZXJ2ZXJfbmFtZRgBIAEoCSJBChREaWFnbm9zZVBlZXJSZXNwb25zZRIpCgVzdGVwcxgBIAMoCzIaLnJvbGxjYWxsLnYxLkRpYWdub3Npc1N0ZXAiQQoNRGlhZ25vc2lzU3RlcBIMCgRuYW1lGAEgASgJEhIKCmhhc19wYXNzZWQYAiABKAgSDgoGZGV0YWlsGAMgASgJIhUKE0NyZWF0ZUJhY2t1cFJlcXVlc3QiJQoUQ3JlYXRlQmFja3VwUmVzcG9uc2USDQoFY2h1bmsYASABKAwiSAoRQWNjZXB0TG9zc1JlcXVlc3QSFAoMc2VydmVyX25hbWVzGAEgAygJEh0KFWFsbG93c19lbXB0eV9kYXRhYmFzZRgCIAEoCCIsChJBY2NlcHRMb3NzUmVzcG9uc2USFgoOcmVtYWluaW5nX3dhaXQYASABKAkiFgoUR2V0UXVhcmFudGluZVJlcXVlc3QiYQoVR2V0UXVhcmFudGluZVJlc3BvbnNlEhQKDHJlY29yZF9jb3VudBgBIAEoDRIOCgZ3cml0ZXMYAiADKAkSEAoIcm9vbV9pZHMYAyADKAkSEAoIdXNlcl9pZHMYBCADKAkiSQoYUmVzb2x2ZVF1YXJhbnRpbmVSZXF1ZXN0Ei0KBmFjdGlvbhgBIAEoDjIdLnJvbGxjYWxsLnYxLlF1YXJhbnRpbmVBY3Rpb24iMQoZUmVzb2x2ZVF1YXJhbnRpbmVSZXNwb25zZRIUCgxyZWNvcmRfY291bnQYASABKA0isAEKCk5vZGVTdGF0dXMSDwoHYWRkcmVzcxgBIAEoCRIRCglpc19sZWFkZXIYAiABKAgSEAoIaXNfdm90ZXIYAyABKAgSFAoMaXNfcmVhY2hhYmxlGAQgASgIEhcKD2xhZ19lbnRyeV9jb3VudBgFIAEoBBIPCgd2ZXJzaW9uGAYgASgJEg8KB3Byb2JsZW0YByABKAkSGwoTc2VydmVzX29ubHlfZGV2aWNlcxgIIAEoCCISChBMaXN0Tm9kZXNSZXF1ZXN0Ik4KEUxpc3ROb2Rlc1Jlc3BvbnNlEhEKCWlzX2xlYWRlchgBIAEoCBImCgVub2RlcxgCIAMoCzIXLnJvbGxjYWxsLnYxLk5vZGVTdGF0dXMiJAoRUmVtb3ZlTm9kZVJlcXVlc3QSDwoHYWRkcmVzcxgBIAEoCSIUChJSZW1vdmVOb2RlUmVzcG9uc2UiTwoYUmVtb3ZlTG9jYWxNZW1iZXJSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSDwoHdXNlcl9pZBgCIAEoCRIRCglkZXZpY2VfaWQYAyABKAkiQgoZUmVtb3ZlTG9jYWxNZW1iZXJSZXNwb25zZRIlCgdyZWNlaXB0GAEgASgLMhQucm9sbGNhbGwudjEuUmVjZWlwdCImChNFbmRMb2NhbENhbGxSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkiPQoURW5kTG9jYWxDYWxsUmVzcG9uc2USJQoHcmVjZWlwdBgBIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHQiRgoTRGlhZ25vc2VDYWxsUmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEg8KB3VzZXJfaWQYAiABKAkSDQoFbGltaXQYAyABKA0iuAEKFERpYWdub3NlQ2FsbFJlc3BvbnNlEi4KB21lbWJlcnMYASADKAsyHS5yb2xsY2FsbC52MS5NZW1iZXJJbnNwZWN0aW9uEhQKDG1lbWJlcl9jb3VudBgCIAEoDRIuCgdzZXJ2ZXJzGAMgAygLMh0ucm9sbGNhbGwudjEuU2VydmVySW5zcGVjdGlvbhIqCghmaW5kaW5ncxgEIAMoCzIYLnJvbGxjYWxsLnYxLkNhbGxGaW5kaW5nItMBChBNZW1iZXJJbnNwZWN0aW9uEhUKDW1lbWJlcnNoaXBfaWQYASABKAwSDwoHdXNlcl9pZBgCIAEoCRIRCglkZXZpY2VfaWQYAyABKAkSEQoJaXNfc2VuZGVyGAQgASgIEioKCnN0YWdlX3JvbGUYBSABKA4yFi5yb2xsY2FsbC52MS5TdGFnZVJvbGUSFgoOaXNfdW5jb25maXJtZWQYBiABKAgSLQoGZGV2aWNlGAcgASgLMh0ucm9sbGNhbGwudjEuRGV2aWNlSW5zcGVjdGlvbiKoAgoQRGV2aWNlSW5zcGVjdGlvbhIZChFtZW1iZXJzaGlwX3ByZWZpeBgBIAEoBhIUCgxub2RlX2FkZHJlc3MYAiABKAkSFAoMaXNfY29ubmVjdGVkGAMgASgIEh4KEWtlZXBfYWxpdmVfYWdlX21zGAQgASgNSACIAQESIAoYdW5hY2tub3dsZWRnZWRfa2V5X2NvdW50GAUgASgNEiEKGXVuYWNrbm93bGVkZ2VkX2tleV9hZ2VfbXMYBiABKA0SNwoMa2V5X3JlcXVlc3RzGAcgAygLMiEucm9sbGNhbGwudjEuS2V5UmVxdWVzdEluc3BlY3Rpb24SGQoRcmVqZWN0ZWRfcHJlZml4ZXMYCCADKAZCFAoSX2tlZXBfYWxpdmVfYWdlX21zIpwBChRLZXlSZXF1ZXN0SW5zcGVjdGlvbhIVCg1zZW5kZXJfcHJlZml4GAEgASgGEhYKDnNlbmRlcl91c2VyX2lkGAIgASgJEhUKDXJlcXVlc3RfY291bnQYAyABKA0SFAoMZmlyc3RfYWdlX21zGAQgASgNEhMKC2xhc3RfYWdlX21zGAUgASgNEhMKC2lzX2Fuc3dlcmVkGAYgASgIIkAKDk5vZGVJbnNwZWN0aW9uEi4KB2RldmljZXMYASADKAsyHS5yb2xsY2FsbC52MS5EZXZpY2VJbnNwZWN0aW9uIrsBChBTZXJ2ZXJJbnNwZWN0aW9uEhMKC3NlcnZlcl9uYW1lGAEgASgJEhQKDG1lbWJlcl9jb3VudBgCIAEoDRIgChNjb25maXJtYXRpb25fYWdlX21zGAMgASgNSACIAQESJQoEbGluaxgEIAEoCzIXLnJvbGxjYWxsLnYxLlBlZXJTdGF0dXMSGwoTaGlkZGVuX21lbWJlcl9jb3VudBgFIAEoDUIWChRfY29uZmlybWF0aW9uX2FnZV9tcyKBAQoLQ2FsbEZpbmRpbmcSKAoFY2F1c2UYASABKA4yGS5yb2xsY2FsbC52MS5GaW5kaW5nQ2F1c2USDwoHbWVzc2FnZRgCIAEoCRIQCgh1c2VyX2lkcxgDIAMoCRIUCgxtZW1iZXJfY291bnQYBCABKA0SDwoHc3ViamVjdBgFIAEoCSpzCgtIZWFsdGhMZXZlbBIcChhIRUFMVEhfTEVWRUxfVU5TUEVDSUZJRUQQABITCg9IRUFMVEhfTEVWRUxfT0sQARIYChRIRUFMVEhfTEVWRUxfV0FSTklORxACEhcKE0hFQUxUSF9MRVZFTF9GQUlMRUQQAyp6CghQZWVyUGF0aBIZChVQRUVSX1BBVEhfVU5TUEVDSUZJRUQQABISCg5QRUVSX1BBVEhfSURMRRABEhIKDlBFRVJfUEFUSF9ET1dOEAISFAoQUEVFUl9QQVRIX0RJUkVDVBADEhUKEVBFRVJfUEFUSF9SRUxBWUVEEAQqcQoQUXVhcmFudGluZUFjdGlvbhIhCh1RVUFSQU5USU5FX0FDVElPTl9VTlNQRUNJRklFRBAAEhsKF1FVQVJBTlRJTkVfQUNUSU9OX0FQUExZEAESHQoZUVVBUkFOVElORV9BQ1RJT05fRElTQ0FSRBACKpgDCgxGaW5kaW5nQ2F1c2USHQoZRklORElOR19DQVVTRV9VTlNQRUNJRklFRBAAEhsKF0ZJTkRJTkdfQ0FVU0VfTElOS19ET1dOEAESJAogRklORElOR19DQVVTRV9TRVJWRVJfVU5DT05GSVJNRUQQAhIdChlGSU5ESU5HX0NBVVNFX05PREVfU0lMRU5UEAMSGwoXRklORElOR19DQVVTRV9TVEFMRV9QSU4QBBIlCiFGSU5ESU5HX0NBVVNFX0RFVklDRV9ESVNDT05ORUNURUQQBRIfChtGSU5ESU5HX0NBVVNFX0RFVklDRV9TSUxFTlQQBhIlCiFGSU5ESU5HX0NBVVNFX0tFWVNfVU5BQ0tOT1dMRURHRUQQBxIdChlGSU5ESU5HX0NBVVNFX01JU1NJTkdfS0VZEAgSHQoZRklORElOR19DQVVTRV9OT1RfSU5fQ0FMTBAJEh8KG0ZJTkRJTkdfQ0FVU0VfTk9UX1BFUk1JVFRFRBAKEhwKGEZJTkRJTkdfQ0FVU0VfTk9UX1NFTkRFUhALMoAQCgxBZG1pblNlcnZpY2USSgoJR2V0U3RhdHVzEh0ucm9sbGNhbGwudjEuR2V0U3RhdHVzUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkdldFN0YXR1c1Jlc3BvbnNlEkoKCUxpc3RDYWxscxIdLnJvbGxjYWxsLnYxLkxpc3RDYWxsc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Q2FsbHNSZXNwb25zZRJVCgxXYXRjaFJvc3RlcnMSIC5yb2xsY2FsbC52MS5XYXRjaFJvc3RlcnNSZXF1ZXN0GiEucm9sbGNhbGwudjEuV2F0Y2hSb3N0ZXJzUmVzcG9uc2UwARJoChNHZXRNZW1iZXJzaGlwU3RhdGVzEicucm9sbGNhbGwudjEuR2V0TWVtYmVyc2hpcFN0YXRlc1JlcXVlc3QaKC5yb2xsY2FsbC52MS5HZXRNZW1iZXJzaGlwU3RhdGVzUmVzcG9uc2USUQoOTGlzdFJvb21FdmVudHMSHi5yb2xsY2FsbC52MS5MaXN0RXZlbnRzUmVxdWVzdBofLnJvbGxjYWxsLnYxLkxpc3RFdmVudHNSZXNwb25zZRJOCg1HZXRSb29tUm9zdGVyEh0ucm9sbGNhbGwudjEuR2V0Um9zdGVyUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkdldFJvc3RlclJlc3BvbnNlElMKDERpYWdub3NlQ2FsbBIgLnJvbGxjYWxsLnYxLkRpYWdub3NlQ2FsbFJlcXVlc3QaIS5yb2xsY2FsbC52MS5EaWFnbm9zZUNhbGxSZXNwb25zZRJiChFSZW1vdmVMb2NhbE1lbWJlchIlLnJvbGxjYWxsLnYxLlJlbW92ZUxvY2FsTWVtYmVyUmVxdWVzdBomLnJvbGxjYWxsLnYxLlJlbW92ZUxvY2FsTWVtYmVyUmVzcG9uc2USUwoMRW5kTG9jYWxDYWxsEiAucm9sbGNhbGwudjEuRW5kTG9jYWxDYWxsUmVxdWVzdBohLnJvbGxjYWxsLnYxLkVuZExvY2FsQ2FsbFJlc3BvbnNlEkoKCVNldEFjY2VzcxIdLnJvbGxjYWxsLnYxLlNldEFjY2Vzc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5TZXRBY2Nlc3NSZXNwb25zZRJQCgtMaXN0RGVuaWFscxIfLnJvbGxjYWxsLnYxLkxpc3REZW5pYWxzUmVxdWVzdBogLnJvbGxjYWxsLnYxLkxpc3REZW5pYWxzUmVzcG9uc2USSgoJTGlzdFJvb21zEh0ucm9sbGNhbGwudjEuTGlzdFJvb21zUmVxdWVzdBoeLnJvbGxjYWxsLnYxLkxpc3RSb29tc1Jlc3BvbnNlElkKDkxpc3RVc2VyRXZlbnRzEiIucm9sbGNhbGwudjEuTGlzdFVzZXJFdmVudHNSZXF1ZXN0GiMucm9sbGNhbGwudjEuTGlzdFVzZXJFdmVudHNSZXNwb25zZRJKCglFcmFzZVVzZXISHS5yb2xsY2FsbC52MS5FcmFzZVVzZXJSZXF1ZXN0Gh4ucm9sbGNhbGwudjEuRXJhc2VVc2VyUmVzcG9uc2USTQoKR2V0RXJhc3VyZRIeLnJvbGxjYWxsLnYxLkdldEVyYXN1cmVSZXF1ZXN0Gh8ucm9sbGNhbGwudjEuR2V0RXJhc3VyZVJlc3BvbnNlElMKDEdldERpcmVjdG9yeRIgLnJvbGxjYWxsLnYxLkdldERpcmVjdG9yeVJlcXVlc3QaIS5yb2xsY2FsbC52MS5HZXREaXJlY3RvcnlSZXNwb25zZRJfChBQdWJsaXNoRGlyZWN0b3J5EiQucm9sbGNhbGwudjEuUHVibGlzaERpcmVjdG9yeVJlcXVlc3QaJS5yb2xsY2FsbC52MS5QdWJsaXNoRGlyZWN0b3J5UmVzcG9uc2USUwoMRGlhZ25vc2VQZWVyEiAucm9sbGNhbGwudjEuRGlhZ25vc2VQZWVyUmVxdWVzdBohLnJvbGxjYWxsLnYxLkRpYWdub3NlUGVlclJlc3BvbnNlElUKDENyZWF0ZUJhY2t1cBIgLnJvbGxjYWxsLnYxLkNyZWF0ZUJhY2t1cFJlcXVlc3QaIS5yb2xsY2FsbC52MS5DcmVhdGVCYWNrdXBSZXNwb25zZTABEk0KCkFjY2VwdExvc3MSHi5yb2xsY2FsbC52MS5BY2NlcHRMb3NzUmVxdWVzdBofLnJvbGxjYWxsLnYxLkFjY2VwdExvc3NSZXNwb25zZRJWCg1HZXRRdWFyYW50aW5lEiEucm9sbGNhbGwudjEuR2V0UXVhcmFudGluZVJlcXVlc3QaIi5yb2xsY2FsbC52MS5HZXRRdWFyYW50aW5lUmVzcG9uc2USYgoRUmVzb2x2ZVF1YXJhbnRpbmUSJS5yb2xsY2FsbC52MS5SZXNvbHZlUXVhcmFudGluZVJlcXVlc3QaJi5yb2xsY2FsbC52MS5SZXNvbHZlUXVhcmFudGluZVJlc3BvbnNlEkoKCUxpc3ROb2RlcxIdLnJvbGxjYWxsLnYxLkxpc3ROb2Rlc1JlcXVlc3QaHi5yb2xsY2FsbC52MS5MaXN0Tm9kZXNSZXNwb25zZRJNCgpSZW1vdmVOb2RlEh4ucm9sbGNhbGwudjEuUmVtb3ZlTm9kZVJlcXVlc3QaHy5yb2xsY2FsbC52MS5SZW1vdmVOb2RlUmVzcG9uc2ViBnByb3RvMw", [file_rollcall_v1_common, file_rollcall_v1_event, file_rollcall_v1_knock, file_rollcall_v1_notice, file_rollcall_v1_room_service]);
 
 /**
  * @generated from message rollcall.v1.GetStatusRequest
@@ -1331,6 +1331,423 @@ export const RemoveNodeResponseSchema: GenMessage<RemoveNodeResponse> = /*@__PUR
   messageDesc(file_rollcall_v1_admin_service, 47);
 
 /**
+ * @generated from message rollcall.v1.RemoveLocalMemberRequest
+ */
+export type RemoveLocalMemberRequest = Message<"rollcall.v1.RemoveLocalMemberRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+
+  /**
+   * @generated from field: string user_id = 2;
+   */
+  userId: string;
+
+  /**
+   * Empty for all devices.
+   *
+   * @generated from field: string device_id = 3;
+   */
+  deviceId: string;
+};
+
+/**
+ * Describes the message rollcall.v1.RemoveLocalMemberRequest.
+ * Use `create(RemoveLocalMemberRequestSchema)` to create a new message.
+ */
+export const RemoveLocalMemberRequestSchema: GenMessage<RemoveLocalMemberRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 48);
+
+/**
+ * @generated from message rollcall.v1.RemoveLocalMemberResponse
+ */
+export type RemoveLocalMemberResponse = Message<"rollcall.v1.RemoveLocalMemberResponse"> & {
+  /**
+   * @generated from field: rollcall.v1.Receipt receipt = 1;
+   */
+  receipt?: Receipt | undefined;
+};
+
+/**
+ * Describes the message rollcall.v1.RemoveLocalMemberResponse.
+ * Use `create(RemoveLocalMemberResponseSchema)` to create a new message.
+ */
+export const RemoveLocalMemberResponseSchema: GenMessage<RemoveLocalMemberResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 49);
+
+/**
+ * @generated from message rollcall.v1.EndLocalCallRequest
+ */
+export type EndLocalCallRequest = Message<"rollcall.v1.EndLocalCallRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+};
+
+/**
+ * Describes the message rollcall.v1.EndLocalCallRequest.
+ * Use `create(EndLocalCallRequestSchema)` to create a new message.
+ */
+export const EndLocalCallRequestSchema: GenMessage<EndLocalCallRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 50);
+
+/**
+ * @generated from message rollcall.v1.EndLocalCallResponse
+ */
+export type EndLocalCallResponse = Message<"rollcall.v1.EndLocalCallResponse"> & {
+  /**
+   * @generated from field: rollcall.v1.Receipt receipt = 1;
+   */
+  receipt?: Receipt | undefined;
+};
+
+/**
+ * Describes the message rollcall.v1.EndLocalCallResponse.
+ * Use `create(EndLocalCallResponseSchema)` to create a new message.
+ */
+export const EndLocalCallResponseSchema: GenMessage<EndLocalCallResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 51);
+
+/**
+ * @generated from message rollcall.v1.DiagnoseCallRequest
+ */
+export type DiagnoseCallRequest = Message<"rollcall.v1.DiagnoseCallRequest"> & {
+  /**
+   * @generated from field: string room_id = 1;
+   */
+  roomId: string;
+
+  /**
+   * Limits `members` to this user of any server, and `findings` to those that can affect the user.
+   *
+   * @generated from field: string user_id = 2;
+   */
+  userId: string;
+
+  /**
+   * The size of `members`. Defaults to 100, and is capped at 1,000.
+   *
+   * @generated from field: uint32 limit = 3;
+   */
+  limit: number;
+};
+
+/**
+ * Describes the message rollcall.v1.DiagnoseCallRequest.
+ * Use `create(DiagnoseCallRequestSchema)` to create a new message.
+ */
+export const DiagnoseCallRequestSchema: GenMessage<DiagnoseCallRequest> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 52);
+
+/**
+ * @generated from message rollcall.v1.DiagnoseCallResponse
+ */
+export type DiagnoseCallResponse = Message<"rollcall.v1.DiagnoseCallResponse"> & {
+  /**
+   * Those that a finding concerns come first, then senders, then this server's.
+   *
+   * @generated from field: repeated rollcall.v1.MemberInspection members = 1;
+   */
+  members: MemberInspection[];
+
+  /**
+   * The size of `members` without the limit.
+   *
+   * @generated from field: uint32 member_count = 2;
+   */
+  memberCount: number;
+
+  /**
+   * The servers of the room, this one included.
+   *
+   * @generated from field: repeated rollcall.v1.ServerInspection servers = 3;
+   */
+  servers: ServerInspection[];
+
+  /**
+   * @generated from field: repeated rollcall.v1.CallFinding findings = 4;
+   */
+  findings: CallFinding[];
+};
+
+/**
+ * Describes the message rollcall.v1.DiagnoseCallResponse.
+ * Use `create(DiagnoseCallResponseSchema)` to create a new message.
+ */
+export const DiagnoseCallResponseSchema: GenMessage<DiagnoseCallResponse> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 53);
+
+/**
+ * @generated from message rollcall.v1.MemberInspection
+ */
+export type MemberInspection = Message<"rollcall.v1.MemberInspection"> & {
+  /**
+   * @generated from field: bytes membership_id = 1;
+   */
+  membershipId: Uint8Array;
+
+  /**
+   * @generated from field: string user_id = 2;
+   */
+  userId: string;
+
+  /**
+   * @generated from field: string device_id = 3;
+   */
+  deviceId: string;
+
+  /**
+   * @generated from field: bool is_sender = 4;
+   */
+  isSender: boolean;
+
+  /**
+   * @generated from field: rollcall.v1.StageRole stage_role = 5;
+   */
+  stageRole: StageRole;
+
+  /**
+   * Its server's confirmations omit it, since it has not resumed after that server's start.
+   *
+   * @generated from field: bool is_unconfirmed = 6;
+   */
+  isUnconfirmed: boolean;
+
+  /**
+   * Set for this server's members.
+   *
+   * @generated from field: rollcall.v1.DeviceInspection device = 7;
+   */
+  device?: DeviceInspection | undefined;
+};
+
+/**
+ * Describes the message rollcall.v1.MemberInspection.
+ * Use `create(MemberInspectionSchema)` to create a new message.
+ */
+export const MemberInspectionSchema: GenMessage<MemberInspection> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 54);
+
+/**
+ * @generated from message rollcall.v1.DeviceInspection
+ */
+export type DeviceInspection = Message<"rollcall.v1.DeviceInspection"> & {
+  /**
+   * The first 8 bytes, big-endian, of the membership ID.
+   *
+   * @generated from field: fixed64 membership_prefix = 1;
+   */
+  membershipPrefix: bigint;
+
+  /**
+   * The node of its present or last connection. Empty on a server of one node, and if no node that answered has had one.
+   *
+   * @generated from field: string node_address = 2;
+   */
+  nodeAddress: string;
+
+  /**
+   * @generated from field: bool is_connected = 3;
+   */
+  isConnected: boolean;
+
+  /**
+   * Absent if there has been none since the server's start.
+   *
+   * @generated from field: optional uint32 keep_alive_age_ms = 4;
+   */
+  keepAliveAgeMs?: number | undefined;
+
+  /**
+   * @generated from field: uint32 unacknowledged_key_count = 5;
+   */
+  unacknowledgedKeyCount: number;
+
+  /**
+   * That of the oldest one.
+   *
+   * @generated from field: uint32 unacknowledged_key_age_ms = 6;
+   */
+  unacknowledgedKeyAgeMs: number;
+
+  /**
+   * Its latest requests for missing keys, to at most 8 senders.
+   *
+   * @generated from field: repeated rollcall.v1.KeyRequestInspection key_requests = 7;
+   */
+  keyRequests: KeyRequestInspection[];
+
+  /**
+   * The members of its PinReport, named like `membership_prefix`. An SDK of release 0.3 sends none.
+   *
+   * @generated from field: repeated fixed64 rejected_prefixes = 8;
+   */
+  rejectedPrefixes: bigint[];
+};
+
+/**
+ * Describes the message rollcall.v1.DeviceInspection.
+ * Use `create(DeviceInspectionSchema)` to create a new message.
+ */
+export const DeviceInspectionSchema: GenMessage<DeviceInspection> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 55);
+
+/**
+ * @generated from message rollcall.v1.KeyRequestInspection
+ */
+export type KeyRequestInspection = Message<"rollcall.v1.KeyRequestInspection"> & {
+  /**
+   * @generated from field: fixed64 sender_prefix = 1;
+   */
+  senderPrefix: bigint;
+
+  /**
+   * Empty if the sender has left.
+   *
+   * @generated from field: string sender_user_id = 2;
+   */
+  senderUserId: string;
+
+  /**
+   * @generated from field: uint32 request_count = 3;
+   */
+  requestCount: number;
+
+  /**
+   * @generated from field: uint32 first_age_ms = 4;
+   */
+  firstAgeMs: number;
+
+  /**
+   * @generated from field: uint32 last_age_ms = 5;
+   */
+  lastAgeMs: number;
+
+  /**
+   * A key of the sender has followed the last request.
+   *
+   * @generated from field: bool is_answered = 6;
+   */
+  isAnswered: boolean;
+};
+
+/**
+ * Describes the message rollcall.v1.KeyRequestInspection.
+ * Use `create(KeyRequestInspectionSchema)` to create a new message.
+ */
+export const KeyRequestInspectionSchema: GenMessage<KeyRequestInspection> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 56);
+
+/**
+ * NodeInspection is one node's answer to the leader.
+ *
+ * @generated from message rollcall.v1.NodeInspection
+ */
+export type NodeInspection = Message<"rollcall.v1.NodeInspection"> & {
+  /**
+   * @generated from field: repeated rollcall.v1.DeviceInspection devices = 1;
+   */
+  devices: DeviceInspection[];
+};
+
+/**
+ * Describes the message rollcall.v1.NodeInspection.
+ * Use `create(NodeInspectionSchema)` to create a new message.
+ */
+export const NodeInspectionSchema: GenMessage<NodeInspection> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 57);
+
+/**
+ * @generated from message rollcall.v1.ServerInspection
+ */
+export type ServerInspection = Message<"rollcall.v1.ServerInspection"> & {
+  /**
+   * @generated from field: string server_name = 1;
+   */
+  serverName: string;
+
+  /**
+   * @generated from field: uint32 member_count = 2;
+   */
+  memberCount: number;
+
+  /**
+   * Absent if it has never confirmed its members. They get no new key after 6 s, and leave the roster after 35 s.
+   *
+   * @generated from field: optional uint32 confirmation_age_ms = 3;
+   */
+  confirmationAgeMs?: number | undefined;
+
+  /**
+   * Absent for this server.
+   *
+   * @generated from field: rollcall.v1.PeerStatus link = 4;
+   */
+  link?: PeerStatus | undefined;
+
+  /**
+   * The members that have left the roster for want of confirmations, and may return.
+   *
+   * @generated from field: uint32 hidden_member_count = 5;
+   */
+  hiddenMemberCount: number;
+};
+
+/**
+ * Describes the message rollcall.v1.ServerInspection.
+ * Use `create(ServerInspectionSchema)` to create a new message.
+ */
+export const ServerInspectionSchema: GenMessage<ServerInspection> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 58);
+
+/**
+ * @generated from message rollcall.v1.CallFinding
+ */
+export type CallFinding = Message<"rollcall.v1.CallFinding"> & {
+  /**
+   * @generated from field: rollcall.v1.FindingCause cause = 1;
+   */
+  cause: FindingCause;
+
+  /**
+   * An English sentence with the cause, the users and the action.
+   *
+   * @generated from field: string message = 2;
+   */
+  message: string;
+
+  /**
+   * At most 20 of the users whom it affects.
+   *
+   * @generated from field: repeated string user_ids = 3;
+   */
+  userIds: string[];
+
+  /**
+   * The number of affected memberships.
+   *
+   * @generated from field: uint32 member_count = 4;
+   */
+  memberCount: number;
+
+  /**
+   * The rejected user of STALE_PIN, the sender of MISSING_KEY, the server of LINK_DOWN and SERVER_UNCONFIRMED, or the node of NODE_SILENT.
+   *
+   * @generated from field: string subject = 5;
+   */
+  subject: string;
+};
+
+/**
+ * Describes the message rollcall.v1.CallFinding.
+ * Use `create(CallFindingSchema)` to create a new message.
+ */
+export const CallFindingSchema: GenMessage<CallFinding> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_admin_service, 59);
+
+/**
  * @generated from enum rollcall.v1.HealthLevel
  */
 export enum HealthLevel {
@@ -1426,6 +1843,79 @@ export const QuarantineActionSchema: GenEnum<QuarantineAction> = /*@__PURE__*/
   enumDesc(file_rollcall_v1_admin_service, 2);
 
 /**
+ * @generated from enum rollcall.v1.FindingCause
+ */
+export enum FindingCause {
+  /**
+   * @generated from enum value: FINDING_CAUSE_UNSPECIFIED = 0;
+   */
+  UNSPECIFIED = 0,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_LINK_DOWN = 1;
+   */
+  LINK_DOWN = 1,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_SERVER_UNCONFIRMED = 2;
+   */
+  SERVER_UNCONFIRMED = 2,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_NODE_SILENT = 3;
+   */
+  NODE_SILENT = 3,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_STALE_PIN = 4;
+   */
+  STALE_PIN = 4,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_DEVICE_DISCONNECTED = 5;
+   */
+  DEVICE_DISCONNECTED = 5,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_DEVICE_SILENT = 6;
+   */
+  DEVICE_SILENT = 6,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_KEYS_UNACKNOWLEDGED = 7;
+   */
+  KEYS_UNACKNOWLEDGED = 7,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_MISSING_KEY = 8;
+   */
+  MISSING_KEY = 8,
+
+  /**
+   * The last three need DiagnoseCallRequest.user_id.
+   *
+   * @generated from enum value: FINDING_CAUSE_NOT_IN_CALL = 9;
+   */
+  NOT_IN_CALL = 9,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_NOT_PERMITTED = 10;
+   */
+  NOT_PERMITTED = 10,
+
+  /**
+   * @generated from enum value: FINDING_CAUSE_NOT_SENDER = 11;
+   */
+  NOT_SENDER = 11,
+}
+
+/**
+ * Describes the enum rollcall.v1.FindingCause.
+ */
+export const FindingCauseSchema: GenEnum<FindingCause> = /*@__PURE__*/
+  enumDesc(file_rollcall_v1_admin_service, 3);
+
+/**
  * AdminService needs the server's admin token in "Authorization: Bearer". WatchRosters, GetMembershipStates and GetDirectory also
  * accept its roster token.
  *
@@ -1491,6 +1981,37 @@ export const AdminService: GenService<{
     methodKind: "unary";
     input: typeof GetRosterRequestSchema;
     output: typeof GetRosterResponseSchema;
+  },
+  /**
+   * DiagnoseCall describes the devices and the servers of a call, and names the causes of missing media that this server can see.
+   *
+   * @generated from rpc rollcall.v1.AdminService.DiagnoseCall
+   */
+  diagnoseCall: {
+    methodKind: "unary";
+    input: typeof DiagnoseCallRequestSchema;
+    output: typeof DiagnoseCallResponseSchema;
+  },
+  /**
+   * RemoveLocalMember ends the memberships of one of this server's users in one call, with the reason ACCESS_REVOKED and the denial
+   * REMOVED_BY_OPERATOR. No device of the user rejoins by itself, but the user may join again.
+   *
+   * @generated from rpc rollcall.v1.AdminService.RemoveLocalMember
+   */
+  removeLocalMember: {
+    methodKind: "unary";
+    input: typeof RemoveLocalMemberRequestSchema;
+    output: typeof RemoveLocalMemberResponseSchema;
+  },
+  /**
+   * EndLocalCall is RemoveLocalMember for all users of this server. The call goes on among the other servers.
+   *
+   * @generated from rpc rollcall.v1.AdminService.EndLocalCall
+   */
+  endLocalCall: {
+    methodKind: "unary";
+    input: typeof EndLocalCallRequestSchema;
+    output: typeof EndLocalCallResponseSchema;
   },
   /**
    * SetAccess suspends a user or revokes a device, which ends its memberships, or lifts that.

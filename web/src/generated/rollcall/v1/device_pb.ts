@@ -14,7 +14,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file rollcall/v1/device.proto.
  */
 export const file_rollcall_v1_device: GenFile = /*@__PURE__*/
-  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIpMGCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAEjYKD3JlY2lwaWVudF9xdWVyeRg8IAEoCzIbLnJvbGxjYWxsLnYxLlJlY2lwaWVudFF1ZXJ5SAASNAoObWVzc2FnZV9idW5kbGUYPSABKAsyGi5yb2xsY2FsbC52MS5NZXNzYWdlQnVuZGxlSAASRgoXbWVzc2FnZV9hY2tub3dsZWRnZW1lbnQYPiABKAsyIy5yb2xsY2FsbC52MS5NZXNzYWdlQWNrbm93bGVkZ2VtZW50SABCBgoEYm9keSK9AQoFSGVsbG8SDQoFdG9rZW4YASABKAkSEQoJZGV2aWNlX2lkGAIgASgJEhkKEWFjY2VwdHNfZnJhZ21lbnRzGAMgASgIEhoKEmFjY2VwdHNfaGVhcnRiZWF0cxgEIAEoCBIpCiFhY2NlcHRzX2ZyYWdtZW50c193aXRoX2hlYXJ0YmVhdHMYBSABKAgSGAoQYWNjZXB0c19yZWRpcmVjdBgUIAEoCBIWCg5lbmZvcmNlc19zdGFnZRgtIAEoCCLNBAoESm9pbhIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSFAoMaWRlbnRpdHlfa2V5GAMgASgMEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgEIAEoDBIRCglpc19zZW5kZXIYBSABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgGIAEoDBIRCglpc19yZXN1bWUYByABKAgSEQoJaXNfcmVqb2luGAggASgIEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhYKDnVuY29uZmlybWVkX21zGAogASgNEg4KBmFnZV9tcxgLIAEoDRIbChNwcmV2aW91c19wdWJsaWNfa2V5GAwgASgMEhUKDWRlY2lkZWRfYXRfdXMYDSABKAMSMgoOcm9zdGVyX3ZlcnNpb24YDyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDGxlYXNlX2FnZV9tcxgQIAEoDRISCgptaW5fYWdlX21zGBEgASgNEhgKEGRlcGFydHVyZV9wcm9vZnMYEiADKAYSLAoLd3JpdGVfZXBvY2gYEyABKAsyFy5yb2xsY2FsbC52MS5Xcml0ZUVwb2NoEhYKDnJlam9pbl9jb250ZXh0GBQgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgVIAEoCBIXCg9wcmVmZXJzX3N1bW1hcnkYHiABKAgSGgoSYWNjZXB0c19yb29tX3N0YXRlGDwgASgIEhgKEGFjY2VwdHNfbWVzc2FnZXMYSSABKAgiLgoKV3JpdGVFcG9jaBIRCgljbGllbnRfaWQYASABKAkSDQoFZXBvY2gYAiABKAQiXAoGVXBkYXRlEhEKCWlzX3NlbmRlchgBIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAIgASgMEiUKBGhhbmQYLSABKA4yFy5yb2xsY2FsbC52MS5IYW5kQ2hhbmdlIkAKBUxlYXZlEg8KB3Jvb21faWQYASABKAkSEgoKcHVibGljX2tleRgCIAEoDBISCgptYXlfcmVqb2luGAMgASgIIgsKCUtlZXBBbGl2ZSK1AQoJS2V5QnVuZGxlEhEKCWtleV9pbmRleBgBIAEoBBISCgpyZWNpcGllbnRzGAIgAygNEhMKC2NpcGhlcnRleHRzGAMgASgMEhEKCXJlcG9ydF9pZBgEIAEoDRIYChBjYW5fZGVmZXJfcmVwb3J0GAUgASgIEhQKDGJ1Y2tldF9zaXplcxgGIAMoDRIXCg9lbnJvbG1lbnRfY291bnQYByABKA0SEAoIc2xhY2tfbXMYCCABKA0iNQoKS2V5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNEhYKDmlzX2NvbmRpdGlvbmFsGAIgASgIIicKEktleUFja25vd2xlZGdlbWVudBIRCglrZXlfY291bnQYASABKAQiIgoPSWRlbnRpdHlSZXF1ZXN0Eg8KB21lbWJlcnMYASADKA0iXAoLUm9zdGVyUXVlcnkSDgoGc2VhcmNoGAEgASgJEhUKDWFmdGVyX3VzZXJfaWQYAiABKAkSFwoPYWZ0ZXJfZGV2aWNlX2lkGAMgASgJEg0KBWxpbWl0GAQgASgNIm4KClJvc3RlclBhZ2USEgoKcmVxdWVzdF9pZBgBIAEoDRIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEhAKCGhhc19tb3JlGAMgASgIEhQKDGxpc3RlZF9hdF91cxgEIAEoAyKxAgoLU2VydmVyRnJhbWUSIQoFc3RhbXAYASABKAsyEi5yb2xsY2FsbC52MS5TdGFtcBIsCghtZXNzYWdlcxgCIAMoCzIaLnJvbGxjYWxsLnYxLlNlcnZlck1lc3NhZ2USDAoEa2V5cxgDIAEoDBIYChBhY2tub3dsZWRnZV9rZXlzGAQgASgIEg8KB3BhY2VfbXMYBSABKA0SGgoScmVkaWFsX2ludGVydmFsX21zGAYgASgNEhAKCGZyYWdtZW50GAcgASgMEhgKEGlzX2xhc3RfZnJhZ21lbnQYCCABKAgSHQoVaGVhcnRiZWF0X2ludGVydmFsX21zGAogASgNEhkKEWhhc19zaG9ydF9yZWNvcmRzGAkgASgIEhYKDmlzX3Vuc29saWNpdGVkGAsgASgIIt8GCg1TZXJ2ZXJNZXNzYWdlEicKB3dlbGNvbWUYASABKAsyFC5yb2xsY2FsbC52MS5XZWxjb21lSAASIwoFcmVwbHkYAiABKAsyEi5yb2xsY2FsbC52MS5SZXBseUgAEi8KCHNuYXBzaG90GAMgASgLMhsucm9sbGNhbGwudjEuUm9zdGVyU25hcHNob3RIABIpCgVkZWx0YRgEIAEoCzIYLnJvbGxjYWxsLnYxLlJvc3RlckRlbHRhSAASOAoQbWVtYmVyc2hpcF9lbmRlZBgFIAEoCzIcLnJvbGxjYWxsLnYxLk1lbWJlcnNoaXBFbmRlZEgAEjYKD2RlbGl2ZXJ5X3JlcG9ydBgGIAEoCzIbLnJvbGxjYWxsLnYxLkRlbGl2ZXJ5UmVwb3J0SAASLgoLa2V5X3JlcXVlc3QYByABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASLwoKaWRlbnRpdGllcxgIIAEoCzIZLnJvbGxjYWxsLnYxLklkZW50aXR5TGlzdEgAEiMKBWVycm9yGAkgASgLMhIucm9sbGNhbGwudjEuRXJyb3JIABIuCgtyZXN1bWVfbWFyaxgKIAEoCzIXLnJvbGxjYWxsLnYxLlJlc3VtZU1hcmtIABIYCg5yZWpvaW5fY29udGV4dBgLIAEoDEgAEioKCW5vZGVfbGlzdBgMIAEoCzIVLnJvbGxjYWxsLnYxLk5vZGVMaXN0SAASMAoMbG9iYnlfcm9zdGVyGA0gASgLMhgucm9sbGNhbGwudjEuTG9iYnlSb3N0ZXJIABIuCgtyb3N0ZXJfcGFnZRgeIAEoCzIXLnJvbGxjYWxsLnYxLlJvc3RlclBhZ2VIABIuCgtzdGFnZV9zdGF0ZRgtIAEoCzIXLnJvbGxjYWxsLnYxLlN0YWdlU3RhdGVIABIsCgpyb29tX3N0YXRlGDwgASgLMhYucm9sbGNhbGwudjEuUm9vbVN0YXRlSAASNAoOcmVjaXBpZW50X2xpc3QYSSABKAsyGi5yb2xsY2FsbC52MS5SZWNpcGllbnRMaXN0SAASOAoQbWVzc2FnZV9kZWxpdmVyeRhKIAEoCzIcLnJvbGxjYWxsLnYxLk1lc3NhZ2VEZWxpdmVyeUgAQgYKBGJvZHki7wEKB1dlbGNvbWUSDwoHdXNlcl9pZBgBIAEoCRITCgtzZXJ2ZXJfbmFtZRgCIAEoCRIRCglub2RlX3VybHMYAyADKAkSFAoMb3duX25vZGVfdXJsGAQgASgJEiUKHWhhc19jcm9zc19vcmlnaW5faGVhbHRoX2NoZWNrGAUgASgIEhcKD3NlbmRzX2ZyYWdtZW50cxgGIAEoCBITCgtoYXNfbG9iYmllcxgPIAEoCBIXCg9oYXNfc2Z1X3RpY2tldHMYJiABKAgSFAoMaGFzX21lc3NhZ2VzGEkgASgIEhEKCWhhc19zdGFnZRgtIAEoCCIdCghOb2RlTGlzdBIRCglub2RlX3VybHMYASADKAki9AIKCVJvb21TdGF0ZRIMCgRuYW1lGAEgASgJEg8KB2NyZWF0b3IYAiABKAkSKAoJam9pbl9ydWxlGAMgASgOMhUucm9sbGNhbGwudjEuSm9pblJ1bGUSFAoMcm9vbV92ZXJzaW9uGAQgASgNEjYKCHNldHRpbmdzGAUgAygLMiQucm9sbGNhbGwudjEuUm9vbVN0YXRlLlNldHRpbmdzRW50cnkSRQoQbW9kZXJhdG9yX2xldmVscxgGIAMoCzIrLnJvbGxjYWxsLnYxLlJvb21TdGF0ZS5Nb2RlcmF0b3JMZXZlbHNFbnRyeRIRCglvd25fbGV2ZWwYByABKAMSDQoFb3duZXIYDyABKAkaLwoNU2V0dGluZ3NFbnRyeRILCgNrZXkYASABKAkSDQoFdmFsdWUYAiABKAk6AjgBGjYKFE1vZGVyYXRvckxldmVsc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoAzoCOAEiMAoKUmVzdW1lTWFyaxIMCgR0ZXh0GAEgASgJEhQKDGlzX3N1YmRvbWFpbhgCIAEoCCJzCgVSZXBseRISCgpyZXF1ZXN0X2lkGAEgASgNEicKB3JlY2VpcHQYAiABKAsyFC5yb2xsY2FsbC52MS5SZWNlaXB0SAASIwoFZXJyb3IYAyABKAsyEi5yb2xsY2FsbC52MS5FcnJvckgAQggKBnJlc3VsdCKHAgoGTWVtYmVyEg4KBmhhbmRsZRgBIAEoDRIOCgZvcmlnaW4YAiABKA0SDwoHdXNlcl9pZBgDIAEoCRIRCglkZXZpY2VfaWQYBCABKAkSEgoKcHVibGljX2tleRgFIAEoDBIRCglpc19zZW5kZXIYBiABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgHIAEoDBIXCg9hY2NlcHRzX2J1Y2tldHMYCCABKAgSDAoEbmFtZRgOIAEoCRIlCgRraW5kGA8gASgOMhcucm9sbGNhbGwudjEuTWVtYmVyS2luZBIqCgpzdGFnZV9yb2xlGC0gASgOMhYucm9sbGNhbGwudjEuU3RhZ2VSb2xlIk4KClN0YWdlU3RhdGUSEgoKaGFuZF9jb3VudBgBIAEoDRIVCg1oYW5kX3Bvc2l0aW9uGAIgASgNEhUKDXF1ZXVlX3ZlcnNpb24YAyABKAciZAoMQ29uZmlybWF0aW9uEg4KBm9yaWdpbhgBIAEoDRIXCg9jb25maXJtZWRfYXRfdXMYAiABKAMSEgoKbGlua19lcG9jaBgDIAEoDRIXCg9yZWZ1c2VzX2J1Y2tldHMYBCABKAgiNAoNUm9zdGVyVmVyc2lvbhISCgpyZXBsaWNhX2lkGAEgASgGEg8KB2NvdW50ZXIYAiABKAQi2QEKDlJvc3RlclNuYXBzaG90EiQKB21lbWJlcnMYASADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgCIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIYChBrZWVwX2FsaXZlX2F0X3VzGAQgASgDEhIKCmlzX3N1bW1hcnkYByABKAgSFAoMbWVtYmVyX2NvdW50GAggASgNIpYCCgtSb3N0ZXJEZWx0YRImCghyZW1vdmFscxgBIAMoCzIULnJvbGxjYWxsLnYxLlJlbW92YWwSJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAMgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEg8KB2NvdW50ZXIYBCABKAQSEQoJaXNfcmVzdW1lGAUgASgIEhgKEGtlZXBfYWxpdmVfYXRfdXMYBiABKAMSFAoMbWVtYmVyX2NvdW50GAggASgNEhkKEWRlcGFydGVkX3ByZWZpeGVzGAkgAygGEhgKEGRlcGFydHVyZV9wcm9vZnMYCiADKAYijAEKB1JlbW92YWwSDgoGaGFuZGxlGAEgASgNEigKBnJlYXNvbhgCIAEoDjIYLnJvbGxjYWxsLnYxLkxlYXZlUmVhc29uEhcKD2NvbmZpcm1lZF9hdF91cxgDIAEoAxIXCg9kZXBhcnR1cmVfcHJvb2YYDiABKAYSFQoNYXJyaXZlZF9hdF91cxgPIAEoAyJ0Cg9NZW1iZXJzaGlwRW5kZWQSKAoGcmVhc29uGAEgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SEgoKcHVibGljX2tleRgCIAEoDBIjCgZkZW5pYWwYAyABKAsyEy5yb2xsY2FsbC52MS5EZW5pYWwiUQoORGVsaXZlcnlSZXBvcnQSEQoJcmVwb3J0X2lkGAEgASgNEg8KB29yaWdpbnMYAiADKA0SGwoTdW5jb25maXJtZWRfbWVtYmVycxgDIAMoDSI/CgxJZGVudGl0eUxpc3QSLwoKaWRlbnRpdGllcxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lbWJlcklkZW50aXR5IlIKDk1lbWJlcklkZW50aXR5Eg4KBmhhbmRsZRgBIAEoDRIUCgxpZGVudGl0eV9rZXkYAiABKAwSGgoSaWRlbnRpdHlfc2lnbmF0dXJlGAMgASgMIngKDExvYmJ5UmVxdWVzdBIPCgdyb29tX2lkGAEgASgJEhcKD29taXRzX2xpc3RlbmVycxgCIAEoCBIrCgd2ZXJzaW9uGAMgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIRCgloYXNfbmFtZXMYBCABKAgizwIKC0xvYmJ5Um9zdGVyEhIKCnJlcXVlc3RfaWQYASABKA0SEwoLaXNfY29tcGxldGUYAiABKAgSFwoPcmVtb3ZlZF9oYW5kbGVzGAMgAygNEiQKB21lbWJlcnMYBCADKAsyEy5yb2xsY2FsbC52MS5NZW1iZXISMAoNY29uZmlybWF0aW9ucxgFIAMoCzIZLnJvbGxjYWxsLnYxLkNvbmZpcm1hdGlvbhIrCgd2ZXJzaW9uGAYgASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxtZW1iZXJfY291bnQYByABKA0SEQoJaGFzX25hbWVzGAggASgIEhAKCGlzX2tub3duGAkgASgIEhIKCm93bl9vcmlnaW4YCiABKA0SEQoJaXNfY2xvc2VkGC0gASgIEhcKD2ZvcmJpZHNfc2VuZGluZxguIAEoCCJJCgtMb2JieUJ1bmRsZRISCgpyZXBsaWNhX2lkGAEgASgGEiYKBmJ1bmRsZRgCIAEoCzIWLnJvbGxjYWxsLnYxLktleUJ1bmRsZSIoCg5SZWNpcGllbnRRdWVyeRIWCg5tZW1iZXJzaGlwX2lkcxgBIAMoDCJRCg1SZWNpcGllbnRMaXN0EhIKCnJlcXVlc3RfaWQYASABKA0SLAoKcmVjaXBpZW50cxgCIAMoCzIYLnJvbGxjYWxsLnYxLk1lc3NhZ2VQZWVyImgKC01lc3NhZ2VQZWVyEiMKBm1lbWJlchgBIAEoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAwSGAoQYWNjZXB0c19tZXNzYWdlcxgEIAEoCCJtCg1NZXNzYWdlQnVuZGxlEhAKCHNlcXVlbmNlGAEgASgEEhkKEWlzX2Zvcl9tb2RlcmF0b3JzGAIgASgIEhoKEnJlY2lwaWVudF9wcmVmaXhlcxgDIAMoBhITCgtjaXBoZXJ0ZXh0cxgEIAEoDCJuCg9NZXNzYWdlRGVsaXZlcnkSLAoIbWVzc2FnZXMYASADKAsyGi5yb2xsY2FsbC52MS5TZWFsZWRNZXNzYWdlEi0KCHJlY2VpcHRzGAIgAygLMhsucm9sbGNhbGwudjEuTWVzc2FnZVJlY2VpcHQiegoNU2VhbGVkTWVzc2FnZRIoCgZzZW5kZXIYASABKAsyGC5yb2xsY2FsbC52MS5NZXNzYWdlUGVlchIQCghzZXF1ZW5jZRgCIAEoBBIZChFpc19mb3JfbW9kZXJhdG9ycxgDIAEoCBISCgpjaXBoZXJ0ZXh0GAQgASgMIkcKFk1lc3NhZ2VBY2tub3dsZWRnZW1lbnQSLQoIcmVjZWlwdHMYASADKAsyGy5yb2xsY2FsbC52MS5NZXNzYWdlUmVjZWlwdCJECg5NZXNzYWdlUmVjZWlwdBITCgtwZWVyX3ByZWZpeBgBIAEoBhIQCghzZXF1ZW5jZRgCIAEoBBILCgN0YWcYAyABKAwqVwoKSGFuZENoYW5nZRIbChdIQU5EX0NIQU5HRV9VTlNQRUNJRklFRBAAEhUKEUhBTkRfQ0hBTkdFX1JBSVNFEAESFQoRSEFORF9DSEFOR0VfTE9XRVIQAmIGcHJvdG8z", [file_rollcall_v1_common, file_rollcall_v1_event]);
+  fileDesc("Chhyb2xsY2FsbC92MS9kZXZpY2UucHJvdG8SC3JvbGxjYWxsLnYxIl4KC0NsaWVudEZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5DbGllbnRNZXNzYWdlIsEGCg1DbGllbnRNZXNzYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SIwoFaGVsbG8YAiABKAsyEi5yb2xsY2FsbC52MS5IZWxsb0gAEiEKBGpvaW4YAyABKAsyES5yb2xsY2FsbC52MS5Kb2luSAASJQoGdXBkYXRlGAQgASgLMhMucm9sbGNhbGwudjEuVXBkYXRlSAASIwoFbGVhdmUYBSABKAsyEi5yb2xsY2FsbC52MS5MZWF2ZUgAEiwKCmtlZXBfYWxpdmUYBiABKAsyFi5yb2xsY2FsbC52MS5LZWVwQWxpdmVIABIsCgprZXlfYnVuZGxlGAcgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlSAASLgoLa2V5X3JlcXVlc3QYCCABKAsyFy5yb2xsY2FsbC52MS5LZXlSZXF1ZXN0SAASPgoTa2V5X2Fja25vd2xlZGdlbWVudBgJIAEoCzIfLnJvbGxjYWxsLnYxLktleUFja25vd2xlZGdlbWVudEgAEjgKEGlkZW50aXR5X3JlcXVlc3QYCiABKAsyHC5yb2xsY2FsbC52MS5JZGVudGl0eVJlcXVlc3RIABIyCg1sb2JieV9yZXF1ZXN0GAsgASgLMhkucm9sbGNhbGwudjEuTG9iYnlSZXF1ZXN0SAASMAoMbG9iYnlfYnVuZGxlGAwgASgLMhgucm9sbGNhbGwudjEuTG9iYnlCdW5kbGVIABIwCgxyb3N0ZXJfcXVlcnkYHiABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJRdWVyeUgAEjYKD3JlY2lwaWVudF9xdWVyeRg8IAEoCzIbLnJvbGxjYWxsLnYxLlJlY2lwaWVudFF1ZXJ5SAASNAoObWVzc2FnZV9idW5kbGUYPSABKAsyGi5yb2xsY2FsbC52MS5NZXNzYWdlQnVuZGxlSAASRgoXbWVzc2FnZV9hY2tub3dsZWRnZW1lbnQYPiABKAsyIy5yb2xsY2FsbC52MS5NZXNzYWdlQWNrbm93bGVkZ2VtZW50SAASLAoKcGluX3JlcG9ydBhQIAEoCzIWLnJvbGxjYWxsLnYxLlBpblJlcG9ydEgAQgYKBGJvZHkivQEKBUhlbGxvEg0KBXRva2VuGAEgASgJEhEKCWRldmljZV9pZBgCIAEoCRIZChFhY2NlcHRzX2ZyYWdtZW50cxgDIAEoCBIaChJhY2NlcHRzX2hlYXJ0YmVhdHMYBCABKAgSKQohYWNjZXB0c19mcmFnbWVudHNfd2l0aF9oZWFydGJlYXRzGAUgASgIEhgKEGFjY2VwdHNfcmVkaXJlY3QYFCABKAgSFgoOZW5mb3JjZXNfc3RhZ2UYLSABKAgizQQKBEpvaW4SDwoHcm9vbV9pZBgBIAEoCRISCgpwdWJsaWNfa2V5GAIgASgMEhQKDGlkZW50aXR5X2tleRgDIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYBCABKAwSEQoJaXNfc2VuZGVyGAUgASgIEhgKEGFwcGxpY2F0aW9uX2RhdGEYBiABKAwSEQoJaXNfcmVzdW1lGAcgASgIEhEKCWlzX3Jlam9pbhgIIAEoCBIZChFkZXBhcnRlZF9wcmVmaXhlcxgJIAMoBhIWCg51bmNvbmZpcm1lZF9tcxgKIAEoDRIOCgZhZ2VfbXMYCyABKA0SGwoTcHJldmlvdXNfcHVibGljX2tleRgMIAEoDBIVCg1kZWNpZGVkX2F0X3VzGA0gASgDEjIKDnJvc3Rlcl92ZXJzaW9uGA8gASgLMhoucm9sbGNhbGwudjEuUm9zdGVyVmVyc2lvbhIUCgxsZWFzZV9hZ2VfbXMYECABKA0SEgoKbWluX2FnZV9tcxgRIAEoDRIYChBkZXBhcnR1cmVfcHJvb2ZzGBIgAygGEiwKC3dyaXRlX2Vwb2NoGBMgASgLMhcucm9sbGNhbGwudjEuV3JpdGVFcG9jaBIWCg5yZWpvaW5fY29udGV4dBgUIAEoDBIXCg9hY2NlcHRzX2J1Y2tldHMYFSABKAgSFwoPcHJlZmVyc19zdW1tYXJ5GB4gASgIEhoKEmFjY2VwdHNfcm9vbV9zdGF0ZRg8IAEoCBIYChBhY2NlcHRzX21lc3NhZ2VzGEkgASgIIi4KCldyaXRlRXBvY2gSEQoJY2xpZW50X2lkGAEgASgJEg0KBWVwb2NoGAIgASgEIlwKBlVwZGF0ZRIRCglpc19zZW5kZXIYASABKAgSGAoQYXBwbGljYXRpb25fZGF0YRgCIAEoDBIlCgRoYW5kGC0gASgOMhcucm9sbGNhbGwudjEuSGFuZENoYW5nZSJACgVMZWF2ZRIPCgdyb29tX2lkGAEgASgJEhIKCnB1YmxpY19rZXkYAiABKAwSEgoKbWF5X3Jlam9pbhgDIAEoCCILCglLZWVwQWxpdmUitQEKCUtleUJ1bmRsZRIRCglrZXlfaW5kZXgYASABKAQSEgoKcmVjaXBpZW50cxgCIAMoDRITCgtjaXBoZXJ0ZXh0cxgDIAEoDBIRCglyZXBvcnRfaWQYBCABKA0SGAoQY2FuX2RlZmVyX3JlcG9ydBgFIAEoCBIUCgxidWNrZXRfc2l6ZXMYBiADKA0SFwoPZW5yb2xtZW50X2NvdW50GAcgASgNEhAKCHNsYWNrX21zGAggASgNIjUKCktleVJlcXVlc3QSDwoHbWVtYmVycxgBIAMoDRIWCg5pc19jb25kaXRpb25hbBgCIAEoCCInChJLZXlBY2tub3dsZWRnZW1lbnQSEQoJa2V5X2NvdW50GAEgASgEIiIKD0lkZW50aXR5UmVxdWVzdBIPCgdtZW1iZXJzGAEgAygNIiUKCVBpblJlcG9ydBIYChByZWplY3RlZF9tZW1iZXJzGAEgAygNIlwKC1Jvc3RlclF1ZXJ5Eg4KBnNlYXJjaBgBIAEoCRIVCg1hZnRlcl91c2VyX2lkGAIgASgJEhcKD2FmdGVyX2RldmljZV9pZBgDIAEoCRINCgVsaW1pdBgEIAEoDSJuCgpSb3N0ZXJQYWdlEhIKCnJlcXVlc3RfaWQYASABKA0SJAoHbWVtYmVycxgCIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIQCghoYXNfbW9yZRgDIAEoCBIUCgxsaXN0ZWRfYXRfdXMYBCABKAMisQIKC1NlcnZlckZyYW1lEiEKBXN0YW1wGAEgASgLMhIucm9sbGNhbGwudjEuU3RhbXASLAoIbWVzc2FnZXMYAiADKAsyGi5yb2xsY2FsbC52MS5TZXJ2ZXJNZXNzYWdlEgwKBGtleXMYAyABKAwSGAoQYWNrbm93bGVkZ2Vfa2V5cxgEIAEoCBIPCgdwYWNlX21zGAUgASgNEhoKEnJlZGlhbF9pbnRlcnZhbF9tcxgGIAEoDRIQCghmcmFnbWVudBgHIAEoDBIYChBpc19sYXN0X2ZyYWdtZW50GAggASgIEh0KFWhlYXJ0YmVhdF9pbnRlcnZhbF9tcxgKIAEoDRIZChFoYXNfc2hvcnRfcmVjb3JkcxgJIAEoCBIWCg5pc191bnNvbGljaXRlZBgLIAEoCCLfBgoNU2VydmVyTWVzc2FnZRInCgd3ZWxjb21lGAEgASgLMhQucm9sbGNhbGwudjEuV2VsY29tZUgAEiMKBXJlcGx5GAIgASgLMhIucm9sbGNhbGwudjEuUmVwbHlIABIvCghzbmFwc2hvdBgDIAEoCzIbLnJvbGxjYWxsLnYxLlJvc3RlclNuYXBzaG90SAASKQoFZGVsdGEYBCABKAsyGC5yb2xsY2FsbC52MS5Sb3N0ZXJEZWx0YUgAEjgKEG1lbWJlcnNoaXBfZW5kZWQYBSABKAsyHC5yb2xsY2FsbC52MS5NZW1iZXJzaGlwRW5kZWRIABI2Cg9kZWxpdmVyeV9yZXBvcnQYBiABKAsyGy5yb2xsY2FsbC52MS5EZWxpdmVyeVJlcG9ydEgAEi4KC2tleV9yZXF1ZXN0GAcgASgLMhcucm9sbGNhbGwudjEuS2V5UmVxdWVzdEgAEi8KCmlkZW50aXRpZXMYCCABKAsyGS5yb2xsY2FsbC52MS5JZGVudGl0eUxpc3RIABIjCgVlcnJvchgJIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySAASLgoLcmVzdW1lX21hcmsYCiABKAsyFy5yb2xsY2FsbC52MS5SZXN1bWVNYXJrSAASGAoOcmVqb2luX2NvbnRleHQYCyABKAxIABIqCglub2RlX2xpc3QYDCABKAsyFS5yb2xsY2FsbC52MS5Ob2RlTGlzdEgAEjAKDGxvYmJ5X3Jvc3RlchgNIAEoCzIYLnJvbGxjYWxsLnYxLkxvYmJ5Um9zdGVySAASLgoLcm9zdGVyX3BhZ2UYHiABKAsyFy5yb2xsY2FsbC52MS5Sb3N0ZXJQYWdlSAASLgoLc3RhZ2Vfc3RhdGUYLSABKAsyFy5yb2xsY2FsbC52MS5TdGFnZVN0YXRlSAASLAoKcm9vbV9zdGF0ZRg8IAEoCzIWLnJvbGxjYWxsLnYxLlJvb21TdGF0ZUgAEjQKDnJlY2lwaWVudF9saXN0GEkgASgLMhoucm9sbGNhbGwudjEuUmVjaXBpZW50TGlzdEgAEjgKEG1lc3NhZ2VfZGVsaXZlcnkYSiABKAsyHC5yb2xsY2FsbC52MS5NZXNzYWdlRGVsaXZlcnlIAEIGCgRib2R5IogCCgdXZWxjb21lEg8KB3VzZXJfaWQYASABKAkSEwoLc2VydmVyX25hbWUYAiABKAkSEQoJbm9kZV91cmxzGAMgAygJEhQKDG93bl9ub2RlX3VybBgEIAEoCRIlCh1oYXNfY3Jvc3Nfb3JpZ2luX2hlYWx0aF9jaGVjaxgFIAEoCBIXCg9zZW5kc19mcmFnbWVudHMYBiABKAgSEwoLaGFzX2xvYmJpZXMYDyABKAgSFwoPaGFzX3NmdV90aWNrZXRzGCYgASgIEhQKDGhhc19tZXNzYWdlcxhJIAEoCBIRCgloYXNfc3RhZ2UYLSABKAgSFwoPaGFzX3Bpbl9yZXBvcnRzGFAgASgIIh0KCE5vZGVMaXN0EhEKCW5vZGVfdXJscxgBIAMoCSL0AgoJUm9vbVN0YXRlEgwKBG5hbWUYASABKAkSDwoHY3JlYXRvchgCIAEoCRIoCglqb2luX3J1bGUYAyABKA4yFS5yb2xsY2FsbC52MS5Kb2luUnVsZRIUCgxyb29tX3ZlcnNpb24YBCABKA0SNgoIc2V0dGluZ3MYBSADKAsyJC5yb2xsY2FsbC52MS5Sb29tU3RhdGUuU2V0dGluZ3NFbnRyeRJFChBtb2RlcmF0b3JfbGV2ZWxzGAYgAygLMisucm9sbGNhbGwudjEuUm9vbVN0YXRlLk1vZGVyYXRvckxldmVsc0VudHJ5EhEKCW93bl9sZXZlbBgHIAEoAxINCgVvd25lchgPIAEoCRovCg1TZXR0aW5nc0VudHJ5EgsKA2tleRgBIAEoCRINCgV2YWx1ZRgCIAEoCToCOAEaNgoUTW9kZXJhdG9yTGV2ZWxzRW50cnkSCwoDa2V5GAEgASgJEg0KBXZhbHVlGAIgASgDOgI4ASIwCgpSZXN1bWVNYXJrEgwKBHRleHQYASABKAkSFAoMaXNfc3ViZG9tYWluGAIgASgIInMKBVJlcGx5EhIKCnJlcXVlc3RfaWQYASABKA0SJwoHcmVjZWlwdBgCIAEoCzIULnJvbGxjYWxsLnYxLlJlY2VpcHRIABIjCgVlcnJvchgDIAEoCzISLnJvbGxjYWxsLnYxLkVycm9ySABCCAoGcmVzdWx0IocCCgZNZW1iZXISDgoGaGFuZGxlGAEgASgNEg4KBm9yaWdpbhgCIAEoDRIPCgd1c2VyX2lkGAMgASgJEhEKCWRldmljZV9pZBgEIAEoCRISCgpwdWJsaWNfa2V5GAUgASgMEhEKCWlzX3NlbmRlchgGIAEoCBIYChBhcHBsaWNhdGlvbl9kYXRhGAcgASgMEhcKD2FjY2VwdHNfYnVja2V0cxgIIAEoCBIMCgRuYW1lGA4gASgJEiUKBGtpbmQYDyABKA4yFy5yb2xsY2FsbC52MS5NZW1iZXJLaW5kEioKCnN0YWdlX3JvbGUYLSABKA4yFi5yb2xsY2FsbC52MS5TdGFnZVJvbGUiTgoKU3RhZ2VTdGF0ZRISCgpoYW5kX2NvdW50GAEgASgNEhUKDWhhbmRfcG9zaXRpb24YAiABKA0SFQoNcXVldWVfdmVyc2lvbhgDIAEoByJkCgxDb25maXJtYXRpb24SDgoGb3JpZ2luGAEgASgNEhcKD2NvbmZpcm1lZF9hdF91cxgCIAEoAxISCgpsaW5rX2Vwb2NoGAMgASgNEhcKD3JlZnVzZXNfYnVja2V0cxgEIAEoCCI0Cg1Sb3N0ZXJWZXJzaW9uEhIKCnJlcGxpY2FfaWQYASABKAYSDwoHY291bnRlchgCIAEoBCLZAQoOUm9zdGVyU25hcHNob3QSJAoHbWVtYmVycxgBIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAIgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhgKEGtlZXBfYWxpdmVfYXRfdXMYBCABKAMSEgoKaXNfc3VtbWFyeRgHIAEoCBIUCgxtZW1iZXJfY291bnQYCCABKA0ilgIKC1Jvc3RlckRlbHRhEiYKCHJlbW92YWxzGAEgAygLMhQucm9sbGNhbGwudjEuUmVtb3ZhbBIkCgdtZW1iZXJzGAIgAygLMhMucm9sbGNhbGwudjEuTWVtYmVyEjAKDWNvbmZpcm1hdGlvbnMYAyADKAsyGS5yb2xsY2FsbC52MS5Db25maXJtYXRpb24SDwoHY291bnRlchgEIAEoBBIRCglpc19yZXN1bWUYBSABKAgSGAoQa2VlcF9hbGl2ZV9hdF91cxgGIAEoAxIUCgxtZW1iZXJfY291bnQYCCABKA0SGQoRZGVwYXJ0ZWRfcHJlZml4ZXMYCSADKAYSGAoQZGVwYXJ0dXJlX3Byb29mcxgKIAMoBiKMAQoHUmVtb3ZhbBIOCgZoYW5kbGUYASABKA0SKAoGcmVhc29uGAIgASgOMhgucm9sbGNhbGwudjEuTGVhdmVSZWFzb24SFwoPY29uZmlybWVkX2F0X3VzGAMgASgDEhcKD2RlcGFydHVyZV9wcm9vZhgOIAEoBhIVCg1hcnJpdmVkX2F0X3VzGA8gASgDInQKD01lbWJlcnNoaXBFbmRlZBIoCgZyZWFzb24YASABKA4yGC5yb2xsY2FsbC52MS5MZWF2ZVJlYXNvbhISCgpwdWJsaWNfa2V5GAIgASgMEiMKBmRlbmlhbBgDIAEoCzITLnJvbGxjYWxsLnYxLkRlbmlhbCJRCg5EZWxpdmVyeVJlcG9ydBIRCglyZXBvcnRfaWQYASABKA0SDwoHb3JpZ2lucxgCIAMoDRIbChN1bmNvbmZpcm1lZF9tZW1iZXJzGAMgAygNIj8KDElkZW50aXR5TGlzdBIvCgppZGVudGl0aWVzGAEgAygLMhsucm9sbGNhbGwudjEuTWVtYmVySWRlbnRpdHkiUgoOTWVtYmVySWRlbnRpdHkSDgoGaGFuZGxlGAEgASgNEhQKDGlkZW50aXR5X2tleRgCIAEoDBIaChJpZGVudGl0eV9zaWduYXR1cmUYAyABKAwieAoMTG9iYnlSZXF1ZXN0Eg8KB3Jvb21faWQYASABKAkSFwoPb21pdHNfbGlzdGVuZXJzGAIgASgIEisKB3ZlcnNpb24YAyABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhEKCWhhc19uYW1lcxgEIAEoCCLPAgoLTG9iYnlSb3N0ZXISEgoKcmVxdWVzdF9pZBgBIAEoDRITCgtpc19jb21wbGV0ZRgCIAEoCBIXCg9yZW1vdmVkX2hhbmRsZXMYAyADKA0SJAoHbWVtYmVycxgEIAMoCzITLnJvbGxjYWxsLnYxLk1lbWJlchIwCg1jb25maXJtYXRpb25zGAUgAygLMhkucm9sbGNhbGwudjEuQ29uZmlybWF0aW9uEisKB3ZlcnNpb24YBiABKAsyGi5yb2xsY2FsbC52MS5Sb3N0ZXJWZXJzaW9uEhQKDG1lbWJlcl9jb3VudBgHIAEoDRIRCgloYXNfbmFtZXMYCCABKAgSEAoIaXNfa25vd24YCSABKAgSEgoKb3duX29yaWdpbhgKIAEoDRIRCglpc19jbG9zZWQYLSABKAgSFwoPZm9yYmlkc19zZW5kaW5nGC4gASgIIkkKC0xvYmJ5QnVuZGxlEhIKCnJlcGxpY2FfaWQYASABKAYSJgoGYnVuZGxlGAIgASgLMhYucm9sbGNhbGwudjEuS2V5QnVuZGxlIigKDlJlY2lwaWVudFF1ZXJ5EhYKDm1lbWJlcnNoaXBfaWRzGAEgAygMIlEKDVJlY2lwaWVudExpc3QSEgoKcmVxdWVzdF9pZBgBIAEoDRIsCgpyZWNpcGllbnRzGAIgAygLMhgucm9sbGNhbGwudjEuTWVzc2FnZVBlZXIiaAoLTWVzc2FnZVBlZXISIwoGbWVtYmVyGAEgASgLMhMucm9sbGNhbGwudjEuTWVtYmVyEhoKEmlkZW50aXR5X3NpZ25hdHVyZRgDIAEoDBIYChBhY2NlcHRzX21lc3NhZ2VzGAQgASgIIm0KDU1lc3NhZ2VCdW5kbGUSEAoIc2VxdWVuY2UYASABKAQSGQoRaXNfZm9yX21vZGVyYXRvcnMYAiABKAgSGgoScmVjaXBpZW50X3ByZWZpeGVzGAMgAygGEhMKC2NpcGhlcnRleHRzGAQgASgMIm4KD01lc3NhZ2VEZWxpdmVyeRIsCghtZXNzYWdlcxgBIAMoCzIaLnJvbGxjYWxsLnYxLlNlYWxlZE1lc3NhZ2USLQoIcmVjZWlwdHMYAiADKAsyGy5yb2xsY2FsbC52MS5NZXNzYWdlUmVjZWlwdCJ6Cg1TZWFsZWRNZXNzYWdlEigKBnNlbmRlchgBIAEoCzIYLnJvbGxjYWxsLnYxLk1lc3NhZ2VQZWVyEhAKCHNlcXVlbmNlGAIgASgEEhkKEWlzX2Zvcl9tb2RlcmF0b3JzGAMgASgIEhIKCmNpcGhlcnRleHQYBCABKAwiRwoWTWVzc2FnZUFja25vd2xlZGdlbWVudBItCghyZWNlaXB0cxgBIAMoCzIbLnJvbGxjYWxsLnYxLk1lc3NhZ2VSZWNlaXB0IkQKDk1lc3NhZ2VSZWNlaXB0EhMKC3BlZXJfcHJlZml4GAEgASgGEhAKCHNlcXVlbmNlGAIgASgEEgsKA3RhZxgDIAEoDCpXCgpIYW5kQ2hhbmdlEhsKF0hBTkRfQ0hBTkdFX1VOU1BFQ0lGSUVEEAASFQoRSEFORF9DSEFOR0VfUkFJU0UQARIVChFIQU5EX0NIQU5HRV9MT1dFUhACYgZwcm90bzM", [file_rollcall_v1_common, file_rollcall_v1_event]);
 
 /**
  * @generated from message rollcall.v1.ClientFrame
@@ -142,6 +142,12 @@ export type ClientMessage = Message<"rollcall.v1.ClientMessage"> & {
      */
     value: MessageAcknowledgement;
     case: "messageAcknowledgement";
+  } | {
+    /**
+     * @generated from field: rollcall.v1.PinReport pin_report = 80;
+     */
+    value: PinReport;
+    case: "pinReport";
   } | { case: undefined; value?: undefined };
 };
 
@@ -626,6 +632,28 @@ export const IdentityRequestSchema: GenMessage<IdentityRequest> = /*@__PURE__*/
   messageDesc(file_rollcall_v1_device, 11);
 
 /**
+ * PinReport names the members that contradict the device's pins, for AdminService.DiagnoseCall. It replaces the previous one, and
+ * each Join clears it. It reveals nothing new: the IdentityRequest named those members, and the device's bundles omit them.
+ *
+ * @generated from message rollcall.v1.PinReport
+ */
+export type PinReport = Message<"rollcall.v1.PinReport"> & {
+  /**
+   * At most 64 handles.
+   *
+   * @generated from field: repeated uint32 rejected_members = 1;
+   */
+  rejectedMembers: number[];
+};
+
+/**
+ * Describes the message rollcall.v1.PinReport.
+ * Use `create(PinReportSchema)` to create a new message.
+ */
+export const PinReportSchema: GenMessage<PinReport> = /*@__PURE__*/
+  messageDesc(file_rollcall_v1_device, 12);
+
+/**
  * RosterQuery asks for members of the whole roster, in the order of their user IDs and device IDs. Its answer is a
  * RosterPage, or a Reply with an error.
  *
@@ -664,7 +692,7 @@ export type RosterQuery = Message<"rollcall.v1.RosterQuery"> & {
  * Use `create(RosterQuerySchema)` to create a new message.
  */
 export const RosterQuerySchema: GenMessage<RosterQuery> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 12);
+  messageDesc(file_rollcall_v1_device, 13);
 
 /**
  * RosterPage is for display only: its members get no keys.
@@ -702,7 +730,7 @@ export type RosterPage = Message<"rollcall.v1.RosterPage"> & {
  * Use `create(RosterPageSchema)` to create a new message.
  */
 export const RosterPageSchema: GenMessage<RosterPage> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 13);
+  messageDesc(file_rollcall_v1_device, 14);
 
 /**
  * @generated from message rollcall.v1.ServerFrame
@@ -788,7 +816,7 @@ export type ServerFrame = Message<"rollcall.v1.ServerFrame"> & {
  * Use `create(ServerFrameSchema)` to create a new message.
  */
 export const ServerFrameSchema: GenMessage<ServerFrame> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 14);
+  messageDesc(file_rollcall_v1_device, 15);
 
 /**
  * @generated from message rollcall.v1.ServerMessage
@@ -918,7 +946,7 @@ export type ServerMessage = Message<"rollcall.v1.ServerMessage"> & {
  * Use `create(ServerMessageSchema)` to create a new message.
  */
 export const ServerMessageSchema: GenMessage<ServerMessage> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 15);
+  messageDesc(file_rollcall_v1_device, 16);
 
 /**
  * Welcome answers Hello. The device needs its user ID to sign a join; a device that knows it
@@ -992,6 +1020,13 @@ export type Welcome = Message<"rollcall.v1.Welcome"> & {
    * @generated from field: bool has_stage = 45;
    */
   hasStage: boolean;
+
+  /**
+   * The server knows PinReport.
+   *
+   * @generated from field: bool has_pin_reports = 80;
+   */
+  hasPinReports: boolean;
 };
 
 /**
@@ -999,7 +1034,7 @@ export type Welcome = Message<"rollcall.v1.Welcome"> & {
  * Use `create(WelcomeSchema)` to create a new message.
  */
 export const WelcomeSchema: GenMessage<Welcome> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 16);
+  messageDesc(file_rollcall_v1_device, 17);
 
 /**
  * NodeList replaces `Welcome.node_urls`. After a change, it goes with the answer to the device's next keep-alive at the latest.
@@ -1018,7 +1053,7 @@ export type NodeList = Message<"rollcall.v1.NodeList"> & {
  * Use `create(NodeListSchema)` to create a new message.
  */
 export const NodeListSchema: GenMessage<NodeList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 17);
+  messageDesc(file_rollcall_v1_device, 18);
 
 /**
  * RoomState precedes the snapshot or delta that answers a Join, and is repeated in full after each change.
@@ -1080,7 +1115,7 @@ export type RoomState = Message<"rollcall.v1.RoomState"> & {
  * Use `create(RoomStateSchema)` to create a new message.
  */
 export const RoomStateSchema: GenMessage<RoomState> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 18);
+  messageDesc(file_rollcall_v1_device, 19);
 
 /**
  * ResumeMark replaces the mark that gives the call's later connections priority on a busy server. The
@@ -1109,7 +1144,7 @@ export type ResumeMark = Message<"rollcall.v1.ResumeMark"> & {
  * Use `create(ResumeMarkSchema)` to create a new message.
  */
 export const ResumeMarkSchema: GenMessage<ResumeMark> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 19);
+  messageDesc(file_rollcall_v1_device, 20);
 
 /**
  * @generated from message rollcall.v1.Reply
@@ -1143,7 +1178,7 @@ export type Reply = Message<"rollcall.v1.Reply"> & {
  * Use `create(ReplySchema)` to create a new message.
  */
 export const ReplySchema: GenMessage<Reply> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 20);
+  messageDesc(file_rollcall_v1_device, 21);
 
 /**
  * Member is a roster entry. The device computes the membership ID from it.
@@ -1223,7 +1258,7 @@ export type Member = Message<"rollcall.v1.Member"> & {
  * Use `create(MemberSchema)` to create a new message.
  */
 export const MemberSchema: GenMessage<Member> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 21);
+  messageDesc(file_rollcall_v1_device, 22);
 
 /**
  * StageState describes the queue of hands, which rosters omit. It is all zeros for a new membership, and is sent after a resume and
@@ -1257,7 +1292,7 @@ export type StageState = Message<"rollcall.v1.StageState"> & {
  * Use `create(StageStateSchema)` to create a new message.
  */
 export const StageStateSchema: GenMessage<StageState> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 22);
+  messageDesc(file_rollcall_v1_device, 23);
 
 /**
  * Confirmation says that the device has been sent every leave that `origin` recorded before
@@ -1298,7 +1333,7 @@ export type Confirmation = Message<"rollcall.v1.Confirmation"> & {
  * Use `create(ConfirmationSchema)` to create a new message.
  */
 export const ConfirmationSchema: GenMessage<Confirmation> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 23);
+  messageDesc(file_rollcall_v1_device, 24);
 
 /**
  * RosterVersion names one state of a roster on one node of a server.
@@ -1324,7 +1359,7 @@ export type RosterVersion = Message<"rollcall.v1.RosterVersion"> & {
  * Use `create(RosterVersionSchema)` to create a new message.
  */
 export const RosterVersionSchema: GenMessage<RosterVersion> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 24);
+  messageDesc(file_rollcall_v1_device, 25);
 
 /**
  * RosterSnapshot replaces the roster. It includes the device's own membership.
@@ -1375,7 +1410,7 @@ export type RosterSnapshot = Message<"rollcall.v1.RosterSnapshot"> & {
  * Use `create(RosterSnapshotSchema)` to create a new message.
  */
 export const RosterSnapshotSchema: GenMessage<RosterSnapshot> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 25);
+  messageDesc(file_rollcall_v1_device, 26);
 
 /**
  * RosterDelta is applied in field order: removals, then members, then confirmations.
@@ -1448,7 +1483,7 @@ export type RosterDelta = Message<"rollcall.v1.RosterDelta"> & {
  * Use `create(RosterDeltaSchema)` to create a new message.
  */
 export const RosterDeltaSchema: GenMessage<RosterDelta> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 26);
+  messageDesc(file_rollcall_v1_device, 27);
 
 /**
  * @generated from message rollcall.v1.Removal
@@ -1491,7 +1526,7 @@ export type Removal = Message<"rollcall.v1.Removal"> & {
  * Use `create(RemovalSchema)` to create a new message.
  */
 export const RemovalSchema: GenMessage<Removal> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 27);
+  messageDesc(file_rollcall_v1_device, 28);
 
 /**
  * MembershipEnded says that the device's own membership is over. After LEASE_EXPIRED the device
@@ -1525,7 +1560,7 @@ export type MembershipEnded = Message<"rollcall.v1.MembershipEnded"> & {
  * Use `create(MembershipEndedSchema)` to create a new message.
  */
 export const MembershipEndedSchema: GenMessage<MembershipEnded> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 28);
+  messageDesc(file_rollcall_v1_device, 29);
 
 /**
  * DeliveryReport says that each recipient of a bundle on these origins has acknowledged its key,
@@ -1558,7 +1593,7 @@ export type DeliveryReport = Message<"rollcall.v1.DeliveryReport"> & {
  * Use `create(DeliveryReportSchema)` to create a new message.
  */
 export const DeliveryReportSchema: GenMessage<DeliveryReport> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 29);
+  messageDesc(file_rollcall_v1_device, 30);
 
 /**
  * @generated from message rollcall.v1.IdentityList
@@ -1575,7 +1610,7 @@ export type IdentityList = Message<"rollcall.v1.IdentityList"> & {
  * Use `create(IdentityListSchema)` to create a new message.
  */
 export const IdentityListSchema: GenMessage<IdentityList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 30);
+  messageDesc(file_rollcall_v1_device, 31);
 
 /**
  * @generated from message rollcall.v1.MemberIdentity
@@ -1602,7 +1637,7 @@ export type MemberIdentity = Message<"rollcall.v1.MemberIdentity"> & {
  * Use `create(MemberIdentitySchema)` to create a new message.
  */
 export const MemberIdentitySchema: GenMessage<MemberIdentity> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 31);
+  messageDesc(file_rollcall_v1_device, 32);
 
 /**
  * LobbyRequest makes the server ready for a Join to a room, and asks for the part of its roster that the user may see. It is
@@ -1641,7 +1676,7 @@ export type LobbyRequest = Message<"rollcall.v1.LobbyRequest"> & {
  * Use `create(LobbyRequestSchema)` to create a new message.
  */
 export const LobbyRequestSchema: GenMessage<LobbyRequest> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 32);
+  messageDesc(file_rollcall_v1_device, 33);
 
 /**
  * LobbyRoster is applied in field order.
@@ -1730,7 +1765,7 @@ export type LobbyRoster = Message<"rollcall.v1.LobbyRoster"> & {
  * Use `create(LobbyRosterSchema)` to create a new message.
  */
 export const LobbyRosterSchema: GenMessage<LobbyRoster> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 33);
+  messageDesc(file_rollcall_v1_device, 34);
 
 /**
  * LobbyBundle may follow a membership's first Join before its snapshot. The server routes it once that Join is on its disk,
@@ -1757,7 +1792,7 @@ export type LobbyBundle = Message<"rollcall.v1.LobbyBundle"> & {
  * Use `create(LobbyBundleSchema)` to create a new message.
  */
 export const LobbyBundleSchema: GenMessage<LobbyBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 34);
+  messageDesc(file_rollcall_v1_device, 35);
 
 /**
  * RecipientQuery asks for the members to which a message would go. Its answer is a RecipientList, or a Reply with an error.
@@ -1778,7 +1813,7 @@ export type RecipientQuery = Message<"rollcall.v1.RecipientQuery"> & {
  * Use `create(RecipientQuerySchema)` to create a new message.
  */
 export const RecipientQuerySchema: GenMessage<RecipientQuery> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 35);
+  messageDesc(file_rollcall_v1_device, 36);
 
 /**
  * RecipientList omits the members that are not in the roster.
@@ -1802,7 +1837,7 @@ export type RecipientList = Message<"rollcall.v1.RecipientList"> & {
  * Use `create(RecipientListSchema)` to create a new message.
  */
 export const RecipientListSchema: GenMessage<RecipientList> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 36);
+  messageDesc(file_rollcall_v1_device, 37);
 
 /**
  * MessagePeer is the sender or a recipient of a message. A summary may not list it.
@@ -1837,7 +1872,7 @@ export type MessagePeer = Message<"rollcall.v1.MessagePeer"> & {
  * Use `create(MessagePeerSchema)` to create a new message.
  */
 export const MessagePeerSchema: GenMessage<MessagePeer> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 37);
+  messageDesc(file_rollcall_v1_device, 38);
 
 /**
  * MessageBundle is one message, sealed for each recipient. No server stores it, and any may drop it, so the sender repeats
@@ -1880,7 +1915,7 @@ export type MessageBundle = Message<"rollcall.v1.MessageBundle"> & {
  * Use `create(MessageBundleSchema)` to create a new message.
  */
 export const MessageBundleSchema: GenMessage<MessageBundle> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 38);
+  messageDesc(file_rollcall_v1_device, 39);
 
 /**
  * A MessageDelivery with `messages` needs a MessageAcknowledgement. The server sends no further messages while two lack theirs.
@@ -1904,7 +1939,7 @@ export type MessageDelivery = Message<"rollcall.v1.MessageDelivery"> & {
  * Use `create(MessageDeliverySchema)` to create a new message.
  */
 export const MessageDeliverySchema: GenMessage<MessageDelivery> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 39);
+  messageDesc(file_rollcall_v1_device, 40);
 
 /**
  * @generated from message rollcall.v1.SealedMessage
@@ -1938,7 +1973,7 @@ export type SealedMessage = Message<"rollcall.v1.SealedMessage"> & {
  * Use `create(SealedMessageSchema)` to create a new message.
  */
 export const SealedMessageSchema: GenMessage<SealedMessage> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 40);
+  messageDesc(file_rollcall_v1_device, 41);
 
 /**
  * MessageAcknowledgement answers one MessageDelivery.
@@ -1959,7 +1994,7 @@ export type MessageAcknowledgement = Message<"rollcall.v1.MessageAcknowledgement
  * Use `create(MessageAcknowledgementSchema)` to create a new message.
  */
 export const MessageAcknowledgementSchema: GenMessage<MessageAcknowledgement> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 41);
+  messageDesc(file_rollcall_v1_device, 42);
 
 /**
  * MessageReceipt proves to a sender that a recipient has opened its message.
@@ -1990,7 +2025,7 @@ export type MessageReceipt = Message<"rollcall.v1.MessageReceipt"> & {
  * Use `create(MessageReceiptSchema)` to create a new message.
  */
 export const MessageReceiptSchema: GenMessage<MessageReceipt> = /*@__PURE__*/
-  messageDesc(file_rollcall_v1_device, 42);
+  messageDesc(file_rollcall_v1_device, 43);
 
 /**
  * @generated from enum rollcall.v1.HandChange
