@@ -66,6 +66,7 @@ type commands struct {
 
 	Status     statusCommand     `cmd:"" group:"Operate a server" help:"Show peers, mirrors and calls."`
 	Doctor     doctorCommand     `cmd:"" group:"Operate a server" help:"Check this server, and explain why a peer is unreachable."`
+	Call       callCommand       `cmd:"" group:"Operate a server" help:"Inspect a call, list its members, or remove this server's users from it."`
 	Node       nodeCommand       `cmd:"" group:"Operate a server" help:"List or remove the nodes of a server that has several."`
 	Quarantine quarantineCommand `cmd:"" group:"Operate a server" help:"List, apply or discard the writes of a node that may not have been committed."`
 	Rooms      roomsCommand      `cmd:"" unbounded:"" group:"Operate a server" help:"List every room in the database."`

@@ -28,22 +28,30 @@ func (c *rosterCommand) Run(ctx context.Context, console *Console, rooms roomCli
 	if err != nil {
 		return err
 	}
-	if c.JSON {
-		return console.printMessage(roster)
+	return console.printRoster(roster, c.JSON)
+}
+
+func formatRole(isSender bool, stageRole pb.StageRole) string {
+	role := "listener"
+	if isSender {
+		role = "sender"
+	}
+	if stageRole != pb.StageRole_STAGE_ROLE_UNSPECIFIED {
+		role += "," + formatStageRole(stageRole)
+	}
+	return role
+}
+
+func (c *Console) printRoster(roster *pb.GetRosterResponse, isJSON bool) error {
+	if isJSON {
+		return c.printMessage(roster)
 	}
 	slices.SortFunc(roster.Entries, func(a, b *pb.RosterEntry) int {
 		return cmp.Or(cmp.Compare(a.UserId, b.UserId), cmp.Compare(a.DeviceId, b.DeviceId))
 	})
-	table := terminal.NewTable(console.Stdout, "USER", "DEVICE", "ROLE", "MEMBERSHIP", "KIND", "NAME")
+	table := terminal.NewTable(c.Stdout, "USER", "DEVICE", "ROLE", "MEMBERSHIP", "KIND", "NAME")
 	for _, entry := range roster.Entries {
-		role := "listener"
-		if entry.IsSender {
-			role = "sender"
-		}
-		if entry.StageRole != pb.StageRole_STAGE_ROLE_UNSPECIFIED {
-			role += "," + formatStageRole(entry.StageRole)
-		}
-		table.AddRow(entry.UserId, entry.DeviceId, role, fmt.Sprintf("%.8x", entry.MembershipId), event.FormatKind(entry.Kind), entry.Name)
+		table.AddRow(entry.UserId, entry.DeviceId, formatRole(entry.IsSender, entry.StageRole), fmt.Sprintf("%.8x", entry.MembershipId), event.FormatKind(entry.Kind), entry.Name)
 	}
 	return table.Flush()
 }

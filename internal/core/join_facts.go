@@ -93,7 +93,7 @@ func (e *Engine) pinJoins(pins []joinPin) {
 	for index, join := range pins {
 		device, message := join.device, join.message
 		request, keys := admission.NewRequest(message, device.UserId, device.DeviceId), admission.ComputeKeys(message.RoomId, device.UserId, device.DeviceId)
-		rows := store.JoinKeys{RoomID: message.RoomId, UserID: device.UserId, Memberships: []event.MembershipID{request.ID}, Expiries: []event.MembershipID{keys.Device, keys.LastJoin}}
+		rows := store.JoinKeys{RoomID: message.RoomId, UserID: device.UserId, Memberships: []event.MembershipID{request.ID}, Expiries: []event.MembershipID{keys.Device, keys.LastJoin, keys.Operator}}
 		writeepoch.RecordJoin(device.UserId, message.WriteEpoch, func(digest writeepoch.Digest, _ uint64) uint64 { rows.WriteDigest = digest[:]; return 0 })
 		if request.IsRejoin() {
 			rows.Memberships, rows.Expiries = append(rows.Memberships, request.PreviousID), append(rows.Expiries, request.PreviousID)

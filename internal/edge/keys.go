@@ -83,6 +83,9 @@ func (o *outbox) route(handles []uint32, bundle *pb.KeyBundle, request *pb.KeyRe
 		}
 		target := &r.byHandle[rowIndex]
 		nextRowIndex = rowIndex + 1
+		if request != nil && !request.IsConditional {
+			o.ensureTrace().recordRequest(target.prefix, now)
+		}
 		if kind != keyrecord.Plain && !r.origins[target.originHandle-1].server.hasCompactKeys() {
 			// The record would close the link. The device was told of the peer's release too late, and now repeats the key.
 			o.queueRequest(handle, false, now)
@@ -283,6 +286,7 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 		}
 		recipient.lastSequence = r.reports.sequence
 		recipient.queueKey(header, ciphertext, now)
+		recipient.trace.recordKey(sender.prefix)
 	}
 	r.edge.metrics.deliveredKeys.Add(float64(len(bundle.Targets) - len(absentPrefixes)))
 	if bundle.ReportId != 0 {

@@ -71,6 +71,8 @@ type outbox struct {
 	askedAt                     clock.Time
 	keyLimiters                 pairLimiters
 	inbox                       *messageInbox
+	// trace is nil for most devices.
+	trace *deviceTrace
 	senderState
 	stateSubscription
 }
@@ -123,6 +125,9 @@ func (r *room) attachSession(s *session, id event.MembershipID, join *pb.Join, c
 		own.writtenStage = unknownStageState
 	}
 	own.acceptsRoomState, own.needsRoomState = join.AcceptsRoomState, join.AcceptsRoomState
+	if own.trace != nil {
+		own.trace.rejectedHandles = nil
+	}
 	own.setClaim(pb.ClaimState_CLAIM_STATE_ATTACHED)
 	// The device repeats its unconfirmed keys on each connection.
 	own.senderState = senderState{requesters: own.requesters}

@@ -154,6 +154,9 @@ func (s *session) HandleMessage(message *pb.ClientMessage, writtenAt clock.Time)
 	case *pb.ClientMessage_IdentityRequest:
 		counters.requests.Inc()
 		return s.handleIdentityRequest(body.IdentityRequest)
+	case *pb.ClientMessage_PinReport:
+		counters.requests.Inc()
+		return s.withOutbox(func(own *outbox, _ clock.Time) error { return own.applyPinReport(body.PinReport) })
 	case *pb.ClientMessage_RosterQuery:
 		counters.requests.Inc()
 		return s.handleRosterQuery(message.RequestId, body.RosterQuery)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -73,19 +74,24 @@ func (g *Gateway) queryNodes(ctx context.Context, addresses []string, path strin
 func (g *Gateway) queryNode(ctx context.Context, address, path string, query url.Values) (count int) {
 	ctx, cancel := context.WithTimeout(ctx, nodeQueryTimeout)
 	defer cancel()
+	g.requestNode(ctx, address, path, query, func(body io.Reader) { _, _ = fmt.Fscan(body, &count) }) // After an error, count stays zero.
+	return count
+}
+
+// requestNode calls read only if the node answers with success.
+func (g *Gateway) requestNode(ctx context.Context, address, path string, query url.Values, read func(body io.Reader)) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+address+path+"?"+query.Encode(), nil)
 	if err != nil {
-		return 0
+		return
 	}
 	response, err := g.nodeTransport.RoundTrip(request)
 	if err != nil {
-		return 0
+		return
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
-		_, _ = fmt.Fscan(response.Body, &count) // count stays zero.
+		read(response.Body)
 	}
-	return count
 }
 
 func (g *Gateway) serveConnectionCount(writer http.ResponseWriter, request *http.Request) {

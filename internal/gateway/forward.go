@@ -149,6 +149,7 @@ func (g *Gateway) serveForwardedRequests(ctx context.Context, handler http.Handl
 	router := http.NewServeMux()
 	router.HandleFunc(connectionCountPath, g.serveConnectionCount)
 	router.HandleFunc(lacksMembershipPath, g.serveLacksMembership)
+	router.HandleFunc(inspectionPath, g.serveInspection)
 	router.HandleFunc(requestReportPath, g.serveRequestReport)
 	router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		request.RemoteAddr = net.JoinHostPort(request.Header.Get("X-Forwarded-For"), "0")

@@ -56,6 +56,8 @@ type Options struct {
 	RefuseSupersededWrite func(ctx context.Context) error
 	// ShouldRedirect, if set, reports whether a new device should dial another of Nodes.
 	ShouldRedirect func() bool
+	// InspectDevices describes the devices of a room on this node.
+	InspectDevices func(roomID string) *pb.NodeInspection
 	// IsDeviceListed reports whether a device is in a roster that this node has from the last leader.
 	IsDeviceListed func(userID, deviceID string) bool
 	// ReportResumeProbe is called before a likely redial: for a health check with a valid resume mark, and by checkMayResume.

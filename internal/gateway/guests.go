@@ -41,7 +41,7 @@ func checkGuestMessage(identity auth.Identity, message *pb.ClientMessage) error 
 		return checkGuestRoom(identity, body.LobbyRequest)
 	case nil, *pb.ClientMessage_Hello, *pb.ClientMessage_Update, *pb.ClientMessage_KeepAlive, *pb.ClientMessage_KeyBundle, *pb.ClientMessage_KeyRequest,
 		*pb.ClientMessage_KeyAcknowledgement, *pb.ClientMessage_IdentityRequest, *pb.ClientMessage_LobbyBundle, *pb.ClientMessage_RosterQuery,
-		*pb.ClientMessage_RecipientQuery, *pb.ClientMessage_MessageBundle, *pb.ClientMessage_MessageAcknowledgement:
+		*pb.ClientMessage_RecipientQuery, *pb.ClientMessage_MessageBundle, *pb.ClientMessage_MessageAcknowledgement, *pb.ClientMessage_PinReport:
 		return nil
 	}
 	return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "a guest's token does not permit the message %T", message.GetBody())

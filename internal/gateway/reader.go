@@ -297,7 +297,7 @@ func (r *reader) openSession(ctx context.Context, hello *pb.Hello, pipelined []*
 	r.handleWritable = session.HandleWritable
 	r.outputMutex.Unlock()
 
-	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true, HasLobbies: true, HasSfuTickets: true, HasMessages: true, HasStage: true}
+	welcome := &pb.Welcome{UserId: identity.UserID, ServerName: options.Config.ServerName, HasCrossOriginHealthCheck: true, HasLobbies: true, HasSfuTickets: true, HasMessages: true, HasStage: true, HasPinReports: true}
 	hasHeartbeats := hello.GetAcceptsHeartbeats() && r.enableHeartbeats()
 	welcome.SendsFragments = (hello.GetAcceptsFragments() || hasHeartbeats && hello.GetAcceptsFragmentsWithHeartbeats()) && r.enableFragments()
 	if options.Nodes != nil {

@@ -184,6 +184,7 @@ func (s *server) serve(ctx context.Context) error {
 
 		ReportResumeProbe: s.edge.ReportResumeProbe,
 		ShouldRedirect:    func() bool { return s.nodes != nil && s.nodes.steering.isRedirecting.Load() },
+		InspectDevices:    edge.Inspector{Edge: s.edge}.InspectDevices,
 		IsDeviceListed:    s.edge.IsDeviceListed,
 		LacksMembership: func(ctx context.Context, userID, deviceID string) (bool, error) {
 			current, err := s.peekRun()

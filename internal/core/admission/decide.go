@@ -148,6 +148,9 @@ func (c check) decideSeries(id event.MembershipID, tombstones Tombstones) Decisi
 		return endMembership(HasEnded, pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_CALL)
 	}
 	series := c.FindSeries(c.Facts, id)
+	if HasOperatorRemoval(c.Stored.OperatorRow, series.FirstJoin, r.ID, c.UserID, c.DeviceID) {
+		return endMembership(HasEnded, pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED)
+	}
 	reason := r.FindNamedRemoval(c.UserID, series)
 	// While the state is incomplete, a rejoin waits for it, and is decided again.
 	if !c.Sync.IsIncomplete && !r.lacksOldestRemoval(series) {

@@ -32,8 +32,10 @@ type Stored struct {
 	Own, Previous Tombstones
 	// DeviceExpiry is under Keys.Device, and RestoredExpiry under the ID of the membership that is resumed or continued.
 	DeviceExpiry, RestoredExpiry *pb.Expiry
-	LastJoin                     *pb.JoinRecord
-	Removals                     [len(Keys{}.Removals)]*pb.LastRemoval
+	// OperatorRow is under Keys.Operator.
+	OperatorRow *pb.Expiry
+	LastJoin    *pb.JoinRecord
+	Removals    [len(Keys{}.Removals)]*pb.LastRemoval
 }
 
 // Tombstones has the reasons of a membership's leave event and of its pb.LocalTombstone.

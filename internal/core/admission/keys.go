@@ -10,6 +10,8 @@ import (
 type Keys struct {
 	// Device is the key of its Expiry, and LastJoin that of pb.Expiry.LastJoin.
 	Device, LastJoin event.MembershipID
+	// Operator is ComputeOperatorKey of the room.
+	Operator event.MembershipID
 	// Removals has the keys of the last removal of its user, end of the call, and removal of the device.
 	Removals [3]event.MembershipID
 }
@@ -18,7 +20,7 @@ type Keys struct {
 func ComputeKeys(roomID, userID, deviceID string) *Keys {
 	device := ComputeDeviceKey(roomID, userID, deviceID)
 	return &Keys{
-		Device: device, LastJoin: ComputeLastJoinKey(roomID, userID, deviceID),
+		Device: device, LastJoin: ComputeLastJoinKey(roomID, userID, deviceID), Operator: ComputeOperatorKey(roomID),
 		Removals: [...]event.MembershipID{Target{UserID: userID}.ComputeKey(roomID), Target{}.ComputeKey(roomID), Target{userID, device.GetPrefix()}.ComputeKey(roomID)},
 	}
 }

@@ -25,7 +25,7 @@ func (m *Machine) readFacts(r *Room, j *Join) *admission.Facts {
 		stored.Previous = m.readTombstones(r, j.PreviousID)
 	}
 	if continuedID := j.GetContinuedID(); !j.IsFirstJoin() {
-		stored.RestoredExpiry = m.host.FindExpiry(continuedID[:])
+		stored.RestoredExpiry, stored.OperatorRow = m.host.FindExpiry(continuedID[:]), m.host.FindExpiry(keys.Operator[:])
 	} else {
 		for index, key := range keys.Removals {
 			stored.Removals[index] = m.host.FindLastRemoval(key)

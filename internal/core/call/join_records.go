@@ -43,6 +43,7 @@ func (m *Machine) recordJoin(j *Join) {
 		record.Predecessor = j.FindSeries(&facts, j.PreviousID)
 	} else {
 		record.FirstJoin = &pb.FirstJoin{PrecedingEventIds: j.room.state.GetGraph().ListPrecedingEvents(j.UserID)}
+		record.FirstJoin.OperatorSerial = admission.GetOperatorSerial(m.host.FindExpiry(j.getKeys().Operator[:]))
 	}
 	m.addEffect(Record{decisions})
 }

@@ -251,8 +251,11 @@ func (m *Machine) reportMembershipEnded(s *session, r *Room, publicKey []byte, r
 	if reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && r != nil {
 		ended.Denial = r.state.FindDenial(s.userID)
 	}
-	if err := m.host.CheckAccess(s.userID, s.deviceID); err != nil && reason == pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED {
-		ended.Denial = apierror.Encode(err).Denial
+	if reason == pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED {
+		ended.Denial = &pb.Denial{Cause: pb.DenialCause_DENIAL_CAUSE_REMOVED_BY_OPERATOR} // It also fits a suspension that has been lifted.
+		if err := m.host.CheckAccess(s.userID, s.deviceID); err != nil {
+			ended.Denial = apierror.Encode(err).Denial
+		}
 	}
 	s.send(&pb.ServerMessage{Body: &pb.ServerMessage_MembershipEnded{MembershipEnded: ended}})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/recovery"
 	"github.com/rollcall/rollcall/internal/event"
@@ -24,6 +25,9 @@ func (t *Table) ApplyDecisions(record *pb.LogRecord) {
 		t.GetWrites().PutLocalTombstone(tombstone)
 	}
 	for _, expiry := range record.Expiries {
+		if len(expiry.OperatorRemovals) > 0 {
+			expiry = admission.MergeOperatorRemovals(CallHost{t}.FindExpiry(expiry.DeviceKey), expiry)
+		}
 		if expiry.LastJoin == nil || expiry.LastJoin.Times != nil { // A log of release 0.3 has only wall dates.
 			t.GetWrites().PutExpiry(expiry)
 		}
