@@ -19,6 +19,8 @@ import (
 
 const (
 	minRequestRetryDelay, maxRequestRetryDelay = 250 * time.Millisecond, 4 * time.Second
+	// knockTimeout is between the server's wait and the knock's lease. It replaces the probes of other requests.
+	knockTimeout = 15 * time.Second
 	// withdrawalTimeout bounds the withdrawal of a knock, whose lease ends it otherwise.
 	withdrawalTimeout = time.Second
 )
@@ -59,8 +61,13 @@ func RedeemGuestLink(ctx context.Context, options Options, link GuestURL, name s
 // overload, and withdraws the knock when ctx ends. handleWaiting, which may be nil, is called once the knock is in the waiting
 // room. A refusal is a *ServerError with a Denial.
 func (s *Services) WaitForAdmission(ctx context.Context, roomID string, handleWaiting func()) error {
+	knock := func(ctx context.Context, request *pb.WatchAdmissionRequest) (*pb.WatchAdmissionResponse, error) {
+		ctx, cancel := context.WithTimeout(ctx, knockTimeout)
+		defer cancel()
+		return s.Guests.WatchAdmission(ctx, request)
+	}
 	for isFirst := true; ; isFirst = false {
-		response, err := retryRequest(ctx, s.Guests.WatchAdmission, &pb.WatchAdmissionRequest{RoomId: roomID, ReturnsAtOnce: isFirst})
+		response, err := retryRequest(ctx, knock, &pb.WatchAdmissionRequest{RoomId: roomID, ReturnsAtOnce: isFirst})
 		if err != nil && ctx.Err() != nil {
 			withdrawalContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), withdrawalTimeout)
 			_, _ = s.Guests.WithdrawKnock(withdrawalContext, &pb.WithdrawKnockRequest{RoomId: roomID})
@@ -97,7 +104,7 @@ func retryRequest[Request, Response any](ctx context.Context, send func(context.
 		if err == nil {
 			return response, nil
 		}
-		delay, isRetryable := rand.N(maxDelay), connect.CodeOf(err) == connect.CodeUnavailable //nolint:gosec // It only spreads the retries.
+		delay, isRetryable := rand.N(maxDelay), connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded //nolint:gosec // It only spreads the retries.
 		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
 			return nil, err
 		}

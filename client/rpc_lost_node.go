@@ -6,10 +6,12 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/proto/rollcall/v1/rollcallv1connect"
 )
 
 const (
@@ -34,12 +36,14 @@ func sendProbe(ctx context.Context, pool *http.Transport, serverURL string) (sta
 	return response.StatusCode, response.Body.Close()
 }
 
-// sendUntilNodeLoss is RoundTrip. Unless request is an upload, it calls cancel, that of its context, with errLostNode if awaitNodeLoss finds one.
+// sendUntilNodeLoss is RoundTrip. Unless request is an upload or a knock, it calls cancel, that of its context, with errLostNode if awaitNodeLoss finds one.
 func (a *authorizedClient) sendUntilNodeLoss(pool *http.Transport, request *http.Request, serverURL string, cancel context.CancelCauseFunc) (*http.Response, error) {
 	raceContext, endRace := context.WithCancel(context.Background())
 	defer endRace()
 	startRace := sync.OnceFunc(func() {
-		if getUploadDuration(request) == 0 && a.awaitNodeLoss(raceContext, pool, serverURL) {
+		// A whole waiting room would probe its server every second. A knock has a timeout instead.
+		isKnock := strings.HasSuffix(request.URL.Path, rollcallv1connect.GuestServiceWatchAdmissionProcedure)
+		if getUploadDuration(request) == 0 && !isKnock && a.awaitNodeLoss(raceContext, pool, serverURL) {
 			cancel(errLostNode)
 		}
 	})

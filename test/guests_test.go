@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -91,7 +92,7 @@ func TestGuestAttendsWithALinkAndIsErased(t *testing.T) {
 }
 
 // BenchmarkAdmitKnocks times one AdmitKnocks for guests who wait in WatchAdmission. The moderator is on another server than they are.
-// Run it with -benchtime 1x.
+// It also times the updates of a device in the same call, from the first redemption to the last answer. Run it with -benchtime 1x.
 func BenchmarkAdmitKnocks(b *testing.B) {
 	for _, joinRule := range []pb.JoinRule{pb.JoinRule_JOIN_RULE_PUBLIC, pb.JoinRule_JOIN_RULE_INVITE} {
 		for _, knockCount := range []int{2000, 20_000} {
@@ -134,6 +135,26 @@ func measureAdmission(b *testing.B, joinRule pb.JoinRule, knockCount int) {
 	_, err = rollcallv1connect.NewRoomServiceClient(newClient(clerkToken), remote.URL).JoinRoom(ctx, &pb.JoinRoomRequest{RoomId: room.RoomId})
 	requireSuccess(b, err)
 
+	device, err := home.NewDevice("chair", "desk")
+	requireSuccess(b, err)
+	call, err := device.Join(ctx, room.RoomId, client.JoinOptions{})
+	requireSuccess(b, err)
+	defer call.Close()
+	var updates errgroup.Group
+	var updateDurations []time.Duration
+	updateContext, stopUpdates := context.WithCancel(ctx)
+	defer stopUpdates()
+	updates.Go(func() error {
+		for ; updateContext.Err() == nil; time.Sleep(200 * time.Millisecond) {
+			startedAt := time.Now()
+			if _, err := call.Update(ctx, false, []byte(rand.Text())); err != nil {
+				return err
+			}
+			updateDurations = append(updateDurations, time.Since(startedAt))
+		}
+		return nil
+	})
+
 	const linkUseCount, knockInterval = 2000, 500 * time.Microsecond
 	var knockers errgroup.Group
 	var link *pb.CreateGuestLinkResponse
@@ -173,6 +194,9 @@ func measureAdmission(b *testing.B, joinRule pb.JoinRule, knockCount int) {
 		b.Fatalf("admitted %d knocks, expected %d", admitted.Count, knockCount)
 	}
 	requireSuccess(b, knockers.Wait())
+	stopUpdates()
+	requireSuccess(b, updates.Wait())
+	b.ReportMetric(slices.Max(updateDurations).Seconds()*1000, "ms/slowest-update")
 	b.ReportMetric(listDuration.Seconds()*1000, "ms/list")
 	b.ReportMetric(lastAnswerAt.Sub(startedAt).Seconds()*1000, "ms/last-answer")
 }

@@ -10,6 +10,8 @@ import { createServices, type ServerOptions, type Services } from "./services.js
 
 const minRetryDelayMs = 250;
 const maxRetryDelayMs = 4_000;
+/** Between the server's wait and the knock's lease. It replaces the probes of other requests. */
+const knockTimeoutMs = 15_000;
 
 /** The parts of a guest link's URL. */
 export interface GuestUrl {
@@ -76,8 +78,9 @@ export async function waitForAdmission(
   roomId: string,
   { signal, onWaiting }: AdmissionOptions = {},
 ): Promise<void> {
+  const options = { timeoutMs: knockTimeoutMs, ...(signal && { signal }) };
   const knock = (returnsAtOnce: boolean) =>
-    retryRequest(() => services.guests.watchAdmission({ roomId, returnsAtOnce }, signal && { signal }), signal);
+    retryRequest(() => services.guests.watchAdmission({ roomId, returnsAtOnce }, options), signal);
   try {
     if ((await knock(true)).isAdmitted) return;
     onWaiting?.();
@@ -128,7 +131,8 @@ async function retryRequest<Result>(send: () => Promise<Result>, signal?: AbortS
       const error = ConnectError.from(cause);
       const [detail] = error.findDetails(ErrorSchema);
       const refusal = detail && new ServerError(detail);
-      if (!(refusal?.isRetryable ?? error.code === Code.Unavailable)) throw refusal ?? cause;
+      const isTransient = [Code.Unavailable, Code.DeadlineExceeded].includes(error.code);
+      if (!(refusal?.isRetryable ?? isTransient)) throw refusal ?? cause;
       retryAfterMs = refusal?.retryAfterMs ?? 0;
     }
     const elapsed = new Deferred<void>();

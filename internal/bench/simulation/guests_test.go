@@ -233,7 +233,7 @@ func TestKnocksAndAdmissionsSurviveAFailover(t *testing.T) {
 		admitted, waiting := f.redeem(link, "admitted").knock(), f.redeem(link, "waiting").knock()
 		f.admit(clerk, admitted)
 		nodes.nodes[0].CutPower()
-		time.Sleep(limits.ConvergenceTimeout)
+		time.Sleep(limits.KnockLease) // The knocker's node is silent, so its request must time out.
 		f.requireNoError(f.verifyKnocks(clerk, "waiting")())
 		late := f.redeem(link, "late").knock()
 		f.admit(clerk, waiting, late)

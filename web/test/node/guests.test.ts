@@ -43,7 +43,7 @@ test("guests knock, and are admitted, refused or withdraw", async (t) => {
   })();
   t.after(() => stopWatch.abort());
 
-  const knock = async (name: string, signal: AbortSignal = t.signal) => {
+  const knock = async (name: string, signal = t.signal) => {
     const guest = await redeemGuestLink({ ...parsed, name });
     const answer = waitForAdmission(createServices({ serverUrl, token: guest.token }), roomId, { signal });
     answer.catch(() => undefined);
