@@ -45,8 +45,9 @@ func (s *Services) WatchMyRooms(ctx context.Context) iter.Seq2[[]MyRoom, error] 
 	return func(yield func([]MyRoom, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		list := roomList{changed: make(chan struct{}, 1)}
-		done := make(chan error, 1)
-		go func() { done <- list.receiveChanges(ctx, s); close(done) }()
+		var err error
+		done := make(chan struct{})
+		go func() { err = list.receiveChanges(ctx, s); close(done) }()
 		defer func() { cancel(); <-done }()
 		var last []MyRoom
 		for {
@@ -57,7 +58,7 @@ func (s *Services) WatchMyRooms(ctx context.Context) iter.Seq2[[]MyRoom, error] 
 				}
 			}
 			select {
-			case err := <-done:
+			case <-done:
 				if err != nil {
 					yield(nil, err)
 				}

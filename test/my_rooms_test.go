@@ -108,3 +108,22 @@ func TestRoomListsBesideThePreviousRelease(t *testing.T) {
 	south.installThisRelease()
 	south.waitForOutput("invited by @alice:north.test 0 0 - Later", "room", "list", "--as", "dave")
 }
+
+func TestErasureRemovesAnInvitationFromTheFilesOfItsServer(t *testing.T) {
+	t.Parallel()
+	// No part of it repeats, so compression leaves it whole.
+	const roomName = "Zq7Xv2LmW9cKp4RtB8yHn3Fs"
+	federation := launchFederation(t, 2)
+	south := federation.Servers[1]
+	chair, invitee, bobID := newServerShell(t, federation.Servers[0]), newServerShell(t, south), south.FormatUserID("bob")
+	chair.runCommand("room", "invite", chair.runCommand("room", "create", roomName, "--as", "alice"), bobID, "--as", "alice")
+	invitee.waitForOutput(roomName, "room", "list", "--as", "bob")
+	requireSuccess(t, south.Restart(newStepContext(t))) // It moves the row from the write-ahead log to a table.
+	if len(listFilesWith(t, south, roomName)) == 0 {
+		t.Fatal("no file has the invitation")
+	}
+	invitee.runCommand("user", "erase", bobID)
+	if paths := listFilesWith(t, south, roomName); len(paths) > 0 {
+		t.Errorf("%v still have the invitation", paths)
+	}
+}

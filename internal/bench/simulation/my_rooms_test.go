@@ -85,7 +85,7 @@ func (u *listUser) verifyList(expected ...client.MyRoom) func() error {
 	slices.SortFunc(expected, func(a, b client.MyRoom) int { return strings.Compare(a.ID, b.ID) })
 	return func() error {
 		if listed, err := u.getList(); listed == nil || !slices.Equal(listed, expected) {
-			return fmt.Errorf("%s lists %+v with the error %v, expected %+v", u.userID, listed, err, expected)
+			return fmt.Errorf("%s lists %+v with the error %w, expected %+v", u.userID, listed, err, expected)
 		}
 		return nil
 	}
@@ -391,6 +391,16 @@ func TestRingEndsOnTimeWhateverTheClocksAndLinks(t *testing.T) {
 	})
 }
 
+func TestRingDoesNotReturnAfterAnUnmeasuredDowntime(t *testing.T) {
+	simulate(t, Options{ServerCount: 1}, func(f *fixture) {
+		chair, ann := f.newListUser(serverA, creatorName), f.newListUser(serverA, "ann")
+		invitation := chair.inviteUser(chair.createRoom("Budget"), "Budget", ann)
+		ann.awaitList(chair.startRing(invitation, ann, time.Minute))
+		f.restartServer(serverA, func(*Server) error { time.Sleep(2 * time.Minute); return nil })
+		f.requireThroughout(limits.ConvergenceTimeout, ann.verifyList(invitation))
+	})
+}
+
 func TestRingIsRefusedWithItsCause(t *testing.T) {
 	simulateInvites(t, func(f *fixture, chair *listUser) {
 		ann := f.newListUser(serverC, "ann")
@@ -447,7 +457,7 @@ func TestExportAndErasureCoverInvitations(t *testing.T) {
 			for _, server := range []int{serverA, serverC} {
 				page, err := f.newOperatorClient(server).ListUserEvents(f.Context(), &pb.ListUserEventsRequest{UserId: ann.userID})
 				if err != nil || len(page.Notices) != expectedCount {
-					return fmt.Errorf("server %d exports %v with the error %v, expected %d notices", server, page.GetNotices(), err, expectedCount)
+					return fmt.Errorf("server %d exports %v with the error %w, expected %d notices", server, page.GetNotices(), err, expectedCount)
 				}
 			}
 			return nil

@@ -101,7 +101,7 @@ func (m *roomListModel) runAction(random *rand.Rand) {
 	}
 }
 
-func (m *roomListModel) verifyLists() error {
+func (m *roomListModel) verifyLists(mayRing bool) error {
 	for _, roomID := range m.roomIDs {
 		room, err := m.moderators[0].Rooms.GetRoom(m.Context(), &pb.GetRoomRequest{RoomId: roomID})
 		if err != nil {
@@ -117,6 +117,9 @@ func (m *roomListModel) verifyLists() error {
 			if index := slices.IndexFunc(listed, func(room client.MyRoom) bool { return room.ID == roomID }); index >= 0 {
 				actual = listed[index]
 			}
+			if mayRing {
+				actual.Ring = client.Ring{}
+			}
 			isCorrect := actual == client.MyRoom{}
 			switch membership {
 			case pb.RoomMembership_ROOM_MEMBERSHIP_JOIN:
@@ -125,7 +128,7 @@ func (m *roomListModel) verifyLists() error {
 				isCorrect = actual.InviterID != "" && actual.Ring == client.Ring{} || isCorrect && m.isDeclinedOutside[[2]string{roomID, user.userID}]
 			}
 			if !isCorrect || err != nil {
-				return fmt.Errorf("%s has %v in %s, and lists %+v with the error %v", user.userID, membership, roomID, actual, err)
+				return fmt.Errorf("%s has %v in %s, and lists %+v with the error %w", user.userID, membership, roomID, actual, err)
 			}
 		}
 	}
@@ -159,7 +162,10 @@ var roomListActions = []hallAction{{8, func(h *townHall, random *rand.Rand) { h.
 
 // verifyFinalRoomLists must precede the checks that write events.
 func verifyFinalRoomLists(h *townHall) {
-	h.waitUntil(hallSettleTimeout, h.roomLists.verifyLists)
+	// A server whose clock is behind takes ring_until for later than it is, up to the limit of a ring.
+	hasClockSkew := slices.ContainsFunc(h.faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultClockSkew })
+	h.waitUntil(hallSettleTimeout, func() error { return h.roomLists.verifyLists(hasClockSkew) })
+	h.waitUntil(limits.MaxRingDuration, func() error { return h.roomLists.verifyLists(false) })
 	h.roomLists.verifyBackends(h.faults)
 	for _, user := range h.listUsers() {
 		if d := user.getDevice(); d.GetState().Phase == client.Joined && user != h.residents[0] {
@@ -196,7 +202,7 @@ func TestRoomListSchedules(t *testing.T) {
 					endFault()
 					actions.Wait()
 					time.Sleep(hallSettleTimeout)
-					f.requireNoError(errors.Join(m.verifyLists(), m.verifyRingDurations()))
+					f.requireNoError(errors.Join(m.verifyLists(false), m.verifyRingDurations()))
 				}
 				m.verifyBackends(nil)
 			})

@@ -28,6 +28,7 @@ type ringPair struct{ callerID, userID string }
 type rings struct {
 	endsByTarget map[ringTarget]map[store.NoticeKey]elapsed.Time
 	allowances   map[ringPair]clock.Allowance
+	// nextExpiryAt is zero until the run's first expireRings.
 	nextExpiryAt clock.Time
 }
 
@@ -103,16 +104,19 @@ func (t *Table) StopRings(userID, roomID string) {
 	}
 }
 
+// expireRings also deletes the open rings of a run that follows an unmeasured downtime. Their announcers repeat those that last.
 func (t *Table) expireRings() {
-	if t.options.Now < t.nextExpiryAt || len(t.endsByTarget)+len(t.allowances) == 0 {
+	if t.options.Now < t.nextExpiryAt {
 		return
 	}
+	elapsedClock := t.options.ElapsedClock
+	mayHaveMissedTime := t.nextExpiryAt == 0 && elapsedClock.GetGapEnd() == elapsedClock.PeekTimeAt(elapsedClock.GetStartTime())
 	t.nextExpiryAt = t.options.Now.Add(expiryInterval)
 	maps.DeleteFunc(t.allowances, func(_ ringPair, allowance clock.Allowance) bool { return allowance.IsFull(t.options.Now) })
 	now := t.options.GetElapsedTime()
 	for _, ends := range t.endsByTarget {
 		for key, end := range ends {
-			if end <= now {
+			if end <= now || mayHaveMissedTime && !t.findNotice(key).GetIsClosed() {
 				t.setNotice(key, nil)
 			}
 		}

@@ -8,10 +8,13 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/roomlist"
+	"github.com/rollcall/rollcall/internal/core/rooms"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	roomgraph "github.com/rollcall/rollcall/internal/room"
 	"github.com/rollcall/rollcall/internal/store"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -63,18 +66,34 @@ func (s MyRoomsRequests) WatchMyRooms(ctx context.Context, userID string, send f
 	}
 }
 
+// writeListing resolves the room outside the event loop, unless it is so large that it needs a background load.
 func (s MyRoomsRequests) writeListing(ctx context.Context, hash store.RoomHash) error {
-	return s.host.Run(ctx, func() error {
-		roomID, err := s.rooms.GetStore().FindRoomID(hash)
-		if s.rooms.CheckStore(err); roomID == "" {
-			return s.rooms.Err
+	var roomID string
+	var listing *pb.RoomListing
+	err := s.rooms.Store.RunRead(func() (err error) {
+		if roomID, err = s.rooms.Store.FindRoomID(hash); roomID == "" {
+			return err
 		}
-		r, err := s.rooms.FindRoom(roomID)
-		if r != nil {
-			s.rooms.Listings.WriteListing(r)
-			s.rooms.ApplyWrites()
-		}
+		return s.rooms.Graphs.ReadStoredState(roomID, func(state *roomgraph.Graph) { listing = rooms.BuildListing(state) })
+	})
+	if listing == nil && !errors.Is(err, graph.ErrNeedsJob) {
 		return err
+	}
+	return s.host.Run(ctx, func() error {
+		defer s.rooms.ApplyWrites()
+		if listing == nil {
+			r, err := s.rooms.FindRoom(roomID)
+			if r != nil {
+				s.rooms.Listings.WriteListing(r)
+			}
+			return err
+		}
+		// A change since the read has written a later listing.
+		stored, err := store.FindRoomListing(s.rooms.GetStore(), hash)
+		if s.rooms.CheckStore(err); stored == nil {
+			store.PutRoomListing(s.rooms.GetWrites(), hash, listing)
+		}
+		return nil
 	})
 }
 

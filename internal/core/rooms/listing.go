@@ -35,16 +35,21 @@ func (l *Listings) NotifyUser(userID string, room store.RoomHash) {
 	l.table.Pipeline.AddEffect(func() { l.Hub.NotifyUser(userID, room) })
 }
 
-// WriteListing stores the listing of r from its resolved state.
-func (l *Listings) WriteListing(r *Room) {
-	description := roomgraph.DescribeRoom(r.GetState())
-	listing := &pb.RoomListing{RoomId: r.ID, Name: description.State.Name, Levels: description.LocalLevels, IsParticipant: r.Own.IsParticipant}
+// BuildListing returns the listing of a resolved state.
+func BuildListing(state *roomgraph.Graph) *pb.RoomListing {
+	description := roomgraph.DescribeRoom(state)
+	listing := &pb.RoomListing{RoomId: state.GetRoomID(), Name: description.State.Name, Levels: description.LocalLevels, IsParticipant: state.HasServer(state.LocalServer)}
 	for userID, level := range description.State.ModeratorLevels {
-		if event.GetServerName(userID) == l.table.ServerName {
+		if event.GetServerName(userID) == state.LocalServer {
 			listing.Levels[userID] = level
 		}
 	}
-	hash := r.Hash
+	return listing
+}
+
+// WriteListing stores the listing of r from its resolved state.
+func (l *Listings) WriteListing(r *Room) {
+	hash, listing := r.Hash, BuildListing(r.GetState())
 	r.hasWrittenListing = true
 	store.PutRoomListing(l.table.GetWrites(), hash, listing)
 	l.table.Pipeline.AddEffect(func() { l.Hub.NotifyRoom(hash) })
