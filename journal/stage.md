@@ -46,3 +46,8 @@ Each batch with a grant derives all roles again, which is the linear part of `Gi
 
 - A grant's date follows the signature in its row, so the deferred signing of call events failed the store at the first `GiveFloor`. I had landed it without a test on a store.
 - The rows of the current grants had an upper-case prefix, which a node's transfer omits. Seed 129 of `TestTownHallNodeSchedules` wiped a follower, made it the leader, and heard a silenced resident.
+
+## Seeds
+
+Seeds 100 to 199 of the single-disk and the node schedules had only that failure. With the other features' actions, seeds 1000 to 1149 of the single-disk and the outage schedules, and 1000 to 1089 with nodes,
+broke no rule of the stage. Seed 1033 failed the check of the room list in both of the former.
