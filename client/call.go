@@ -45,6 +45,7 @@ type Call struct {
 	messenger
 	roomStateHolder
 	stageHolder
+	diagnostician
 
 	// mutex guards the fields below. It is held during cryptography, and never during I/O.
 	mutex sync.Mutex
@@ -187,7 +188,7 @@ func (c *Client) newCall() *Call {
 	call := &Call{client: c, clock: c.options.Clock, entry: &pb.Update{}}
 	call.speaker, call.messenger = speaker{call: call}, messenger{owner: call}
 	call.stateOwner = call
-	call.stageOwner = call
+	call.stageOwner, call.diagnosed = call, call
 	call.connector.initialize(c, call)
 	return call
 }

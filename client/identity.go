@@ -109,6 +109,7 @@ func (c *Call) enforcePin(member Member, now clock.Time) {
 	entry, _ := c.findEntry(member.ID)
 	isBlocked := c.checkPin(member.ID, member.UserID, member.DeviceID)
 	c.membership.ring.SetBlocked(now, entry.Handle, isBlocked)
+	c.mayNeedPinReport = true
 	if entry.IsBlocked && !isBlocked && c.observer.KeyReceived != nil {
 		// ExportReceiverKeys has omitted these keys so far.
 		for _, key := range c.membership.ring.ExportReceiverKeys(now) {

@@ -52,10 +52,12 @@ func (c *Call) listMembers() (members []Member) {
 	for entry := range c.membership.ring.ListMembers() {
 		members = append(members, c.membership.describeMember(entry))
 	}
-	slices.SortFunc(members, func(a, b Member) int {
-		return cmp.Or(cmp.Compare(a.UserID, b.UserID), cmp.Compare(a.DeviceID, b.DeviceID), a.ID.Compare(b.ID))
-	})
+	slices.SortFunc(members, compareMembers)
 	return members
+}
+
+func compareMembers(a, b Member) int {
+	return cmp.Or(cmp.Compare(a.UserID, b.UserID), cmp.Compare(a.DeviceID, b.DeviceID), a.ID.Compare(b.ID))
 }
 
 func (m *membership) describeMember(entry keyring.Member) Member {
@@ -128,6 +130,7 @@ func (c *Call) resetWatchers() {
 }
 
 func (c *Call) publishChange(change RosterChange) {
+	c.observeChange(change)
 	if c.observer.RosterChanged != nil {
 		observed := change
 		observed.Member.ApplicationData = bytes.Clone(change.Member.ApplicationData)
@@ -197,6 +200,7 @@ func (c *Call) applyResume(delta *pb.RosterDelta, now clock.Time, dating clock.D
 
 func (c *Call) finishSynchronization() {
 	c.membership.identityRequestAt, c.isSynchronized, c.lastRefusal = 0, true, nil
+	c.reportedHandles, c.mayNeedPinReport = nil, true
 	if c.observer.SnapshotApplied != nil {
 		c.observer.SnapshotApplied(c.membership.id, c.membership.ring.GetMemberCount())
 	}

@@ -295,7 +295,7 @@ func (c *Call) applyWelcome(welcome *pb.Welcome) {
 	c.wasWelcomed, c.tokenRefusedAt, c.tokenRefusalDuration = true, 0, 0
 	c.welcomed, c.hasLobbies, c.hasMessages = c.connection, welcome.HasLobbies, welcome.HasMessages
 	c.hasSFUTickets = welcome.HasSfuTickets
-	c.hasStage = welcome.HasStage
+	c.hasStage, c.hasPinReports = welcome.HasStage, welcome.HasPinReports
 	c.notifyWaiters()
 	if c.membership == nil && c.roomID != "" {
 		c.startMembership(welcome.UserId)
@@ -420,6 +420,7 @@ func (c *Call) advance(now clock.Time) {
 	if c.membership != nil {
 		if c.leave == nil {
 			c.restoreEntry()
+			c.sendPinReport()
 			wakeAt = min(c.expireSender(now), c.requestIdentities(now), c.pollKeys(now), c.queries.advanceQueries(c, now), c.advanceMessages(now))
 		}
 		if c.connection != nil {

@@ -2,7 +2,8 @@ import { clone } from "@bufbuild/protobuf";
 import { bindMethods } from "./bind.js";
 import { type Bytes, copyBytes } from "./bytes.js";
 import { millisecond } from "./clock.js";
-import { FrameError } from "./errors.js";
+import { Diagnostician, type Diagnostics } from "./diagnostics.js";
+import { FrameError, type FrameErrorCode } from "./errors.js";
 import { Emitter } from "./events.js";
 import { type ExportedKey, type ExportedSenderKey, exportKey, reservedCounterCount } from "./exported-key.js";
 import { type Receipt, ReceiptSchema } from "./generated/rollcall/v1/common_pb.js";
@@ -102,6 +103,7 @@ export class Call {
   readonly #speaker: Speaker;
   readonly #heldFrames: HeldFrames<MembershipId, Bytes>;
   readonly #history = new MemberHistory();
+  readonly #diagnostician = new Diagnostician();
   readonly #room = new RoomStateHolder((state) => this.#events.emit("room", state));
   /** The last result of `getState`. */
   #state: CallState | undefined;
@@ -205,6 +207,19 @@ export class Call {
 
   async lowerHand(signal?: AbortSignal): Promise<void> {
     await this.#session.update({}, HandChange.LOWER).wait(signal);
+  }
+
+  /**
+   * Returns the causes of missing media that this device can see now. They change with time alone, so poll it. It sends
+   * nothing, and takes time in proportion to the roster.
+   */
+  getDiagnostics(): Diagnostics {
+    const membership = this.#getActiveMembership();
+    return this.#diagnostician.diagnoseCall(membership, {
+      now: this.#device.clock.getTime(),
+      isConnected: this.getState().phase === "joined",
+      refusal: membership && this.#findSendRefusal(membership),
+    });
   }
 
   /** Returns the present membership, which changes on a rejoin. */
@@ -463,15 +478,21 @@ export class Call {
   #getSendingMembership(): Membership {
     const membership = this.#getActiveMembership();
     if (!membership?.hasHadSnapshot) throw new FrameError("muted");
-    if (!maySend(membership.stageRole)) throw new FrameError("not-permitted");
-    if (this.#speaker.isPaused && (membership.canSend || this.#session.isSender)) throw new FrameError("not-speaking");
-    if (!membership.canSend) throw new FrameError("not-sender");
+    const refusal = this.#findSendRefusal(membership);
+    if (refusal) throw new FrameError(refusal);
     return membership;
+  }
+
+  #findSendRefusal(membership: Membership): FrameErrorCode | undefined {
+    if (!maySend(membership.stageRole)) return "not-permitted";
+    if (this.#speaker.isPaused && (membership.canSend || this.#session.isSender)) return "not-speaking";
+    return membership.canSend ? undefined : "not-sender";
   }
 
   #publishChanges(rosterOwner = this.#session.membership): void {
     const changes = rosterOwner?.roster.takeChanges() ?? [];
     this.#history.applyChanges(changes);
+    if (changes.length > 0) this.#diagnostician.applyChanges(changes, this.#device.clock.getTime());
     if (changes.length > 0) this.#events.emit("roster", changes);
     for (const id of rosterOwner?.roster.changedRights.splice(0) ?? []) this.#events.emit("receiverKey", id);
     for (const { member } of changes) this.#heldFrames.retryFrames(member.id);

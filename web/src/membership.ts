@@ -29,6 +29,7 @@ import { decodeStageRole, emptyQueue, maySend, type StageRole } from "./stage.js
 const identityRetryInterval = 2 * second;
 /** How long a member that is already in the call has to prove a new pin. */
 const pinTimeout = 2 * second;
+const maxPinReportSize = 64;
 const maxUint32 = 2 ** 32 - 1;
 const unmoderatedReasons = [
   LeaveReason.HANG_UP,
@@ -50,6 +51,7 @@ export interface MembershipOptions {
   /** The lobby whose key pair the membership takes, if it has one. */
   readonly lobby?: LobbyRoom | undefined;
   readonly sendKeepAlive: () => void;
+  readonly acceptsPinReports: () => boolean;
   /** Whether a new sender may encrypt before the members have its key. */
   readonly skipsFirstKeyWait: () => boolean;
   /** Runs after each poll, when the roster or the own key may have changed. */
@@ -84,7 +86,7 @@ export class Membership {
   /** The version of the roster. It is zero if a resume needs a snapshot. */
   rosterVersion = { replicaId: 0n, counter: 0n };
   /** The connection on which the ring's handles are valid. Each snapshot makes a new object. */
-  #attachment: { readonly connection: Connection } | undefined;
+  #attachment: { readonly connection: Connection; pinReport?: string } | undefined;
   /**
    * When the server wrote the last snapshot or delta with a confirmation. Until the first one, when the key pair was
    * generated.
@@ -341,12 +343,23 @@ export class Membership {
     const sealings = bundles.map((bundle) =>
       this.#enqueueBundle({ ...bundle, canDeferReport: bundle.canDeferReport && this.canSend }),
     );
+    this.#enqueuePinReport();
     for (const value of requests) connection?.enqueue({ case: "keyRequest", value });
     void Promise.all([acknowledgement, ...sealings]).then(() => connection?.flush());
     if (needsKeepAlive) this.options.sendKeepAlive();
     // An earlier timer is left to run: it costs one idle poll, and a new one costs a message to the worker.
     if (wakeAt < Infinity) this.schedulePoll(wakeAt - this.options.clock.getTime());
     this.options.onChange();
+  }
+
+  /** Tells the home server which members contradict a pin, if that has changed. */
+  #enqueuePinReport(): void {
+    const [attachment, { rejectedRecords }] = [this.#attachment, this.roster];
+    if (!attachment || (rejectedRecords.size === 0 && !attachment.pinReport)) return;
+    const rejectedMembers = Array.from(rejectedRecords, ({ handle }) => handle).slice(0, maxPinReportSize);
+    if (attachment.pinReport === rejectedMembers.join() || !this.options.acceptsPinReports()) return;
+    attachment.pinReport = rejectedMembers.join();
+    attachment.connection.enqueue({ case: "pinReport", value: { rejectedMembers } });
   }
 
   /** Keeps a listener that has become a sender from encrypting until the members have its key (P5). */

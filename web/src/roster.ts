@@ -58,7 +58,7 @@ const homeServerReasons = [
 ];
 /** State resolution can undo these until they reach the member's home server. */
 const moderatorReasons = [LeaveReason.REMOVED_FROM_ROOM, LeaveReason.REMOVED_FROM_CALL, LeaveReason.CALL_ENDED];
-const getServerName = ({ userId }: Member): string => userId.slice(userId.indexOf(":") + 1);
+export const getServerName = ({ userId }: Member): string => userId.slice(userId.indexOf(":") + 1);
 export const getPrefix = (id: MembershipId): bigint => BigInt(`0x${id.slice(0, 16)}`);
 
 /** The members as the application sees them, and their identities. */
@@ -67,6 +67,8 @@ export class Roster {
   readonly #recordsByHandle = new Map<number, RosterRecord>();
   /** The members whose identities a pin or the application needs. */
   readonly #unverifiedRecords = new Set<RosterRecord>();
+  /** The members that contradict their pins. */
+  readonly rejectedRecords = new Set<RosterRecord>();
   #changes: RosterChange[] = [];
   /** The members whose `maySend` has changed. The owner empties it. */
   readonly changedRights: MembershipId[] = [];
@@ -167,6 +169,8 @@ export class Roster {
     const isBlocked = pin !== undefined && !(identityKey && areBytesEqual(identityKey, pin));
     const isRejected = isBlocked && identityKey !== undefined;
     if (isBlocked && !isRejected) this.#unverifiedRecords.add(record);
+    if (isRejected) this.rejectedRecords.add(record);
+    else if (member.isRejected) this.rejectedRecords.delete(record);
     if (isRejected !== member.isRejected) this.#updateMember(record, createMember(member.id, member, isRejected));
     return (record.isBlocked = isRejected || (isBlocked && !record.isPinDeferred));
   }
@@ -202,6 +206,7 @@ export class Roster {
     this.#recordsById.delete(record.member.id);
     this.#recordsByHandle.delete(record.handle);
     this.#unverifiedRecords.delete(record);
+    this.rejectedRecords.delete(record);
     record.identityFetch?.reject(new Error(`membership ${record.member.id} left the roster`));
     this.#changes.push({ kind: "removed", member: record.member, reason });
     // A resume reports only the members of the home server, since it cannot record the leave of another server's

@@ -53,15 +53,14 @@ export interface Device extends TransportOptions {
   /** From the last Welcome. */
   hasMessages?: boolean;
   hasStage?: boolean;
+  hasPinReports?: boolean;
   hasSfuTickets?: boolean;
   readonly getIdentityKey: () => Promise<CryptoKeyPair>;
   readonly findPin: FindPin;
 }
 
-export function applyWelcome(
-  device: Device,
-  { userId, serverName, nodeUrls, hasMessages, hasStage, hasSfuTickets, hasCrossOriginHealthCheck }: Welcome,
-): void {
+export function applyWelcome(device: Device, welcome: Welcome): void {
+  const { userId, serverName, nodeUrls, hasMessages, hasStage, hasSfuTickets, hasCrossOriginHealthCheck } = welcome;
   // Every server since release 0.3 sets it.
   if (!hasCrossOriginHealthCheck) {
     throw new Error(`server "${serverName}" runs a release before 0.3, which this SDK does not support`);
@@ -72,6 +71,7 @@ export function applyWelcome(
   device.userId = userId;
   device.hasMessages = hasMessages;
   device.hasStage = hasStage;
+  device.hasPinReports = welcome.hasPinReports;
   device.hasSfuTickets = hasSfuTickets;
   device.serverUrls.setNodeUrls(nodeUrls);
 }
@@ -447,6 +447,7 @@ export class Session implements TransportListener {
       leftIds: this.#leftIds,
       identityKey: await this.device.getIdentityKey(),
       sendKeepAlive: () => this.transport.requestKeepAlive(),
+      acceptsPinReports: () => this.device.hasPinReports ?? false,
       skipsFirstKeyWait: () => this.skipsFirstKeyWait,
       onChange: () => {
         this.#restoreEntry();

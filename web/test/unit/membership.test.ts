@@ -26,6 +26,7 @@ async function createFixture() {
     leftIds: new Set(),
     findPin: () => undefined,
     sendKeepAlive: () => undefined,
+    acceptsPinReports: () => false,
     skipsFirstKeyWait: () => false,
     onChange: () => undefined,
     onKeyChange: () => undefined,
