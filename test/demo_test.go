@@ -76,12 +76,16 @@ func (c backgroundCommand) expectCleanExit(expectedExitCode int) {
 	}
 }
 
-func TestDemoLocksOutEveryDepartedDevice(t *testing.T) {
+func TestDemoLocksOutEveryDepartedDeviceAndRunsATownHall(t *testing.T) {
 	t.Parallel()
 	demo := startCommand(t, "demo")
 	demo.expectCleanExit(0)
 	_, afterBan, _ := strings.Cut(readFile(t, demo.LogPath), "bans erin")
 	requireSuccess(t, checkContains(afterBan, "frank cannot decrypt", "dave  cannot decrypt", "erin  cannot decrypt", `carol decrypts "Now we can vote."`))
+	_, hall, _ := strings.Cut(afterBan, "opens a town hall")
+	requireSuccess(t, checkContains(hall, "Hands, in order: Ben, Ana, Cyril", `Cyril decrypts "Ben has a question."`, `alice decrypts "Ana has a question."`,
+		"Cyril refuses it", `Ana   decrypts "Please keep to the agenda."`, "Waiting room: Ben again", "Dana is refused",
+		"Ana           guest   call_ended", "Ben           guest   removed_from_room", "Alice Moreau  person  call_ended"))
 }
 
 func TestInterruptedDemoCleansUp(t *testing.T) {

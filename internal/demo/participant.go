@@ -25,8 +25,8 @@ type participant struct {
 }
 
 // joinCall returns a participant that the caller must close.
-func joinCall(ctx context.Context, deployment *Deployment, name string, server *cluster.Server) (*participant, error) {
-	device, err := server.NewDevice(name, "laptop")
+func joinCall(ctx context.Context, deployment *Deployment, name string, server *cluster.Server, token string) (*participant, error) {
+	device, err := client.New(deployment.newClientOptions(server, token))
 	if err != nil {
 		return nil, err
 	}
@@ -41,6 +41,10 @@ func joinCall(ctx context.Context, deployment *Deployment, name string, server *
 		return nil, err
 	}
 	return p, nil
+}
+
+func (d *Deployment) newClientOptions(server *cluster.Server, token string) client.Options {
+	return client.Options{ServerURL: server.URL, Token: client.NewStaticToken(token), DeviceID: "laptop", TLSConfig: d.Federation.NewTLSConfig()}
 }
 
 func (p *participant) close() {

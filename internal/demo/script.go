@@ -46,9 +46,7 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 		return err
 	}
 	defer func() {
-		for _, p := range s.participants {
-			p.close()
-		}
+		s.closeParticipants()
 		err = errors.Join(err, s.Close())
 	}()
 	for _, server := range s.Federation.Servers {
@@ -56,7 +54,7 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 	}
 	s.printDetail("Frames go through an untrusted forwarder, which sends them to anyone who asks.")
 
-	for _, playStep := range []func(context.Context) error{s.playJoins, s.playFrames, s.playHangUp, s.playSilentDevice, s.playBan} {
+	for _, playStep := range []func(context.Context) error{s.playJoins, s.playFrames, s.playHangUp, s.playSilentDevice, s.playBan, s.playTownHall} {
 		if err := playStep(ctx); err != nil {
 			return err
 		}
@@ -65,12 +63,22 @@ func Run(ctx context.Context, output io.Writer) (err error) {
 	return nil
 }
 
+func (s *script) closeParticipants() {
+	for _, p := range s.participants {
+		p.close()
+	}
+}
+
 func (s *script) playJoins(ctx context.Context) error {
 	s.printHeading("2. Six devices join one call, each through its own home server")
 	for index, name := range []string{Moderator, "bob", "carol", "dave", "erin", "frank"} {
 		start := time.Now()
 		server := s.Federation.Servers[index%len(s.Federation.Servers)]
-		joined, err := joinCall(ctx, s.Deployment, name, server)
+		token, err := server.IssueToken(name)
+		if err != nil {
+			return err
+		}
+		joined, err := joinCall(ctx, s.Deployment, name, server, token)
 		if err != nil {
 			return err
 		}
@@ -159,6 +167,11 @@ func (s *script) showFrame(ctx context.Context, text string) error {
 	if err != nil {
 		return err
 	}
+	s.printReceptions(sender, text, receptions)
+	return checkReceptions(sender, text, receptions)
+}
+
+func (s *script) printReceptions(sender *participant, text string, receptions []reception) {
 	s.printDetail("%s says %q", sender.name, text)
 	for _, result := range receptions {
 		if result.decryptErr == nil {
@@ -167,7 +180,6 @@ func (s *script) showFrame(ctx context.Context, text string) error {
 			s.printDetail("  %-5s %s", result.receiver.name, result.decryptErr)
 		}
 	}
-	return checkReceptions(sender, text, receptions)
 }
 
 // checkRosters returns nil if every server lists exactly the participants that have not left.
@@ -230,6 +242,11 @@ func (s *script) exchangeFrame(ctx context.Context, sender *participant, text st
 	if err := sender.sendFrame(ctx, text); err != nil {
 		return nil, err
 	}
+	return s.receiveFrame(ctx, sender)
+}
+
+// receiveFrame lets every participant but sender read its next frame.
+func (s *script) receiveFrame(ctx context.Context, sender *participant) ([]reception, error) {
 	var receptions []reception
 	for _, receiver := range s.participants {
 		if receiver == sender {
