@@ -87,8 +87,9 @@ export async function pressVisible(scope: Page | Locator, name: string): Promise
 }
 
 /** Creates a guest link on the moderator's server, and returns what the page copies to the clipboard. */
-export async function shareGuestLink(moderator: Page): Promise<string> {
+export async function shareGuestLink(moderator: Page, maxGuestCount?: number): Promise<string> {
   await pressVisible(moderator, "Guest links");
+  if (maxGuestCount) await moderator.getByLabel("Guests, at most").fill(String(maxGuestCount));
   await pressVisible(moderator, "Create link");
   await pressVisible(moderator, "Copy");
   await moderator.getByText("Copied.").waitFor();

@@ -4,12 +4,19 @@ import type { Call, MembershipId } from "@rollcall/client";
 import { ConnectionState, type Participant, RoomEvent, Track } from "livekit-client";
 import { attachLiveKit, type LiveKitAttachment } from "../../../src/livekit.js";
 import type { AudioVideo, Playback, Source } from "./audio-video.js";
+import { SoundMeter } from "./sound-meter.js";
+
+/** More than the interval of the page's renders, so that no sound is missed. */
+const samples = new Float32Array(8_192);
 
 export class SfuMedia implements AudioVideo {
   readonly sources: Source[] = ["microphone", "camera"];
   readonly #attachment: LiveKitAttachment;
   readonly #selection = { microphone: false, camera: false };
   readonly #videos = new WeakMap<Track, HTMLVideoElement>();
+  /** By the decrypted audio track. */
+  readonly #analyses = new WeakMap<MediaStreamTrack, { analyser: AnalyserNode; meter: SoundMeter }>();
+  #context: AudioContext | undefined;
   #lastError = "";
 
   constructor(call: Call) {
@@ -32,6 +39,7 @@ export class SfuMedia implements AudioVideo {
 
   resumePlayback(): void {
     this.#attachment.room.startAudio().catch(console.warn);
+    this.#context?.resume().catch(console.warn);
   }
 
   isCapturing(source: Source): boolean {
@@ -50,13 +58,33 @@ export class SfuMedia implements AudioVideo {
     const playbacks = new Map<MembershipId, Playback>();
     for (const participant of [localParticipant, ...remoteParticipants.values()]) {
       if (!participant.isMicrophoneEnabled && !participant.isCameraEnabled) continue;
-      playbacks.set(participant.identity, { isAudible: participant.isSpeaking, video: this.#getVideo(participant) });
+      playbacks.set(participant.identity, {
+        isAudible: this.#isAudible(participant),
+        video: this.#getVideo(participant),
+      });
     }
     return playbacks;
   }
 
   close(): void {
     void this.#attachment.close();
+    if (this.#context?.state !== "closed") this.#context?.close().catch(console.warn);
+  }
+
+  /** LiveKit's own `isSpeaking` comes from the packets' headers, so it is true also if nothing decrypts. */
+  #isAudible(participant: Participant): boolean {
+    const track = participant.getTrackPublication(Track.Source.Microphone)?.track?.mediaStreamTrack;
+    if (!track) return false;
+    let analysis = this.#analyses.get(track);
+    if (!analysis) {
+      this.#context ??= new AudioContext();
+      analysis = { analyser: new AnalyserNode(this.#context, { fftSize: samples.length }), meter: new SoundMeter() };
+      this.#context.createMediaStreamSource(new MediaStream([track])).connect(analysis.analyser);
+      this.#analyses.set(track, analysis);
+    }
+    analysis.analyser.getFloatTimeDomainData(samples);
+    analysis.meter.addSamples(samples);
+    return analysis.meter.isAudible;
   }
 
   #getVideo(participant: Participant): HTMLVideoElement | undefined {

@@ -1,13 +1,11 @@
 import type { Bytes } from "@rollcall/client";
+import { SoundMeter } from "./sound-meter.js";
 import { opusFormat } from "./voice-format.js";
 
 /** Playback starts this long after the first packet, which absorbs as much jitter. */
 const jitterBufferSeconds = 0.15;
 /** Packets that would play later than this are dropped, so that a stall adds no lasting delay. */
 const maxDelaySeconds = 0.6;
-const minAudibleAmplitude = 0.02;
-/** Bridges the pauses between words. */
-const audibleHoldMs = 1_000;
 
 /** Plays the Opus packets of one sender. */
 export class VoicePlayer {
@@ -15,14 +13,14 @@ export class VoicePlayer {
   readonly #decoder = new AudioDecoder({ output: (samples) => this.#playSamples(samples), error: console.warn });
   /** On the clock of the AudioContext. */
   #queueEndSeconds = 0;
-  #audibleAtMs = -Infinity;
+  readonly #meter = new SoundMeter();
 
   constructor(private readonly context: AudioContext) {
     this.#decoder.configure(opusFormat);
   }
 
   get isAudible(): boolean {
-    return performance.now() - this.#audibleAtMs < audibleHoldMs;
+    return this.#meter.isAudible;
   }
 
   /** A malformed packet closes the decoder. */
@@ -51,6 +49,6 @@ export class VoicePlayer {
     source.connect(context.destination);
     source.start(this.#queueEndSeconds);
     this.#queueEndSeconds += buffer.duration;
-    if (channel.some((sample) => Math.abs(sample) > minAudibleAmplitude)) this.#audibleAtMs = performance.now();
+    this.#meter.addSamples(channel);
   }
 }
