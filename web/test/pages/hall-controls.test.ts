@@ -82,6 +82,24 @@ test("a resident's private message is answered, and a recorder is announced", as
   await carol.getByText("no other moderator is in the call").waitFor();
 });
 
+test("an invited moderator joins the closed hall, until a demotion", async (context) => {
+  const visitors = createVisitors(context);
+  const chair = await visitors.createHall("Harbour");
+  await pressVisible(chair, "Moderate");
+  await chair.getByLabel("As a moderator").check();
+  await chair.getByLabel("User to invite").fill("@emi:server2.test");
+  await pressVisible(chair, "Invite");
+  await findRow(chair, "Moderators below you", "@emi:server2.test").waitFor();
+  const clerk = await visitors.openAccount(2, "Emi Tanaka");
+  await pressVisible(findRow(clerk, "My rooms", "Harbour"), "Open");
+  await pressVisible(clerk, "Join");
+  await clerk.getByText("The call is closed: only moderators").waitFor();
+  await pressVisible(chair, "Demote…");
+  await confirmAction(chair, "Remove as moderator");
+  await pressVisible(clerk, "Join again");
+  await waitForStatus(clerk, "Not open yet", timeoutMs);
+});
+
 test("an invitation rings on another server, and the invitee becomes the room's owner", async (context) => {
   const visitors = createVisitors(context);
   const [alice, bob] = [await visitors.openAccount(0, "Alice Moreau"), await visitors.openAccount(1, "Farid Haddad")];

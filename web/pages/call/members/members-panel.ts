@@ -77,7 +77,10 @@ export class MembersPanel {
     let decryptedCount = 0;
     for (const reception of receptions.values()) if (reception.isDecrypted && isRecent(reception)) decryptedCount++;
     const total = `${(isSummary ? memberCount : members.size).toLocaleString("en")} ${rosterLabels[phase] ?? "in the call"}`;
-    setText("roster-summary", `${total} · you decrypt ${decryptedCount.toLocaleString("en")}`);
+    // Only the forwarder's frames pass through the page.
+    const decrypted =
+      this.context.media.state === "absent" ? "" : ` · you decrypt ${decryptedCount.toLocaleString("en")}`;
+    setText("roster-summary", total + decrypted);
   }
 
   async renderSafetyCode(): Promise<void> {

@@ -42,7 +42,7 @@ export function createMemberButtons(room: Room, dialog: Dialog, member: Member, 
   if (member.kind !== MemberKind.GUEST) {
     const isModerator = room.isModerator(userId);
     const label = isModerator ? "Remove as moderator" : "Make moderator";
-    addConfirmation(label, () => confirmLevel(room, member, isModerator ? 0 : moderatorLevel), "");
+    addConfirmation(label, () => confirmLevel(room, { userId, name }, isModerator ? 0 : moderatorLevel), "");
     if (isModerator && room.hasSettings && room.isOwner())
       addConfirmation("Transfer the room", () => confirmTransfer(room, member), "");
   }
@@ -92,20 +92,15 @@ export function confirmBan(room: Room, { userId, name }: DepartedUser, onSettled
   });
 }
 
-function confirmLevel(room: Room, member: Member, level: number): void {
-  const [request, name] = [
-    { roomId: room.roomId, userId: member.userId, level: BigInt(level) },
-    getDisplayName(member),
-  ];
+export function confirmLevel(room: Room, { userId, name }: DepartedUser, level: number): void {
+  const request = { roomId: room.roomId, userId, level: BigInt(level) };
   const powers = "admit guests, give the floor, ban members, change the settings and export the attendance";
   confirmAction({
     question: level > 0 ? `Make ${name} a moderator?` : `Remove ${name} as a moderator?`,
     consequence:
-      level > 0
-        ? `${member.userId} can then ${powers}.`
-        : `${member.userId} stays in the call. Their guest links stop working.`,
+      level > 0 ? `${userId} can then ${powers}.` : `${userId} stays in the call. Their guest links stop working.`,
     buttonLabel: level > 0 ? "Make moderator" : "Remove as moderator",
-    action: () => room.moderate(({ rooms }) => rooms.setPowerLevel(request, callOptions), member.userId),
+    action: () => room.moderate(({ rooms }) => rooms.setPowerLevel(request, callOptions), userId),
   });
 }
 

@@ -16,8 +16,8 @@ import type { DepartedUsers } from "../members/departed-users.js";
 import { confirmAction, Dialog } from "../ui/dialog.js";
 import { PagedList } from "../ui/paged-list.js";
 import { describeRequestFailure } from "../failures.js";
-import { confirmBan } from "./member-actions.js";
-import { callOptions, type Room } from "../room.js";
+import { confirmBan, confirmLevel } from "./member-actions.js";
+import { callOptions, moderatorLevel, type Room } from "../room.js";
 
 /** Shorter lists get no search box. */
 const maxUnfilteredCount = 20;
@@ -39,6 +39,9 @@ export class ModerationDialog {
   );
   readonly #bans = createUserList("bans", "Lift ban", (button, { userId }) =>
     this.#changeRoom(button, () => this.#liftBan(userId)),
+  );
+  readonly #moderators = createUserList("moderators", "Demote…", (_, { userId }) =>
+    confirmLevel(this.room, { userId, name: userId }, 0),
   );
   readonly #departures = createUserList("departures", "Ban…", (_, user) => this.#confirmBan(user));
   /** Its members are the invited and the banned. It is undefined while loading, and after a failed read. */
@@ -145,6 +148,7 @@ export class ModerationDialog {
     const { roomId } = this.room;
     const userId = this.#readUserId(this.#inviteInput);
     if (!userId) return;
+    const roleInput = getElement("invite-as-moderator", HTMLInputElement);
     this.#changeRoom(getElement("invite", HTMLButtonElement), async () => {
       const ringUntil = getElement("ring", HTMLInputElement).checked
         ? timestampFromMs(Date.now() + ringDurationMs)
@@ -152,6 +156,11 @@ export class ModerationDialog {
       const { receipt } = await this.room.moderate(({ rooms }) =>
         rooms.inviteUser({ roomId, userId, ringUntil }, callOptions),
       );
+      if (roleInput.checked) {
+        const level = BigInt(moderatorLevel);
+        await this.room.moderate(({ rooms }) => rooms.setPowerLevel({ roomId, userId, level }, callOptions), userId);
+        roleInput.checked = false;
+      }
       if (this.#inviteInput.value.trim() === userId) this.#inviteInput.value = "";
       // Servers keep no list of their users, so none can check the name of somebody who has never entered the room.
       if (receipt?.moderation?.isKnownUser !== false) return;
@@ -208,6 +217,10 @@ export class ModerationDialog {
     const filterUsers = (users: UserRow[]) =>
       users.filter(({ userId, detail }) => `${userId} ${detail}`.toLowerCase().includes(query));
     this.#invites.render(filterUsers(invites), emptyText);
+    const moderatorIds = Object.keys(this.room.state?.moderatorLevels ?? {}).filter(
+      (id) => this.#settings && this.room.canModerate(id),
+    );
+    this.#moderators.render(filterUsers(moderatorIds.sort().map((userId) => ({ userId, detail: "" }))), emptyText);
     this.#bans.render(filterUsers(bans), emptyText);
     this.#departures.render(filterUsers(departures), emptyText);
   }

@@ -1,6 +1,6 @@
 // The dialog for the room's name and settings. A setting that the page does not know gets a text box.
 
-import { addClickListener, addSubmitListener, createElement, getElement } from "../../dom.js";
+import { addClickListener, addSubmitListener, createElement, getElement, setText } from "../../dom.js";
 import { callOptions, moderatorLevel, type Room } from "../room.js";
 import { Dialog } from "../ui/dialog.js";
 
@@ -65,6 +65,7 @@ export class SettingsDialog {
     getElement("settings-fields", HTMLElement).replaceChildren(
       ...this.#controls.map((control) => createElement("label", "field", getField(control.name).label, control)),
     );
+    setText("room-id", this.room.roomId);
     this.#dialog.open();
   }
 
