@@ -108,7 +108,7 @@ func printInspectedMembers(console *Console, response *pb.DiagnoseCallResponse) 
 			connection = cmp.Or(device.NodeAddress, "open")
 		}
 		if device.UnacknowledgedKeyCount > 0 {
-			keys = fmt.Sprintf("%d, since %s", device.UnacknowledgedKeyCount, formatOptionalAge(&device.UnacknowledgedKeyAgeMs))
+			keys = fmt.Sprintf("%d, oldest %s", device.UnacknowledgedKeyCount, formatOptionalAge(&device.UnacknowledgedKeyAgeMs))
 		}
 		var requests []string
 		for _, request := range device.KeyRequests {

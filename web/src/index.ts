@@ -18,7 +18,9 @@ export {
 } from "./exported-key.js";
 export { followRosters, type FollowRostersOptions, type RosterEvent } from "./follow-rosters.js";
 export {
+  type CallFinding,
   type CallStatus,
+  FindingCause,
   type MirrorStatus,
   type NodeStatus,
   PeerPath,

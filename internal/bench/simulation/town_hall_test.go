@@ -34,8 +34,8 @@ type hallAction struct {
 
 // Each feature has its actions, and its checks after the faults, in a file of its own.
 var (
-	hallActions     = slices.Concat(stageActions, guestActions, roomListActions)
-	hallFinalChecks = []func(*townHall){verifyFinalRoomLists, verifyFinalGuests, verifyFinalStage}
+	hallActions     = slices.Concat(stageActions, guestActions, roomListActions, operatorActions)
+	hallFinalChecks = []func(*townHall){verifyFinalRoomLists, verifyFinalGuests, verifyFinalRemovals, verifyFinalStage}
 )
 
 func TestTownHallSchedules(t *testing.T) { simulateTownHalls(t, SingleDisk) }
@@ -77,6 +77,7 @@ type townHall struct {
 	moderators, residents []*hallUser
 	stage                 *check.Stage
 	guests                hallGuests
+	removals              hallRemovals
 	roomLists             *roomListModel
 	faults                []scenario.Fault
 	// ctx ends with the hall's devices.

@@ -1,7 +1,6 @@
 package call
 
 import (
-	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/admission"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -9,13 +8,15 @@ import (
 // OperatorControl executes the removals of the server's operator.
 type OperatorControl struct{ *Machine }
 
+// MayRecoverMembers reports whether a mirror or a peer may still return a membership that the disk has lost. RemoveMembers would miss it.
+func (m OperatorControl) MayRecoverMembers() bool {
+	return m.recovery.MayRecoverLostEvents(m.now) && !m.isLogIntact()
+}
+
 // RemoveMembers ends the live memberships, the expired ones and the pending joins of one local device in r. An empty deviceID selects
 // all devices of userID, and an empty userID all local users. writeEpoch may be nil. It returns the number of live ones.
-func (m OperatorControl) RemoveMembers(r *Room, userID, deviceID string, writeEpoch *pb.WriteValue) (endedCount int, _ error) {
+func (m OperatorControl) RemoveMembers(r *Room, userID, deviceID string, writeEpoch *pb.WriteValue) (endedCount int) {
 	const reason = pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED
-	if m.recovery.MayRecoverLostEvents(m.now) {
-		return 0, apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the server may still recover memberships that its disk has lost")
-	}
 	target, rowKey := admission.Target{UserID: userID}, admission.ComputeOperatorKey(r.ID)
 	if deviceID != "" {
 		target.DeviceMarker = admission.ComputeDeviceKey(r.ID, userID, deviceID).GetPrefix()
@@ -28,5 +29,5 @@ func (m OperatorControl) RemoveMembers(r *Room, userID, deviceID string, writeEp
 			endedCount++
 		}
 	}
-	return endedCount, nil
+	return endedCount
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/core/call"
@@ -12,6 +13,8 @@ import (
 	"github.com/rollcall/rollcall/internal/writeepoch"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+const recoveryPollInterval = 100 * time.Millisecond
 
 // OperatorRequests executes the operator's requests about one call. None of them waits for another server of the room.
 type OperatorRequests struct{ *Service }
@@ -27,8 +30,32 @@ func (s OperatorRequests) findStoredRoom(roomID string) (*Room, error) {
 	return r, err
 }
 
+func (s OperatorRequests) getControl() call.OperatorControl {
+	return call.OperatorControl{Machine: s.rooms.Calls}
+}
+
+// waitForRecovery returns at once, except in the first seconds of a run whose disk may have lost events.
+func (s OperatorRequests) waitForRecovery(ctx context.Context) error {
+	for {
+		mayRecover := false
+		err := s.host.Run(ctx, func() error {
+			mayRecover = s.getControl().MayRecoverMembers()
+			return s.rooms.CheckReady()
+		})
+		if err != nil || !mayRecover {
+			return err
+		}
+		if err := s.rooms.Clock.Sleep(ctx, recoveryPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
 // RemoveMembers is call.OperatorControl.RemoveMembers. typedID is empty, or a user ID as the operator typed it; see resolveTarget.
 func (s OperatorRequests) RemoveMembers(ctx context.Context, roomID, typedID, deviceID string) (*pb.Receipt, error) {
+	if err := s.waitForRecovery(ctx); err != nil {
+		return nil, err
+	}
 	var result *pb.ModerationResult
 	receipt, err := s.commitRequest(ctx, func() (*event.Event, error) {
 		r, err := s.findStoredRoom(roomID)
@@ -45,11 +72,7 @@ func (s OperatorRequests) RemoveMembers(ctx context.Context, roomID, typedID, de
 			return nil, err
 		}
 		for _, targetID := range targetIDs {
-			endedCount, err := call.OperatorControl{Machine: s.rooms.Calls}.RemoveMembers(r.Call, targetID, deviceID, writeepoch.GetEpoch(ctx))
-			if err != nil {
-				return nil, err
-			}
-			result.EndedMembershipCount += uint32(endedCount)
+			result.EndedMembershipCount += uint32(s.getControl().RemoveMembers(r.Call, targetID, deviceID, writeepoch.GetEpoch(ctx)))
 		}
 		return nil, nil
 	})
