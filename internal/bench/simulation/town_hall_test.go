@@ -46,16 +46,21 @@ func TestTownHallOutageSchedules(t *testing.T) {
 	simulateTownHalls(t, CrashLoops, Snapshots, ShortPauses, LongOutage)
 }
 
-// simulateTownHalls plays at most 4 seeds without the flag -seed-count. The seeds take turns at profiles.
-func simulateTownHalls(t *testing.T, profiles ...Profile) {
-	t.Parallel()
+// getReducedSeedCount returns at most 4 without the flag -seed-count.
+func getReducedSeedCount() int64 {
 	count := min(*seedCount, 4)
 	flag.Visit(func(set *flag.Flag) {
 		if set.Name == "seed-count" {
 			count = *seedCount
 		}
 	})
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
+	return count
+}
+
+// simulateTownHalls lets the seeds take turns at profiles.
+func simulateTownHalls(t *testing.T, profiles ...Profile) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+getReducedSeedCount(); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			s := GenerateScenario(seed, profiles[seed%int64(len(profiles))])
 			AddDeviceNodes(s)
