@@ -144,6 +144,9 @@ func (t *Table) closeInvite(ended *pb.Notice) {
 // ObserveMember follows a change of the member event of userID in state, if that event was or is an invite. A server also announces
 // another server's invite to its own user, since release 0.3 announces none.
 func (t *Table) ObserveMember(state *room.Graph, userID string) {
+	if event.IsServerUserID(userID) { // It has no login.
+		return
+	}
 	current, isLocalUser := state.GetMemberEvent(userID), t.isLocal(userID)
 	notice := &pb.Notice{UserId: userID, RoomId: state.GetRoomID(), SenderId: current.Sender, Id: current.ID[:]}
 	key := store.NewNoticeKey(t.options.ServerName, notice)
