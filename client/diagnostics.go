@@ -188,8 +188,8 @@ func (d *diagnostician) observeChange(change RosterChange) {
 		serverName := event.GetServerName(change.Member.UserID)
 		d.cutOffSenders = slices.DeleteFunc(d.cutOffSenders, func(lost cutOffSender) bool { return event.GetServerName(lost.member.UserID) == serverName })
 	case change.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED && change.Member.IsSender:
-		kept := d.cutOffSenders[max(len(d.cutOffSenders)+1-maxCutOffCount, 0):]
-		d.cutOffSenders = append(kept, cutOffSender{copyMember(change.Member), d.diagnosed.clock.Now()})
+		d.cutOffSenders = d.cutOffSenders[max(len(d.cutOffSenders)+1-maxCutOffCount, 0):]
+		d.cutOffSenders = append(d.cutOffSenders, cutOffSender{copyMember(change.Member), d.diagnosed.clock.Now()})
 	}
 }
 

@@ -68,6 +68,8 @@ export function describeDenial(error: unknown): Notice | undefined {
         text: "This room is locked. Ask a moderator to invite you, then join again. A guest needs a new link.",
         canRejoin: true,
       };
+    case DenialCause.REMOVED_BY_OPERATOR:
+      return { text: "Your server's operator removed you from this call.", canRejoin: true };
     case DenialCause.SUSPENDED:
       return { text: "Your server's operator suspended your account. Contact them to get access again." };
     case DenialCause.DEVICE_REVOKED:
@@ -78,7 +80,7 @@ export function describeDenial(error: unknown): Notice | undefined {
 }
 
 /** Keeps the direction of `text` from reordering the sentence around it. */
-function isolateText(text: string): string {
+export function isolateText(text: string): string {
   return `\u2068${text}\u2069`;
 }
 

@@ -188,9 +188,12 @@ test("a pin shows in the roster, survives a reload, and explains a changed ident
   await Promise.all([alice.reload(), bob.reload()]);
   await joinCall(bob, "bob");
   await row.getByText("Identity mismatch").waitFor();
+  await alice.getByText(/You cannot hear .bob.\. Their identity is not the one that you pinned/).waitFor();
+  await bob.getByText(/You cannot hear .alice.\. Their key has not arrived/).waitFor();
   await row.press("Enter");
   await alice.getByText("This is not the identity that you pinned").waitFor();
   await pressButton(alice, "Unpin identity");
+  await bob.locator("#diagnostics").waitFor({ state: "hidden" });
   await row.getByText("Pinned").waitFor({ state: "hidden" });
   await row.getByText("Decrypts").waitFor();
 });
@@ -210,4 +213,13 @@ test("a member's dialog explains an identity mismatch that follows its row", asy
   await row.getByText("Identity mismatch").waitFor();
   await row.press("Enter");
   await alice.getByText("This is not the identity that you pinned").waitFor();
+});
+
+test("a member that its operator removes is told so, and can join again", async (context) => {
+  const room = await createRoom(context);
+  const bob = await room.addMember(1, "bob");
+  await cluster.runRollcall(1, "call", "end", room.roomId);
+  await bob.getByText("Your server's operator removed you from this call.").waitFor();
+  await pressButton(bob, "Join again");
+  await waitForStatus(bob, "Connected", 10_000);
 });

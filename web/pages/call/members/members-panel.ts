@@ -2,6 +2,7 @@ import type { Call, CallState, KeyIndex, Member, RosterSize } from "@rollcall/cl
 import { formatCount, getElement, setText, setVisible } from "../../dom.js";
 import type { PageContext } from "../context.js";
 import type { FrameReceiver, Reception } from "../media/receiver.js";
+import { DiagnosticsNotice } from "./diagnostics-notice.js";
 import { ListenerPages } from "./listeners.js";
 import { showMemberDialog } from "./member-dialog.js";
 import { isRecording } from "./names.js";
@@ -26,6 +27,7 @@ export class MembersPanel {
   floorHolders: Member[] = [];
   recorders: Member[] = [];
   readonly #roster: RosterView;
+  readonly #diagnostics: DiagnosticsNotice;
   #hasRosterChanged = true;
   /** The size of the roster while the call last had one. */
   #size: RosterSize = { memberCount: 0, isSummary: false };
@@ -47,6 +49,7 @@ export class MembersPanel {
             : "",
       }),
     });
+    this.#diagnostics = new DiagnosticsNotice(call);
     this.listenerPages = new ListenerPages(call, () => (this.#hasRosterChanged = true));
     call.on("rosterSize", (size) => {
       this.#hasRosterChanged ||= size.isSummary !== this.#size.isSummary;
@@ -74,6 +77,7 @@ export class MembersPanel {
       if (getElement("safety-dialog", HTMLDialogElement).open) void this.renderSafetyCode();
     }
     this.#roster.render();
+    this.#diagnostics.render();
     let decryptedCount = 0;
     for (const reception of receptions.values()) if (reception.isDecrypted && isRecent(reception)) decryptedCount++;
     const total = `${(isSummary ? memberCount : members.size).toLocaleString("en")} ${rosterLabels[phase] ?? "in the call"}`;
