@@ -77,3 +77,10 @@ Both ran commit d822a13a, with a generator lag of under 5 ms at p99. Hosts took 
 ## Does `national` hold?
 
 A tenth of it needs about 22 cores, and on eight shared ones it only starved. So it first runs on one separate machine of 32 cores, and then whole.
+
+Both ran commit 8f870eba.
+
+| Scenario, seed, machines | Violations | Observed |
+| --- | --- | --- |
+| A tenth, 9305, 1 | 0 | No figure: the host took a fifth of the CPU time, and the generator was 2.3 s late at p99 |
+| `national`, 9306, 36 for servers and 46 for load | **Millions; the run is void** | The largest server [never recovered from its failover](large-server-without-a-leader.md), and about 70,000 joins never completed. The load hosts were interrupted before their final comparisons had ended |

@@ -24,9 +24,10 @@ type lapsedRooms struct {
 // ListLapsedLeases returns the memberships whose leases have lapsed by the keep-alives that this edge knows of.
 func (e *Edge) ListLapsedLeases() map[event.MembershipID]bool {
 	isLapsed, now := map[event.MembershipID]bool{}, e.options.Clock.Now()
-	for _, listed := range e.leases.describeLeases(true).GetLeases() {
-		if listed.KeepAliveAtUs != 0 && now.Sub(clock.Time(listed.KeepAliveAtUs)) >= limits.LapseDelay {
-			isLapsed[event.MembershipID(listed.MembershipId)] = true
+	_, leases := e.leases.copyLeases()
+	for _, listed := range leases {
+		if keepAliveAt := clock.Time(listed.lease.getKeepAliveTime(true)); keepAliveAt != 0 && now.Sub(keepAliveAt) >= limits.LapseDelay {
+			isLapsed[listed.id] = true
 		}
 	}
 	return isLapsed

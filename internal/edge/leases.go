@@ -45,6 +45,8 @@ type replicatedLease struct {
 	keepAliveAt, sentKeepAliveAt atomic.Int64
 	// receivedKeepAliveAt is the clock.Time of the latest that any edge is known to have received, which no core may have applied.
 	receivedKeepAliveAt atomic.Int64
+	// hasLocalKeepAlive is set once this edge has received one itself.
+	hasLocalKeepAlive atomic.Bool
 	// outbox is nil unless the membership has one on this edge.
 	outbox atomic.Pointer[outbox]
 	// linkCount is that of the replica at the lease's last update. The replica's mutex guards it.
@@ -61,15 +63,30 @@ func (l *replicatedLease) recordKeepAlive(writtenAtUs int64) {
 	}
 }
 
+func (l *replicatedLease) recordLocalKeepAlive(writtenAt clock.Time) {
+	l.hasLocalKeepAlive.Store(true)
+	l.recordKeepAlive(int64(writtenAt))
+}
+
+// getKeepAliveTime with includesReceived counts the keep-alives that no core has applied.
+func (l *replicatedLease) getKeepAliveTime(includesReceived bool) int64 {
+	keepAliveAt := l.keepAliveAt.Load()
+	// Zero is a membership that has not resumed, which only a core may change.
+	if includesReceived && keepAliveAt != 0 {
+		return max(keepAliveAt, l.receivedKeepAliveAt.Load())
+	}
+	return keepAliveAt
+}
+
 // recordKeepAlive records writtenAt in the lease of the membership that s has or is resuming. The ID includes the
 // authenticated user and device, so a resume can name no other lease. The caller must hold s.mutex.
 func (s *session) recordKeepAlive(writtenAt clock.Time) {
 	if join := s.join.GetJoin(); s.isResuming && len(join.PublicKey) == event.PublicKeySize && event.ValidateRoomID(join.RoomId) == nil {
-		s.edge.leases.findLease(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey)).recordKeepAlive(int64(writtenAt))
+		s.edge.leases.findLease(event.ComputeMembershipID(join.RoomId, s.userID, s.deviceID, join.PublicKey)).recordLocalKeepAlive(writtenAt)
 	} else if own := s.outbox; own != nil {
 		own.room.mutex.Lock()
 		defer own.room.mutex.Unlock()
-		own.lease.recordKeepAlive(int64(writtenAt))
+		own.lease.recordLocalKeepAlive(writtenAt)
 	}
 }
 
@@ -203,11 +220,17 @@ func (e *Edge) applyLeases(update *pb.LeaseUpdate, isCurrent bool, convertTime f
 // DescribeLeases returns the complete replica, from which a new leader on this node continues. It returns nil if the
 // replica is older than maxAge. Beyond limits.MaxHandoverAge, it includes the keep-alives that no core has applied.
 func (e *Edge) DescribeLeases(maxAge time.Duration) *pb.LeaseUpdate {
-	described := e.leases.describeLeases(e.GetLeaseReplicaAge() > limits.MaxHandoverAge)
+	described := e.leases.describeLeases(e.GetLeaseReplicaAge() > limits.MaxHandoverAge, nil)
 	if e.options.Clock.Now().Sub(clock.Time(described.GetAsOfUs())) > maxAge {
 		return nil
 	}
 	return described
+}
+
+// DescribeKeepAlives returns the leases of the devices whose keep-alives this edge has received itself. Each node asks each other one,
+// so whole replicas would cost the square of the nodes' count.
+func (e *Edge) DescribeKeepAlives() *pb.LeaseUpdate {
+	return e.leases.describeLeases(true, func(listed *replicatedLease) bool { return listed.hasLocalKeepAlive.Load() })
 }
 
 // GetLeaseReplicaAge returns the time since a core made the last update of the replica.
@@ -215,7 +238,7 @@ func (e *Edge) GetLeaseReplicaAge() time.Duration {
 	return e.options.Clock.Now().Sub(clock.Time(e.leases.sealedAt.Load()))
 }
 
-// MergeKeepAlives records the keep-alives in another edge's result of DescribeLeases, which may be nil.
+// MergeKeepAlives records the keep-alives in another edge's result of DescribeLeases or DescribeKeepAlives, which may be nil.
 func (e *Edge) MergeKeepAlives(described *pb.LeaseUpdate) {
 	for _, listed := range described.GetLeases() {
 		e.leases.findLease(event.MembershipID(listed.MembershipId)).recordKeepAlive(listed.KeepAliveAtUs)
@@ -226,21 +249,32 @@ func (e *Edge) MergeKeepAlives(described *pb.LeaseUpdate) {
 func ConvertLeases(described *pb.LeaseUpdate, convertTime func(clock.Time) clock.Time) *pb.LeaseUpdate {
 	var replica leaseReplica
 	replica.applyUpdate(described, true, convertTime)
-	return replica.describeLeases(false)
+	return replica.describeLeases(false, nil)
 }
 
-// describeLeases returns nil before the first update.
-func (r *leaseReplica) describeLeases(includesReceived bool) *pb.LeaseUpdate {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	described := proto.CloneOf(r.timeline)
-	for id, listed := range r.byID {
-		keepAliveAt := listed.keepAliveAt.Load()
-		// Zero is a membership that has not resumed, which only a core may change.
-		if includesReceived && keepAliveAt != 0 {
-			keepAliveAt = max(keepAliveAt, listed.receivedKeepAliveAt.Load())
+// describeLeases returns nil before the first update. isSelected may be nil, which selects all.
+func (r *leaseReplica) describeLeases(includesReceived bool, isSelected func(*replicatedLease) bool) *pb.LeaseUpdate {
+	described, listed := r.copyLeases()
+	for index := range listed {
+		if copied := &listed[index]; isSelected == nil || isSelected(copied.lease) {
+			described.Leases = append(described.Leases, &pb.Lease{MembershipId: copied.id[:], KeepAliveAtUs: copied.lease.getKeepAliveTime(includesReceived)})
 		}
-		described.Leases = append(described.Leases, &pb.Lease{MembershipId: id[:], KeepAliveAtUs: keepAliveAt})
 	}
 	return described
+}
+
+type listedLease struct {
+	id    event.MembershipID
+	lease *replicatedLease
+}
+
+// copyLeases allocates almost nothing under the mutex, for which the core's event loop and the edge's batches wait.
+func (r *leaseReplica) copyLeases() (timeline *pb.LeaseUpdate, leases []listedLease) {
+	leases = make([]listedLease, 0, LeaseReader{r}.CountLeases())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, listed := range r.byID {
+		leases = append(leases, listedLease{id, listed})
+	}
+	return proto.CloneOf(r.timeline), leases
 }

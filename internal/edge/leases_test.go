@@ -109,3 +109,17 @@ func TestLeaseReplicaIsCompleteOrAbsent(t *testing.T) {
 		requireLeaseCount(0)
 	})
 }
+
+func TestDescribedKeepAlivesOmitTheDevicesOfOtherEdges(t *testing.T) {
+	runCall(t, 0, func(c *testCall) {
+		local, elsewhere := c.addLeasedDevice(), c.newDevice("a", false)
+		elsewhere.applyLease(c.clock.Now())
+		time.Sleep(time.Second)
+		local.sendKeepAlive()
+		local.server.edge.MergeKeepAlives(&pb.LeaseUpdate{Leases: []*pb.Lease{{MembershipId: elsewhere.id[:], KeepAliveAtUs: int64(c.clock.Now())}}})
+		leases := local.server.edge.DescribeKeepAlives().Leases
+		if len(leases) != 1 || string(leases[0].MembershipId) != string(local.id[:]) || clock.Time(leases[0].KeepAliveAtUs) != c.clock.Now() {
+			c.Errorf("the described leases are %v, expected only that of %v at %d", leases, local.id, c.clock.Now())
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	// lapseRelayDelay is the head start of the direct path. The relays then start within lapseRelayPeriod. P2: limits.LapseDelay
 	// leaves 5 s for these and the two handshakes of a relayed path.
 	lapseRelayDelay, lapseRelayPeriod = 500 * time.Millisecond, time.Second
+	// maxLapseRelayCount bounds the relayed paths of all reports. A node that is short of CPU time gets no direct answer in time, and
+	// would otherwise open one for each pair of servers.
+	maxLapseRelayCount = 32
 )
 
 // ReportLapses sends report to the server name on a connection of its own, and returns nil once that server has applied it. It needs
@@ -37,6 +41,14 @@ func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.Laps
 	startRound := func(relayName string) {
 		for addressIndex := range n.countRoundDials(name, relayName) {
 			dials.Go(func() error {
+				if relayName != "" {
+					select {
+					case n.lapseRelaySemaphore <- struct{}{}:
+						defer func() { <-n.lapseRelaySemaphore }()
+					case <-ctx.Done():
+						return context.Cause(ctx)
+					}
+				}
 				err := n.sendLapseReport(ctx, name, relayName, addressIndex, report, &hasAnswered)
 				if err == nil {
 					endDials(errDelivered)
@@ -47,7 +59,8 @@ func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.Laps
 	}
 	startRound("")
 	servers, delay := n.options.Directory.Get().ListServers(), lapseRelayDelay
-	for _, relay := range servers {
+	for _, index := range rand.Perm(len(servers)) {
+		relay := servers[index]
 		if _, err := n.listAddresses(relay.Name); err != nil || relay.Name == name || relay.Name == n.options.ServerName {
 			continue
 		}

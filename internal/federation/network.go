@@ -76,7 +76,9 @@ type Network struct {
 	incarnation            uint64
 	identity               atomic.Pointer[identity]
 	directoryReadSemaphore chan struct{}
-	counters               networkCounters
+	// lapseRelaySemaphore has a token for each relayed path of a lapse report.
+	lapseRelaySemaphore chan struct{}
+	counters            networkCounters
 	// goroutines holds everything that Run waits for.
 	goroutines sync.WaitGroup
 
@@ -122,6 +124,7 @@ func New(options Options) *Network {
 		options:                options,
 		incarnation:            incarnation,
 		directoryReadSemaphore: make(chan struct{}, maxDirectoryReadCount),
+		lapseRelaySemaphore:    make(chan struct{}, maxLapseRelayCount),
 		peers:                  map[string]*peer{},
 		relays:                 map[*relay]struct{}{},
 		lastLinkNumber:         incarnation >> 1, // A number from an earlier run then matches none of this one.

@@ -2,7 +2,5 @@
 
 package server
 
-import "github.com/rollcall/rollcall/internal/platform/tcp"
-
-// limitConnections does nothing where sockets and files do not share a limit.
-func limitConnections(*tcp.Listener) (limit int) { return 0 }
+// getDescriptorLimit returns zero where sockets and files do not share a limit.
+func getDescriptorLimit() int { return 0 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/edge"
 	"github.com/rollcall/rollcall/internal/edgelink"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/node/link"
@@ -15,14 +16,22 @@ const (
 	// keepAliveFetchInterval is shorter than an election, so each node is reached between two losses of a leader.
 	keepAliveFetchInterval = 500 * time.Millisecond
 	keepAliveFetchTimeout  = 2 * time.Second
+	// fetchIntervalPerLease lengthens that interval on a large server, whose nodes are busiest just when no leader lasts.
+	fetchIntervalPerLease = 15 * time.Microsecond
 )
+
+// getFetchInterval returns the time between two rounds of fetches from the other nodes.
+func getFetchInterval(devices *edge.Edge) time.Duration {
+	_, leases := devices.ReadLeases()
+	return min(max(keepAliveFetchInterval, time.Duration(leases.CountLeases())*fetchIntervalPerLease), keepAliveFetchTimeout)
+}
 
 // describeKeepAlives returns nil unless this node's replica of the leases is as old as in a series of failovers.
 func (s *server) describeKeepAlives() *pb.LeaseUpdate {
 	if !s.needsKeepAlives() {
 		return nil
 	}
-	return s.edge.DescribeLeases(limits.MaxSilence)
+	return s.edge.DescribeKeepAlives()
 }
 
 func (s *server) needsKeepAlives() bool {
@@ -39,7 +48,7 @@ func (s *server) exchangeKeepAlives(ctx context.Context) {
 		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives, s.describeKeepAlives)
 	})
 	tasks.Go(func() { reportLapses(ctx, s) })
-	for s.Clock.Sleep(ctx, keepAliveFetchInterval) == nil {
+	for s.Clock.Sleep(ctx, getFetchInterval(s.edge)) == nil {
 		if !s.needsKeepAlives() {
 			continue
 		}

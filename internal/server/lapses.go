@@ -17,6 +17,7 @@ import (
 // lapseReporter sends each server at most one report at a time.
 type lapseReporter struct {
 	*server
+	dialer *federation.Network
 	// isReporting has the names of those servers. reportedCounts has, as an int, the memberships in each one's last applied report.
 	isReporting, reportedCounts sync.Map
 	reports                     sync.WaitGroup
@@ -24,9 +25,9 @@ type lapseReporter struct {
 
 // reportLapses runs until ctx ends.
 func reportLapses(ctx context.Context, s *server) {
-	reporter := &lapseReporter{server: s}
+	reporter := &lapseReporter{server: s, dialer: s.newDialer()}
 	defer reporter.reports.Wait()
-	for s.Clock.Sleep(ctx, keepAliveFetchInterval) == nil {
+	for s.Clock.Sleep(ctx, getFetchInterval(s.edge)) == nil {
 		if !s.needsKeepAlives() {
 			reporter.reportedCounts.Clear()
 		} else if len(s.edge.ListLapsedLeases()) > 0 && reporter.isInFailoverSeries(ctx) {
@@ -59,7 +60,7 @@ func (r *lapseReporter) startReport(ctx context.Context, name string, report *pb
 	}
 	r.reports.Go(func() {
 		defer r.isReporting.Delete(name)
-		if err := r.newDialer().ReportLapses(ctx, name, report); err != nil {
+		if err := r.dialer.ReportLapses(ctx, name, report); err != nil {
 			r.Logger.Debug("cannot report lapsed leases", "peer", name, "error", err)
 			return
 		}

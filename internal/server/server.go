@@ -210,7 +210,7 @@ func (s *server) serve(ctx context.Context) error {
 	}
 	s.Logger.Info("starting", "server", s.Config.ServerName, "version", s.Version, "devices", listener.Addr().String())
 	if sockets, isTCP := listener.(*tcp.Listener); isTCP {
-		if limit := limitConnections(sockets); s.nodes != nil {
+		if limit := limitConnections(sockets, len(s.Directory.ListActive())); s.nodes != nil {
 			s.nodes.steering.connectionLimit = limit
 			sockets.RefuseExcess()
 		}
@@ -258,7 +258,7 @@ func (s *server) applyDefaults() error {
 	}
 	s.elapsedSource = elapsed.NewSource(cmp.Or(s.Boot, elapsed.NewUnknownBoot()))
 	if s.Listen == nil {
-		s.Listen = tcp.Listen
+		s.Listen = listenWithFileReserve
 	}
 	if s.Dial == nil {
 		s.Dial = tcp.Dial

@@ -18,6 +18,8 @@ type Listener struct {
 	evictions evictionSet
 	// refusesExcess is set by RefuseExcess.
 	refusesExcess bool
+	// descriptorLimit is zero, or the argument of SetDescriptorLimit.
+	descriptorLimit uintptr
 }
 
 // NewListener wraps a TCP listener.
@@ -37,6 +39,24 @@ func (l *Listener) SetLimit(connectionCount int) {
 // RefuseExcess makes Accept close a connection that exceeds the limit instead of waiting, so that its client turns to
 // another address at once. It must precede Accept.
 func (l *Listener) RefuseExcess() { l.refusesExcess = true }
+
+// SetDescriptorLimit makes Accept close a connection whose descriptor is at least limit. A system assigns the lowest free one, so
+// this leaves the higher ones to files, whatever has taken the others. It must precede Accept.
+func (l *Listener) SetDescriptorLimit(limit int) { l.descriptorLimit = uintptr(limit) }
+
+func (l *Listener) acceptBelowDescriptorLimit() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		isExcess := false
+		if err == nil && l.descriptorLimit != 0 {
+			controlSocket(socket, func(descriptor uintptr) { isExcess = descriptor >= l.descriptorLimit })
+		}
+		if !isExcess {
+			return socket, err
+		}
+		_ = socket.Close() // Nothing was read or written.
+	}
+}
 
 // acquireSlot reports false if the listener closes first.
 func (l *Listener) acquireSlot() bool {
@@ -70,7 +90,7 @@ func (l *Listener) acceptAfterWait() (net.Conn, error) {
 	if !isAcquired {
 		return nil, net.ErrClosed
 	}
-	socket, err := l.Listener.Accept()
+	socket, err := l.acceptBelowDescriptorLimit()
 	if err != nil {
 		l.slots.Release(1)
 	}
@@ -79,7 +99,7 @@ func (l *Listener) acceptAfterWait() (net.Conn, error) {
 
 func (l *Listener) acceptWithinLimit() (net.Conn, error) {
 	for {
-		socket, err := l.Listener.Accept()
+		socket, err := l.acceptBelowDescriptorLimit()
 		if err != nil || l.slots.TryAcquire(1) {
 			return socket, err
 		}
