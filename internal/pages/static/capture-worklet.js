@@ -1,0 +1,1 @@
+var o="capture";var e=class extends AudioWorkletProcessor{#o=new Float32Array(2880);#e=0;#r=!1;constructor(){super(),this.port.onmessage=()=>this.#r=!0}process([s]){for(let t of s?.[0]??[])this.#o[this.#e++]=t,!(this.#e<2880)&&(this.port.postMessage(this.#o),this.#e=0);return!this.#r}};registerProcessor(o,e);
