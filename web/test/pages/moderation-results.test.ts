@@ -34,7 +34,7 @@ test("a user who has hung up can be banned, and so can any user ID", async (cont
 test("on a phone, an error is in view below its control, until the next action", async (context) => {
   const room = await createRoom(context);
   for (let index = 0; index < 12; index++) {
-    await room.service.inviteUser({ roomId: room.roomId, userId: `@guest${index}:server0.test` });
+    await room.service.inviteUser({ roomId: room.roomId, userId: `@invitee${index}:server0.test` });
     await room.service.banUser({ roomId: room.roomId, userId: `@troll${index}:server0.test` });
   }
   const alice = await room.addMember(0, "alice", { viewport: { width: 360, height: 480 } });

@@ -134,13 +134,13 @@ test("a moderator invites a user to a locked room, and withdraws an invitation",
 test("a long list of invitations can be searched", async (context) => {
   const room = await createRoom(context);
   for (let index = 100; index < 160; index++) {
-    await room.service.inviteUser({ roomId: room.roomId, userId: `@guest${index}:server0.test` });
+    await room.service.inviteUser({ roomId: room.roomId, userId: `@invitee${index}:server0.test` });
   }
   const alice = await room.addMember(0, "alice");
   await pressButton(alice, "Moderate");
   await alice.getByText("10 more").waitFor();
-  await alice.getByLabel("Search users").fill("GUEST159");
-  await alice.getByText("@guest159:").waitFor();
+  await alice.getByLabel("Search users").fill("INVITEE159");
+  await alice.getByText("@invitee159:").waitFor();
 });
 
 test("every member sees the lock and a promotion, and Unlock room warns first", async (context) => {
