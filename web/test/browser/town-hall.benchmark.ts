@@ -61,18 +61,30 @@ for (const [index, name] of ["Bob Okafor", "Carol Lindqvist"].entries()) {
 }
 await waitForText(chair, "roster-summary", "^1 in the call");
 
-const guests = spawn(join(directory, "goguests"), links, { stdio: ["pipe", "pipe", "inherit"] });
-const output = createInterface(guests.stdout);
-const commandGuests = async (command: string) => {
-  guests.stdin.write(`${command}\n`);
-  await once(output, "line", { signal: AbortSignal.timeout(stepTimeoutMs) });
+// Each server's guests are a process.
+const audiences = links.map((link) => {
+  const child = spawn(join(directory, "goguests"), [link], { stdio: ["pipe", "pipe", "inherit"] });
+  return { child, output: createInterface(child.stdout) };
+});
+const commandGuests = (createCommand: (serverIndex: number) => string) =>
+  Promise.all(
+    audiences.map(({ child, output }, serverIndex) => {
+      child.stdin.write(`${createCommand(serverIndex)}\n`);
+      return once(output, "line", { signal: AbortSignal.timeout(stepTimeoutMs) });
+    }),
+  );
+const addGuests = (firstNumber: number) => {
+  const names = Array.from({ length: guestCount }, (_, index) => `Resident ${firstNumber + index}`);
+  return commandGuests(
+    (serverIndex) => `knock ${names.filter((_, index) => index % links.length === serverIndex).join()}`,
+  );
 };
 try {
   await chair.evaluate(`let lastMs = performance.now();
     setInterval(() => { window.maxDelayMs = Math.max(window.maxDelayMs, performance.now() - lastMs - 10); lastMs = performance.now() }, 10)`);
   const measure = (name: string, step: () => Promise<unknown>) => measureStep(chair, name, step);
   const count = formatCount(guestCount);
-  await measure("the guests knock", () => commandGuests(`knock ${guestCount}`));
+  await measure("the guests knock", () => addGuests(1));
   await measure("from the last knock until all are listed", () => waitForText(chair, "waiting-summary", `^${count} `));
   await measure("from Admit all until nobody waits", async () => {
     await chair.locator("#admit-all").press("Enter");
@@ -81,10 +93,10 @@ try {
   await measure("from then until all are in the roster", () =>
     waitForText(chair, "roster-summary", `^${formatCount(guestCount + 1)} `),
   );
-  await measure("the guests raise their hands", () => commandGuests("raise"));
+  await measure("the guests raise their hands", () => commandGuests(() => "raise"));
   const lastRow = `${formatCount(guestCount - 50)} more`;
   await measure("from the last hand until all are listed", () => waitForText(chair, "hand-queue", lastRow));
-  await measure("as many further guests knock", () => commandGuests(`knock ${guestCount}`));
+  await measure("as many further guests knock", () => addGuests(guestCount + 1));
   await waitForText(chair, "waiting-summary", `^${count} `);
   await measure("10 s with all three lists full", () => chair.waitForTimeout(10_000));
   await measure("a search of the roster", async () => {
@@ -114,7 +126,7 @@ try {
   console.log(JSON.stringify({ elementCount: await chair.evaluate('document.querySelectorAll("*").length') }));
   assert.deepEqual(pageProblems, []);
 } finally {
-  guests.kill();
+  for (const { child } of audiences) child.kill();
   await browser.close();
   await cluster.stop();
   await rm(directory, { recursive: true });

@@ -1,7 +1,7 @@
 // Command goguests is the audience of the town hall benchmark, until its standard input ends.
 //
-// Its arguments are guest links of one room, over which it spreads its guests. Each guest redeems a link, knocks, joins as a
-// listener with a summary once it is admitted, and stays. The input line "knock N" adds N guests, and "raise" makes
+// Its argument is a guest link. Each guest redeems it, knocks, joins as a
+// listener with a summary once it is admitted, and stays. The input line "knock NAME,NAME" adds guests, and "raise" makes
 // every joined guest raise its hand. It prints "done" when those have knocked or raised their hands, and exits at any failure.
 package main
 
@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"strconv"
 	"strings"
 	"sync"
 
@@ -20,21 +19,25 @@ import (
 	"github.com/rollcall/rollcall/client"
 )
 
-const maxConcurrentRequests = 64
+const (
+	maxConcurrentRequests = 64
+	maxLineSize           = 1 << 20
+)
 
 type audience struct {
-	links      []string
-	guestCount int
+	link string
 
 	mutex sync.Mutex // guards calls
 	calls []*client.Call
 }
 
 func main() {
-	guests := &audience{links: os.Args[1:]}
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+	guests := &audience{link: os.Args[1]}
+	lines := bufio.NewScanner(os.Stdin)
+	lines.Buffer(nil, maxLineSize)
+	for lines.Scan() {
 		if err := guests.executeCommand(context.Background(), lines.Text()); err != nil {
-			log.Fatalf("command %q: %v", lines.Text(), err)
+			log.Fatalf("command %.20q: %v", lines.Text(), err)
 		}
 		fmt.Println("done")
 	}
@@ -51,21 +54,15 @@ func (a *audience) executeCommand(ctx context.Context, line string) error {
 		}
 		return requests.Wait()
 	}
-	count, err := strconv.Atoi(strings.TrimPrefix(line, "knock "))
-	if err != nil {
-		return err
-	}
-	for range count {
-		a.guestCount++
-		link, name := a.links[a.guestCount%len(a.links)], fmt.Sprint("Resident ", a.guestCount)
-		requests.Go(func() error { return a.addGuest(ctx, link, name) })
+	for name := range strings.SplitSeq(strings.TrimPrefix(line, "knock "), ",") {
+		requests.Go(func() error { return a.addGuest(ctx, name) })
 	}
 	return requests.Wait()
 }
 
 // addGuest returns once the guest waits.
-func (a *audience) addGuest(ctx context.Context, url, name string) error {
-	link, err := client.ParseGuestURL(url)
+func (a *audience) addGuest(ctx context.Context, name string) error {
+	link, err := client.ParseGuestURL(a.link)
 	if err != nil {
 		return err
 	}
