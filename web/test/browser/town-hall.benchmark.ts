@@ -38,8 +38,10 @@ async function measureStep(chair: Page, name: string, step: () => Promise<unknow
 /** Playwright's own waits poll as rarely as twice a second. */
 async function waitForText(page: Page, id: string, text: string): Promise<void> {
   const expression = `new RegExp(${JSON.stringify(text)}).test(document.getElementById("${id}").textContent)`;
-  for (const startMs = Date.now(); !(await page.evaluate(expression)); await page.waitForTimeout(10))
+  for (const startMs = Date.now(); !(await page.evaluate(expression));) {
     assert.ok(Date.now() - startMs < stepTimeoutMs, `#${id} does not match ${text} within ${stepTimeoutMs} ms`);
+    await page.waitForTimeout(10);
+  }
 }
 
 const formatCount = (count: number) => count.toLocaleString("en");

@@ -91,7 +91,7 @@ test("a chair runs a town hall for guests on phones", async (context) => {
         queue.slice(0, index + 1).map(([, name]) => name),
       );
   }
-  await ana.getByText("number 2 of 3").waitFor();
+  await ana.getByText("number 2 in the queue").waitFor();
   await saveScreenshot(ana, "hall-hand-phone");
 
   // They get the floor in that order, and are heard on all three servers.

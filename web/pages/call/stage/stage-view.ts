@@ -1,4 +1,4 @@
-// Who is heard and seen, and this page's own place on the stage.
+// Who is heard and seen, and this page's own role on the stage.
 
 import type { Call, Member, MembershipId, Stage } from "@rollcall/client";
 import { createButton, createElement, getElement, setBadge, setChildren, setText, setVisible } from "../../dom.js";
@@ -78,13 +78,12 @@ export class StageView {
   }
 }
 
-function describeStage({ role, handPosition, handCount }: Stage, room: Room, isMicrophoneOn: boolean): string {
+function describeStage({ role, handPosition }: Stage, room: Room, isMicrophoneOn: boolean): string {
   if (room.isClosed && room.isModerator()) return "The call is closed: only moderators can join until you open it.";
   if (role === "floor")
     return isMicrophoneOn ? "You have the floor." : "You have the floor. Press Microphone to speak.";
   if (role === "silenced") return "A moderator has silenced you. You can go on listening.";
   if (handPosition === 1) return "Your hand is raised, and you are next.";
-  if (handPosition > 0)
-    return `Your hand is raised: number ${handPosition.toLocaleString("en")} of ${handCount.toLocaleString("en")}.`;
+  if (handPosition > 0) return `Your hand is raised: number ${handPosition.toLocaleString("en")} in the queue.`;
   return role === "speaker" ? "" : "You are listening. Raise your hand to ask for the floor.";
 }
