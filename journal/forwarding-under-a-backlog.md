@@ -16,3 +16,9 @@ a summary. It was 70% of the event loop in the first 8 s. A forwarded renewal al
 **Not built.** A server could ask only a few peers for forwarded renewals. Any one peer may have the latest, though, and connected servers must agree.
 
 **Wrong guess.** I looked for the shed joins of the previous run in the packet budget. That run's machines were slow too, and the shortage that the logs name is the core.
+
+## Later profiles of 120 servers
+
+In `national`, each join of a new leader scanned every peer's offers for a moderator's control events: 2.2 of its loop's 6.1 s. It now skips the peers without a moderator.
+Whole summaries of the call of 100 servers took 13% of the small servers' CPU time, so a room of over 32 streams compares only those that have changed. Neither gain was measured afterwards.
+Announcements of bootstraps that waited for the failed server took 17% of their loops, in one store read each. That is unchanged.

@@ -84,3 +84,7 @@ Both ran commit 8f870eba.
 | --- | --- | --- |
 | A tenth, 9305, 1 | 0 | No figure: the host took a fifth of the CPU time, and the generator was 2.3 s late at p99 |
 | `national`, 9306, 36 for servers and 46 for load | **Millions; the run is void** | The largest server [never recovered from its failover](large-server-without-a-leader.md), and about 70,000 joins never completed. The load hosts were interrupted before their final comparisons had ended |
+
+## Does `peak` hold now that devices notice a stalled uplink?
+
+Its only run since the bucket keys had four violations and a lagging generator, so the main figure is unknown. It runs beside release 0.3 on the same machines.

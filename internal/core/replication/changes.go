@@ -3,6 +3,7 @@ package replication
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/stream"
 	"github.com/rollcall/rollcall/internal/wire"
@@ -13,8 +14,8 @@ import (
 // comparison of a room with many therefore names only the streams that have changed since the previous one. Each peer
 // has had a whole summary on its link before that.
 
-// maxComparedStreamsPerOrigin is the mean number of streams up to which a periodic comparison is a whole summary.
-const maxComparedStreamsPerOrigin = 4
+// A periodic comparison is a whole summary up to this mean number of streams, and this total. Each of n servers reads n of them.
+const maxComparedStreamsPerOrigin, maxComparedStreamCount = 4, 32
 
 // recordChange includes position in the next periodic comparison of r.
 func (r *Room) recordChange(position *stream.Position) {
@@ -32,7 +33,7 @@ func (m *Machine) runPeriodicComparison(r *Room) {
 		streamCount += len(writer.Streams)
 		writer.needsAnswer = writer.needsAnswer || writer.disputesParticipation()
 	}
-	if streamCount <= maxComparedStreamsPerOrigin*len(r.Origins) || len(changed) > maxOfferCount {
+	if streamCount <= min(maxComparedStreamsPerOrigin*len(r.Origins), maxComparedStreamCount) || len(changed) > maxOfferCount {
 		m.compareRoom(r)
 		return
 	}
@@ -59,6 +60,11 @@ func (m *Machine) HandleSummaryChanges(sender *Origin, changes *pb.SummaryChange
 		return
 	}
 	m.collectOffers(sender, watermarks, false)
+	for _, originWatermarks := range watermarks {
+		if slices.ContainsFunc(originWatermarks, func(theirs stream.Watermark) bool { return r.GetWatermark(theirs.Stream) != theirs }) {
+			return // The digests differ, and computing one would cost as much as a whole summary.
+		}
+	}
 	if changes.RosterDigest != r.Roster.GetDigest() && sender.Entries.IsCovered() && !r.Roster.HasAbsences() && string(changes.MarksDigest) == string(r.computeWatermarksDigest()) {
 		m.getEffects().DisagreementCount++
 	}

@@ -25,6 +25,11 @@ func (r *Room) IsFetchingEventsOf(serverName string) bool {
 	})
 }
 
+// HasOffers is a fast necessary condition of HasUnfetchedControlEvents.
+func (o *Origin) HasOffers() bool {
+	return o.hasOmittedControlOffers || len(o.offers)+len(o.interruptedOffers) > 0
+}
+
 // HasUnfetchedControlEvents reports whether o has named control events that this server lacks, on this link or the last.
 func (o *Origin) HasUnfetchedControlEvents() bool {
 	return o.isOfferingControlEvents() || !o.isNonMember() && slices.ContainsFunc(o.interruptedOffers, o.Room.isUnmetControlOffer)
@@ -35,8 +40,11 @@ func (o *Origin) isOfferingControlEvents() bool {
 }
 
 func (r *Room) isUnmetControlOffer(offer historyOffer) bool {
+	if offer.stream.Class != event.ClassControl {
+		return false
+	}
 	_, isUnmet := r.getCursor(offer)
-	return isUnmet && offer.stream.Class == event.ClassControl
+	return isUnmet
 }
 
 // ListUnmetControlOffers returns the positions that make HasUnfetchedControlEvents true.
