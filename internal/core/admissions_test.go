@@ -27,10 +27,10 @@ func TestOnlyAModeratorsSignatureForThatUserPassesALock(t *testing.T) {
 			"room":     event.NewAdmission("!other:a", "@room:m", "@owner:a", false, lockID, moderatorKey),
 			"lock":     otherLock,
 		} {
-			inspectRoom(m, roomID, func(r *rooms.Room) error {
+			must(0, inspectRoom(m, roomID, func(r *rooms.Room) error {
 				m.engine.rooms.GuestRecords.CommitDecisions(roomID, r.GetState().ListHeadIDs(), &pb.KnockDecision{UserId: "@" + user + ":m", Admission: admission})
 				return nil
-			})
+			}))
 			m.attend(user, roomID)
 			f.expectCallEventCounts(roomID, "@"+user+":m", map[string]int{"a": 1, "b": 1})
 		}

@@ -200,7 +200,7 @@ func (h *townHall) verifyGuestRosters(takesGuests bool) (failure error) {
 				expected = append(expected, guest.id)
 			}
 			if isJoined && (guest.isBanned || !takesGuests) || !isJoined && takesGuests && !guest.mayBeBanned && !guest.link.mayBeRevoked {
-				failure = fmt.Errorf("%s is in the call: %t, is banned: %t, and its last knock has returned %v", guest.id, isJoined, guest.isBanned, guest.refusal)
+				failure = fmt.Errorf("%s is in the call: %t, is banned: %t, and its last knock has returned %w", guest.id, isJoined, guest.isBanned, guest.refusal)
 			}
 		}
 	})
@@ -214,7 +214,7 @@ func (h *townHall) verifyGuestRosters(takesGuests bool) (failure error) {
 			}
 		}
 		if slices.Sort(actual); err != nil || !slices.Equal(actual, expected) {
-			return fmt.Errorf("server %d lists the guests %v with the error %v, expected %v", moderator.server, actual, err, expected)
+			return fmt.Errorf("server %d lists the guests %v with the error %w, expected %v", moderator.server, actual, err, expected)
 		}
 	}
 	return failure
