@@ -13,3 +13,17 @@ Each was found by a random run or by reading. The tests of the first three were 
 
 - **Overlapping seed 530063.** A node was wiped while its whole server was paused, and the checker let it vote 10 s later. Its 10 s now count from the end of that stop, as they did from the end of a loss of the majority.
 - **`TestBanAppliesDuringItsOwnResolution`** failed its own precondition in 1 of 300 runs, while the ban applied. It slowed the clock before the preceding invites were attached. With a wait for them, 1,500 of 1,500 runs pass.
+- **An erasure on a nearly full disk** once missed a script's limit of 60 MiB. That did not recur in 9 runs. The server asks for twice the log plus 8 MiB, which was 56 to 57 MiB, and the script's log varies with the batching of its writes.
+  So a slightly larger log is the likely cause, and the wait is the documented one. The measured peak was 26 to 38 MiB in six runs. The reserve stays, since the store may rewrite the whole new log at once.
+
+## New seeds
+
+These ran from seed 610000, with all the fixes above. The failures 610104 and 610297 are `blocked_device_removed`, [a limit](../test/known-issues/blocked-device-loses-its-node).
+Before the fixes, 1,190 runs of three schedules with disk losses had no `rejoin_after_short_outage` either, so only the scripted tests show that gain.
+
+| Schedule | Passed | Failed |
+| --- | --- | --- |
+| `TestLostJoinSchedules` | 1000 | 0 |
+| `TestMultiDiskSchedules` | 990 | 0 |
+| `TestNodeSchedules` | 998 | 2 |
+| `TestSnapshotSchedules` | 990 | 0 |
