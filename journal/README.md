@@ -35,6 +35,12 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [key-retirement](key-retirement.md) | The retirement of stolen keys |
 | | [room-version-4](room-version-4.md) | Room version 4: one setting event, and older servers refused |
 | | [summary-rosters](summary-rosters.md) | Summary rosters |
+| | [guests](guests.md) | Guests, knocks and admissions |
+| | [invitations](invitations.md) | Room lists, invitations and rings |
+| | [lost-joins](lost-joins.md) | A resume restores its lost join |
+| | [room-transfer](room-transfer.md) | The transfer of a room |
+| | [stage](stage.md) | The stage: grants as call events |
+| | [trusted-names](trusted-names.md) | Trusted names, and several providers |
 | Keys | [key-bundles](key-bundles.md) | Bundles, not one message for each recipient |
 | | [key-repair](key-repair.md) | Only unconfirmed keys are repeated; reports wait for slow devices |
 | | [key-rotation](key-rotation.md) | Rotation by deadline, not by a fixed window |
@@ -44,6 +50,8 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [key-replies](key-replies.md) | The members' replies to a joiner |
 | | [leaderless-keys](leaderless-keys.md) | Keys without a leader |
 | | [unmuting](unmuting.md) | Unmuting |
+| | [livekit-key-provider](livekit-key-provider.md) | Rollcall's keys in LiveKit's own frame format |
+| | [sealed-messages](sealed-messages.md) | Sealed messages |
 | Failures | [mirror-wait](mirror-wait.md) | An acknowledgement waits for one mirror |
 | | [mirror-recovery](mirror-recovery.md) | When a restore may end |
 | | [lost-leaves](lost-leaves.md) | Which memberships go on when a disk may have lost their leaves |
@@ -78,6 +86,10 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [takeover](takeover.md) | A takeover that costs what changed |
 | | [locally-dropped-packets](locally-dropped-packets.md) | The budget did not see the packets that its own host dropped |
 | | [stalled-uplink](stalled-uplink.md) | Key requests hid a stalled uplink |
+| | [forwarding-under-a-backlog](forwarding-under-a-backlog.md) | A backlog that asked for its own growth |
+| | [large-server-without-a-leader](large-server-without-a-leader.md) | Work that grew when a large server had no leader |
+| | [remaining-answers](remaining-answers.md) | Small fixes of wrong answers |
+| | [returned-record-dates](returned-record-dates.md) | A returned record precedes the start that lost it |
 | Interfaces | [device-connections](device-connections.md) | The cost of an idle connection |
 | | [edge](edge.md) | Outboxes that hold state, and resume by difference |
 | | [device-sessions](device-sessions.md) | Round trips, silence and failover in the SDKs |
@@ -95,6 +107,10 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [site-faults](site-faults.md) | Logs, DNS, files and local commands at a real site |
 | | [device-nodes](device-nodes.md) | Nodes that only serve devices, and the leader's share |
 | | [lobby](lobby.md) | A lobby that knows its room |
+| | [event-index](event-index.md) | The order of WatchEvents |
+| | [sfu-gateway](sfu-gateway.md) | Tickets, and a gateway that evicts only on evidence |
+| | [support](support.md) | Seeing why a call fails, and the operator's removals |
+| | [town-hall-page](town-hall-page.md) | The call page for a town hall |
 | Speed | [baseline](baseline.md) | The commit that speed work is compared with |
 | | [earlier-measurements](earlier-measurements.md) | Figures of version 0.1 and before |
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | The correctness fixes against release 0.2 |
