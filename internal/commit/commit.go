@@ -77,8 +77,10 @@ type Batch struct {
 	number      uint64
 	finalizedAt clock.Time
 	// writes and record are not yet applied to the store, and are applied together.
-	writes     *store.Batch
-	record     *pb.LogRecord
+	writes *store.Batch
+	record *pb.LogRecord
+	// decisions has further fields of record, encoded.
+	decisions  []byte
 	recordSize int
 	needsSync  bool
 	eventCount int
@@ -126,10 +128,18 @@ func (p *Pipeline) GetLogRecord(size int) *pb.LogRecord {
 	return p.open.record
 }
 
+// AddToLogRecord appends the lists of decisions to those of the mirror record.
+func (p *Pipeline) AddToLogRecord(decisions *pb.LogRecord) {
+	encoded := wire.Encode(decisions)
+	p.GetLogRecord(len(encoded))
+	p.open.decisions = append(p.open.decisions, encoded...)
+}
+
 // IsLogRecordFull reports whether ApplyWrites is due.
 func (p *Pipeline) IsLogRecordFull() bool { return p.open.recordSize >= maxLogRecordSize }
 
 // ApplyWrites makes the writes so far visible to reads of the store, atomically with their mirror record.
+// Unless the caller reads next, the Sync inserts them, outside the event loop.
 func (p *Pipeline) ApplyWrites() error {
 	p.Signer.Finish()
 	open := p.open
@@ -140,12 +150,12 @@ func (p *Pipeline) ApplyWrites() error {
 	open.writes.PutElapsedCheckpoint(checkpoint)
 	if open.record != nil {
 		suffix := wire.Encode(&pb.LogRecord{ElapsedCheckpoint: checkpoint.EncodeForRecord()})
-		for _, payload := range SplitLogRecord(wire.Encode(open.record)) {
+		for _, payload := range SplitLogRecord(append(wire.Encode(open.record), open.decisions...)) {
 			open.mirrorIndex = p.options.Mirror.Append(open.writes, slices.Concat(payload, suffix))
 		}
 	}
-	err := p.options.Store.Apply(open.writes)
-	open.writes, open.record, open.recordSize, open.needsSync = nil, nil, 0, true
+	err := store.DeferApply(p.options.Store, open.writes)
+	open.writes, open.record, open.decisions, open.recordSize, open.needsSync = nil, nil, nil, 0, true
 	return err
 }
 

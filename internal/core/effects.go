@@ -1,8 +1,6 @@
 package core
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/rollcall/rollcall/internal/core/admission"
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/replication"
@@ -44,7 +42,7 @@ func (e *Engine) executeCallEffect(effect call.Effect) {
 	case call.Record:
 		e.loop.GetWrites() // A record is appended with the batch's writes, even if it adds none.
 		e.rooms.ApplyDecisions(effect.Decisions)
-		proto.Merge(e.loop.GetLogRecord(proto.Size(effect.Decisions)), effect.Decisions)
+		e.loop.Pipeline.AddToLogRecord(effect.Decisions)
 	case call.StoreJoinRecord:
 		e.loop.GetWrites().PutJoinRecord(effect.Record)
 	case call.DeleteJoinRecord:

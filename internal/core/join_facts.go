@@ -90,6 +90,8 @@ func (p *joinPrefetcher) takePart(inputs *[]*pb.SessionInput) *prefetchedPart {
 
 // pinJoins sets each Pin. It must not run in an iteration.
 func (e *Engine) pinJoins(pins []joinPin) {
+	joins := make([]store.JoinKeys, len(pins))
+	var baselines []func()
 	for index, join := range pins {
 		device, message := join.device, join.message
 		request, keys := admission.NewRequest(message, device.UserId, device.DeviceId), admission.ComputeKeys(message.RoomId, device.UserId, device.DeviceId)
@@ -97,12 +99,17 @@ func (e *Engine) pinJoins(pins []joinPin) {
 		writeepoch.RecordJoin(device.UserId, message.WriteEpoch, func(digest writeepoch.Digest, _ uint64) uint64 { rows.WriteDigest = digest[:]; return 0 })
 		if request.IsRejoin() {
 			rows.Memberships, rows.Expiries = append(rows.Memberships, request.PreviousID), append(rows.Expiries, request.PreviousID)
+			baselines = append(baselines, func() { e.addMissingBaseline(message.RoomId, keys.Device) })
 		} else {
 			rows.Removals = keys.Removals[:]
 		}
-		if pins[index].Pin = e.options.Store.GetRowCache().PinJoin(rows); request.IsRejoin() {
-			e.addMissingBaseline(message.RoomId, keys.Device)
-		}
+		joins[index] = rows
+	}
+	for index, pin := range e.options.Store.GetRowCache().PinJoins(joins) {
+		pins[index].Pin = pin
+	}
+	for _, addBaseline := range baselines {
+		addBaseline()
 	}
 }
 

@@ -125,6 +125,7 @@ func (s *Store) createVerifiedCheckpoint(directory string) error {
 
 // createCheckpoint returns the sequence number below which the checkpoint must have every write.
 func (s *Store) createCheckpoint(directory string) (sequenceNumber uint64, _ error) {
+	s.deferred.finishApply(s)
 	if err := s.beginOperation(); err != nil {
 		return 0, err
 	}

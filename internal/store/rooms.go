@@ -76,11 +76,12 @@ func decodePosition(streamKey, value []byte) (*stream.Position, error) {
 }
 
 // RoomReader keeps its iterators from one room to the next, so that rooms in ascending order of their hashes need few seeks.
-// It may miss writes that follow its first read. It is not safe for concurrent use, and must be closed before its store.
+// It may miss writes that follow NewRoomReader. It is not safe for concurrent use, and must be closed before its store.
 type RoomReader struct{ view *Store }
 
 // NewRoomReader returns a RoomReader that has read nothing.
 func (s *Store) NewRoomReader() RoomReader {
+	s.deferred.finishApply(s)
 	return RoomReader{&Store{db: s.db, failure: s.failure, overlay: s.overlay, iterators: map[byte]*rowIterator{}}}
 }
 

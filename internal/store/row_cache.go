@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,9 @@ const (
 // Invariant: a loaded row has the latest write of its key. Each write loads and pins its row until its batch is applied,
 // and a read of the database fills only a row that it pinned before the read, and that no write has loaded since.
 type RowCache struct {
-	store     *Store
+	store *Store
+	// applied reads store without a wait for DeferApply, whose rows are pinned.
+	applied   *Store
 	missCount atomic.Uint64
 	// mutex guards rows and their fields. A row exists exactly while it is pinned.
 	mutex sync.Mutex
@@ -57,7 +60,8 @@ type JoinKeys struct {
 
 // NewRowCache replaces the previous cache of s. No open batch of s may have written a row that it serves.
 func (s *Store) NewRowCache() *RowCache {
-	cache := &RowCache{store: s, rows: make(map[string]*cachedRow)}
+	s.deferred.finishApply(s)
+	cache := &RowCache{store: s, applied: &Store{db: s.db, failure: s.failure, overlay: s.overlay}, rows: make(map[string]*cachedRow)}
 	s.rowCache.Store(cache)
 	return cache
 }
@@ -111,71 +115,82 @@ func (p *Pin) recordWrite(key, value []byte, isDeletion bool) {
 	}
 }
 
-// PinJoin reads the rows of keys. A failed read leaves its row to the event loop, which then reports the error.
-func (c *RowCache) PinJoin(keys JoinKeys) *Pin {
-	pin, room := &Pin{cache: c}, HashRoomID(keys.RoomID)
-	_ = c.store.RunRead(func() error {
-		for _, id := range keys.Memberships {
-			pin.loadRow(encodeIDKey(prefixTombstone, id[:]))
-			pin.loadRow(encodeMembershipKey(prefixLeave, room, id))
+// PinJoins reads the rows of joins, and returns a Pin for each. A failed read leaves its row to the event loop, which then reports the error.
+func (c *RowCache) PinJoins(joins []JoinKeys) []*Pin {
+	pins := make([]*Pin, len(joins))
+	var unloaded []*cachedRow
+	for index, join := range joins {
+		pins[index] = &Pin{cache: c}
+		keys := join.encodeKeys()
+		c.mutex.Lock()
+		for _, key := range keys {
+			if row := pins[index].addRow(key); !row.isLoaded {
+				unloaded = append(unloaded, row)
+			}
 		}
-		for _, key := range keys.Expiries {
-			pin.loadRow(encodeIDKey(prefixExpiry, key[:]))
-		}
-		for _, key := range keys.Removals {
-			pin.loadRow(encodeIDKey(prefixLastRemoval, key[:]))
-		}
-		if keys.WriteDigest != nil {
-			pin.loadRow(append([]byte(writeValuePrefix), keys.WriteDigest...))
-		}
-		pin.loadRoomCount(keys.UserID)
-		return nil
-	})
-	return pin
+		c.mutex.Unlock()
+	}
+	if len(unloaded) > 0 {
+		_ = c.store.RunRead(func() error { return c.loadRows(unloaded) })
+	}
+	return pins
 }
 
-// fillRow pins key and then calls read, unless the row is loaded. The function that read returns, if any, sets the row.
-func (p *Pin) fillRow(key []byte, read func() (fill func(*cachedRow))) {
-	p.cache.mutex.Lock()
-	row := p.addRow(key)
-	isLoaded := row.isLoaded
-	p.cache.mutex.Unlock()
-	if isLoaded {
-		return
+func (k JoinKeys) encodeKeys() [][]byte {
+	keys, room := [][]byte{encodeUserKey(prefixJoined, k.UserID)}, HashRoomID(k.RoomID)
+	for _, id := range k.Memberships {
+		keys = append(keys, encodeIDKey(prefixTombstone, id[:]), encodeMembershipKey(prefixLeave, room, id))
 	}
-	fill := read()
-	p.cache.mutex.Lock()
-	defer p.cache.mutex.Unlock()
-	if fill != nil && !row.isLoaded {
-		fill(row)
-		row.isLoaded = true
+	for _, key := range k.Expiries {
+		keys = append(keys, encodeIDKey(prefixExpiry, key[:]))
 	}
+	for _, key := range k.Removals {
+		keys = append(keys, encodeIDKey(prefixLastRemoval, key[:]))
+	}
+	if k.WriteDigest != nil {
+		keys = append(keys, append([]byte(writeValuePrefix), k.WriteDigest...))
+	}
+	return keys
 }
 
-func (p *Pin) loadRow(key []byte) {
-	p.fillRow(key, func() func(*cachedRow) {
-		value, err := p.cache.store.getRow(key)
-		if err != nil {
-			return nil
+// loadRows needs rows pinned. It reads them in the order of their keys, since one iterator then opens each table once.
+func (c *RowCache) loadRows(rows []*cachedRow) error {
+	slices.SortFunc(rows, func(a, b *cachedRow) int { return strings.Compare(a.key, b.key) })
+	var valueRows []*cachedRow
+	var keys [][]byte
+	for _, row := range slices.Compact(rows) {
+		if row.key[0] == prefixJoined {
+			c.loadRoomCount(row)
+		} else {
+			valueRows, keys = append(valueRows, row), append(keys, []byte(row.key))
 		}
-		return func(row *cachedRow) { row.value = value }
-	})
+	}
+	values, err := getRows(c.applied, keys)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index, row := range valueRows {
+		if !row.isLoaded {
+			row.value, row.isLoaded = values[index], true
+		}
+	}
+	return nil
 }
 
 // loadRoomCount may count a room twice, if its write is applied during the scan.
-func (p *Pin) loadRoomCount(userID string) {
-	prefix := encodeUserKey(prefixJoined, userID)
-	p.fillRow(prefix, func() func(*cachedRow) {
-		roomCount := 0
-		err := p.cache.store.scanRows(prefix, prefix, func(_, _ []byte) (bool, error) {
-			roomCount++
-			return roomCount < maxPinnedRoomCount, nil
-		})
-		if err != nil || roomCount == maxPinnedRoomCount {
-			return nil
-		}
-		return func(row *cachedRow) { row.roomCount += roomCount }
+func (c *RowCache) loadRoomCount(row *cachedRow) {
+	roomCount := 0
+	err := c.applied.scanRows([]byte(row.key), []byte(row.key), func(_, _ []byte) (bool, error) {
+		roomCount++
+		return roomCount < maxPinnedRoomCount, nil
 	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && roomCount < maxPinnedRoomCount && !row.isLoaded {
+		row.roomCount, row.isLoaded = row.roomCount+roomCount, true
+	}
 }
 
 // findRow returns a copy, which has isLoaded unset if the cache lacks key.
@@ -194,7 +209,7 @@ func (c *RowCache) getRow(key []byte) ([]byte, error) {
 		return row.value, nil
 	}
 	c.missCount.Add(1)
-	return c.store.getRow(key)
+	return c.applied.getRow(key)
 }
 
 // GetMissCount returns how many reads have gone to the database.

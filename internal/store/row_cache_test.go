@@ -41,12 +41,15 @@ func TestRowCacheIsNeverStale(t *testing.T) {
 					delete(joinedRooms, room)
 				}
 			case 3:
-				if err := s.Apply(batch); err != nil {
+				apply := rapid.SampledFrom([]func(*Store, *Batch) error{(*Store).Apply, DeferApply}).Draw(t, "apply")
+				if err := apply(s, batch); err != nil {
 					t.Fatal(err)
 				}
 				batch = s.NewBatch()
 			case 4:
-				readers.Go(func() { pins <- cache.PinJoin(JoinKeys{UserID: userID, Expiries: []event.MembershipID{key}}) })
+				readers.Go(func() {
+					pins <- cache.PinJoins([]JoinKeys{{UserID: userID, Expiries: []event.MembershipID{key, {0}}}})[0]
+				})
 			case 5:
 				if len(pins) > 0 {
 					(<-pins).Release()
@@ -81,7 +84,7 @@ func TestRowCacheFollowsAPinnedWriteValue(t *testing.T) {
 		if _, err := s.RaiseWriteValue(func() *Batch { return batch }, digest, value); err != nil || s.Apply(batch) != nil {
 			t.Fatalf("the write of %d failed: %v", value, err)
 		}
-		defer cache.PinJoin(JoinKeys{WriteDigest: digest[:]}).Release()
+		defer cache.PinJoins([]JoinKeys{{WriteDigest: digest[:]}})[0].Release()
 		if actual := cache.FindWriteValue(digest[:]); actual != value {
 			t.Errorf("the cache has the value %d, expected %d", actual, value)
 		}

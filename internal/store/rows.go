@@ -22,6 +22,7 @@ func (s *Store) recordReadError(err error) error {
 
 // getRow returns a copy of a value, or nil if the key is absent.
 func (s *Store) getRow(key []byte) ([]byte, error) {
+	s.deferred.finishApply(s)
 	if s.overlay != nil {
 		if value, isDecided := s.overlay.findRow(key); isDecided {
 			return bytes.Clone(value), nil
@@ -35,6 +36,32 @@ func (s *Store) getRow(key []byte) ([]byte, error) {
 		return nil, s.recordReadError(fmt.Errorf("read key %x: %w", key, err))
 	}
 	return append([]byte{}, value...), closer.Close()
+}
+
+// getRows is Store.getRow for each of keys, which should be sorted.
+func getRows(s *Store, keys [][]byte) (values [][]byte, _ error) {
+	s.deferred.finishApply(s)
+	values, isDecided := make([][]byte, len(keys)), make([]bool, len(keys))
+	for index, key := range keys {
+		if s.overlay != nil {
+			values[index], isDecided[index] = s.overlay.findRow(key)
+			values[index] = bytes.Clone(values[index])
+		}
+	}
+	// It follows the lookups, so it has each entry that the overlay had released by then.
+	iterator, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	for index, key := range keys {
+		if !isDecided[index] && iterator.SeekPrefixGE(key) {
+			values[index] = append([]byte{}, iterator.Value()...)
+		}
+		if iterator.Error() != nil {
+			break // The next seek would clear the error.
+		}
+	}
+	return values, s.recordReadError(iterator.Close())
 }
 
 func (s *Store) hasRow(key []byte) (bool, error) {
@@ -92,6 +119,7 @@ type rowIterator struct {
 // openRange returns an iterator over the database, and the writes of the overlay at the same instant. It reuses or closes
 // previous, which may be nil.
 func (s *Store) openRange(start, end []byte, previous *rowIterator) (iterator *rowIterator, pending pendingWrites, err error) {
+	s.deferred.finishApply(s)
 	iterator = previous
 	if iterator == nil {
 		iterator, err = s.openIterator(start, end)

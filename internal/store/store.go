@@ -63,6 +63,7 @@ func (o Options) withDefaults() Options {
 // Close begins.
 type Store struct {
 	syncs     syncGroup
+	deferred  deferredApply
 	db        *pebble.DB
 	lock      *pebble.Lock
 	options   Options
@@ -202,20 +203,25 @@ func (s *Store) NewBatch() *Batch {
 
 // Apply makes batch visible to reads, but not durable, and consumes it.
 func (s *Store) Apply(batch *Batch) error {
-	defer batch.batch.Close()
-	defer batch.pin.Release()
-	if err := batch.copySignatures(); err != nil {
+	s.deferred.finishApply(s)
+	return batch.insertRows(s)
+}
+
+func (b *Batch) insertRows(s *Store) error {
+	defer b.batch.Close()
+	defer b.pin.Release()
+	if err := b.copySignatures(); err != nil {
 		return err
 	}
-	writePurgeScope(batch)
+	writePurgeScope(b)
 	if s.overlay != nil {
-		return s.runWrite(func() error { return s.overlay.addBatch(batch.batch) })
+		return s.runWrite(func() error { return s.overlay.addBatch(b.batch) })
 	}
 	// Pebble takes the content out of a large batch, and then no longer changes it.
-	encoded := batch.batch.Repr()
-	err := s.runWrite(func() error { return s.db.Apply(batch.batch, pebble.NoSync) })
+	encoded := b.batch.Repr()
+	err := s.runWrite(func() error { return s.db.Apply(b.batch, pebble.NoSync) })
 	s.watch.Load().recordBatch(encoded)
-	if batch.purge.hasRequest {
+	if b.purge.hasRequest {
 		clock.RaiseSignal(s.purges.requested)
 	}
 	return err
@@ -223,7 +229,11 @@ func (s *Store) Apply(batch *Batch) error {
 
 // Sync makes every batch that was applied before the call durable. Concurrent calls share an fsync.
 func (s *Store) Sync() error {
+	s.deferred.finishApply(s)
 	if s.overlay != nil {
+		if err := s.GetError(); err != nil {
+			return err
+		}
 		return s.overlay.log.Commit()
 	}
 	return s.syncs.runShared(func() error {
@@ -287,6 +297,7 @@ func (s *Store) GetError() error { return s.failure.getError() }
 // Close waits for running writes and releases the database. It returns the store's failure, if
 // any. Later calls return nil.
 func (s *Store) Close() error {
+	s.deferred.finishApply(s)
 	s.mutex.Lock()
 	wasClosed := s.isClosed
 	s.isClosed = true
