@@ -26,9 +26,9 @@ type Graph struct {
 	// Only iterations write these, so iterations read them without the lock.
 
 	// Usage is the units of the stored events, attached or not.
-	Usage           Usage
-	isHeld, isTimed bool
-	isRunning       [jobKindCount]bool
+	Usage                          Usage
+	isHeld, isTimed, isSweepQueued bool
+	isRunning                      [jobKindCount]bool
 
 	// The lock guards the remaining fields.
 
@@ -282,11 +282,10 @@ func (g *Graph) Prepare(body *pb.Event) error {
 }
 
 func (g *Graph) needsTimers() bool {
-	return !g.isClosed && (!g.pages.IsEmpty() || g.HasWork() || g.snapshot != nil || len(g.exclusions.sets) > 0 || !g.update.isEmpty())
+	return !g.isClosed && (g.HasWork() || g.snapshot != nil || g.current.NeedsSnapshot() || len(g.exclusions.sets) > 0 || !g.update.isEmpty())
 }
 
 func (g *Graph) runTimers() {
-	g.pages.TrimFully()
 	g.recordBacklog()
 	g.advanceSnapshot()
 	g.exclusions.runTimers()

@@ -19,9 +19,7 @@ const (
 	idleSweepCount = 20
 	// maxPageCount caps the resident pages of all graphs at 256 MiB. It overrides idleSweepCount.
 	maxPageCount = 256 << 20 / paged.PageSize
-	// maxSweepPageCount bounds the pages that RunTimers examines, and so its time to about 1 ms.
-	maxSweepPageCount = 2048
-	// maxTimedGraphCount bounds the graphs that it visits. After a load every graph has resident pages.
+	// maxTimedGraphCount bounds the graphs whose timers one call of RunTimers runs.
 	maxTimedGraphCount = 2048
 )
 
@@ -109,8 +107,9 @@ type Pool struct {
 	held []*Graph
 	// inlineDeadline is zero until the present iteration resolves a graph.
 	inlineDeadline clock.Time
-	// timed has the graphs that have resident pages or other timers, in the order of their next sweep.
-	timed []*Graph
+	// timed has the graphs that have timers, in the order of their next run.
+	timed  []*Graph
+	sweeps sweepQueue
 	// closedCharges is the part of pendingSizes that each closed graph accounts for.
 	closedCharges map[store.RoomHash][]waitingOrigin
 	// messageCount numbers the proof requests and the relayed pages.
@@ -153,6 +152,7 @@ func (p *Pool) EndIteration() {
 		if !g.isTimed && g.needsTimers() {
 			g.isTimed, p.timed = true, append(p.timed, g)
 		}
+		p.sweeps.addGraph(g)
 		g.isHeld = false
 		g.unlock()
 	}
@@ -171,18 +171,13 @@ func (p *Pool) hasInlineTime() bool {
 
 // RunTimers is called every 100 ms.
 func (p *Pool) RunTimers() {
-	count, sweepLimit := min(len(p.timed), maxTimedGraphCount), maxSweepPageCount
+	p.sweeps.sweepDueGraphs(p.pages.IsOverCap())
+	count := min(len(p.timed), maxTimedGraphCount)
 	timed := slices.Clone(p.timed[:count])
 	p.timed = slices.Delete(p.timed, 0, count)
 	for _, g := range timed {
 		g.acquire()
-		// EndIteration lists the graph again, behind those that the sweep did not reach.
-		g.isTimed = sweepLimit == 0
-		if g.isTimed {
-			p.timed = append(p.timed, g)
-		}
-		if !g.isClosed {
-			sweepLimit -= g.pages.Sweep(sweepLimit)
+		if g.isTimed = false; !g.isClosed { // EndIteration lists the graph again.
 			g.runTimers()
 		}
 	}

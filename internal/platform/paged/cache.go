@@ -86,6 +86,15 @@ func (c *Cache) Close() {
 	c.queue = nil
 }
 
+// CountIdleSweeps returns how many of the next sweeps would examine no page. The Cache must not be empty.
+func (c *Cache) CountIdleSweeps() int { return max(int(c.queue[0].dueSweep)-int(c.sweepCount)-1, 0) }
+
+// IsOverCap reports whether the Cache and its forks exceed their cap.
+func (c *Cache) IsOverCap() bool { return c.pageCount.Load() > c.maxPageCount }
+
+// SkipSweeps counts sweepCount sweeps that the caller has omitted.
+func (c *Cache) SkipSweeps(sweepCount int) { c.sweepCount += uint64(sweepCount) }
+
 // Sweep evicts idle pages, and returns how many it examined, which is at most countLimit. It invalidates every
 // pointer to an element of an attached array.
 func (c *Cache) Sweep(countLimit int) (count int) {
@@ -101,7 +110,7 @@ func (c *Cache) Sweep(countLimit int) (count int) {
 // Trim evicts pages beyond a small working set while the cap is exceeded, and invalidates pointers as Sweep does.
 // It does nothing on a nil Cache.
 func (c *Cache) Trim() {
-	if c != nil && c.pageCount.Load() > c.maxPageCount {
+	if c != nil && c.IsOverCap() {
 		c.evictExcess(int(c.maxPageCount/workingSetDivisor), c.maxPageCount)
 	}
 }
