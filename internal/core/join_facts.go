@@ -104,6 +104,7 @@ func (e *Engine) pinJoins(pins []joinPin) {
 			rows.Removals = keys.Removals[:]
 		}
 		joins[index] = rows
+		e.rooms.Deferred.PrefetchUser(device.UserId)
 	}
 	for index, pin := range e.options.Store.GetRowCache().PinJoins(joins) {
 		pins[index].Pin = pin

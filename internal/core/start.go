@@ -119,22 +119,19 @@ func (e *Engine) completeTakeover() {
 			_ = e.waitForSignal(context.Background(), changed) // The next stage reports a stop.
 		}
 	}
-	hasUrgentLease := func(id event.MembershipID) bool {
-		keepAliveAt, isKnown := e.options.LeaseReplica.FindKeepAlive(id)
-		return isKnown && e.loop.Now.Sub(keepAliveAt) >= urgentLeaseAge
+	hasUrgentLease := func(entry *event.Event) bool {
+		keepAliveAt, isKnown := e.options.LeaseReplica.FindKeepAlive(entry.MembershipID)
+		return isKnown && e.options.Clock.Now().Sub(keepAliveAt) >= urgentLeaseAge
 	}
 	rooms := listDeferredRooms(e)
-	for start := 0; start < len(rooms); {
-		runCount, _, err := e.submitGroup(task{lane: adoptionLane, needsCommit: true}, len(rooms)-start, func(index int) error {
-			if roomID := rooms[start+index].ID; e.rooms.Deferred.HasEntry(roomID, hasUrgentLease) {
-				e.rooms.Deferred.Adopt(roomID)
-			}
-			e.adoptedAt = e.loop.Now
-			return nil
-		})
-		if start += runCount; err != nil {
-			return
+	var urgentRooms []preload.Room
+	for _, room := range rooms {
+		if slices.ContainsFunc(room.Stored.LiveEntries, hasUrgentLease) {
+			urgentRooms = append(urgentRooms, room)
 		}
+	}
+	if e.adoptRooms(urgentRooms) != nil {
+		return
 	}
 	if e.options.AdoptionDelay > 0 {
 		isDue := make(chan struct{})

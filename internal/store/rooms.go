@@ -22,6 +22,8 @@ type Room struct {
 	ControlEvents []*event.Event
 	// LiveEntries have no Signed.
 	LiveEntries []*event.Event
+	// OpenReaders has the servers whose read limit is open, sorted.
+	OpenReaders []string
 	// GraphSnapshot is the result of ReadGraphSnapshot.
 	GraphSnapshot []byte
 	// HasProofLinks is set if ListProofLinks has a result.
@@ -104,6 +106,14 @@ func (r RoomReader) ReadRoom(room RoomHash, sizeLimit int) (Room, error) {
 		return Room{}, err
 	}
 	stored.HasProofLinks, err = s.hasProofLinks(room, sizeLimit)
+	if err != nil {
+		return Room{}, err
+	}
+	readerPrefix := encodeRoomKey(prefixReader, room)
+	err = s.scanRows(readerPrefix, readerPrefix, func(key, value []byte) (bool, error) {
+		stored.applyReadLimit(string(key[len(readerPrefix):]), append([]byte{}, value...))
+		return true, nil
+	})
 	if err != nil {
 		return Room{}, err
 	}

@@ -16,7 +16,7 @@ import (
 
 // loadedRoomPrefixes has the first byte of each key that ReadRoom reads. The room's hash follows it.
 const loadedRoomPrefixes = string(prefixEvent) + string(prefixPosition) + string(prefixDeletion) + string(prefixLive) +
-	string(prefixSnapshot) + string(prefixProof) + string(prefixBacklog)
+	string(prefixSnapshot) + string(prefixProof) + string(prefixBacklog) + string(prefixReader)
 
 // maxWatchedSize bounds the rows in one RoomChanges, which beyond it has IsUnknown.
 const maxWatchedSize = 256 << 20
@@ -29,8 +29,8 @@ type RoomChanges struct {
 	Rooms     map[RoomHash]*RoomChange
 	// IsActiveByID has the last argument of SetRoomActive for each room.
 	IsActiveByID map[string]bool
-	// JoinRecords has nil for a deleted record.
-	JoinRecords JoinRecords
+	// joinRecords has nil for a deleted record.
+	joinRecords map[event.MembershipID][]byte
 	// Oldest is the first position of the latest run since which the watch has missed no write, or zero.
 	Oldest BatchPosition
 	// Latest is the position of the last write.
@@ -72,7 +72,7 @@ func (w *RoomWatch) Close() { w.store.watch.CompareAndSwap(w, nil) }
 func (w *RoomWatch) TakeChanges() (taken RoomChanges) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	taken, w.changes = w.changes, RoomChanges{Rooms: map[RoomHash]*RoomChange{}, IsActiveByID: map[string]bool{}, JoinRecords: JoinRecords{}, Oldest: w.changes.Oldest, Latest: w.changes.Latest}
+	taken, w.changes = w.changes, RoomChanges{Rooms: map[RoomHash]*RoomChange{}, IsActiveByID: map[string]bool{}, joinRecords: map[event.MembershipID][]byte{}, Oldest: w.changes.Oldest, Latest: w.changes.Latest}
 	return taken
 }
 
@@ -119,7 +119,7 @@ func (c *RoomChanges) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 		switch isControl := bytes.HasPrefix(key[roomKeySize:], []byte{byte(event.ClassControl)}); {
 		case key[0] == prefixSnapshot, key[0] == prefixEvent && !isControl && !isRange:
 			// A snapshot only saves time, and no load reads call events.
-		case key[0] == prefixLive && !isRange, isSet && (key[0] == prefixEvent || key[0] == prefixPosition):
+		case (key[0] == prefixLive || key[0] == prefixReader) && !isRange, isSet && (key[0] == prefixEvent || key[0] == prefixPosition):
 			change.rows = append(change.rows, pendingRow{key: bytes.Clone(key), value: keepValue()})
 		default:
 			change.needsLoad = true
@@ -132,7 +132,7 @@ func (c *RoomChanges) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	case key[0] == prefixActive:
 		c.IsActiveByID[string(key[1:])] = isSet
 	case key[0] == prefixJoinRecord:
-		c.JoinRecords[event.MembershipID(key[1:])] = keepValue()
+		c.joinRecords[event.MembershipID(key[1:])] = keepValue()
 	case string(key) == batchPositionKey:
 		if c.Latest = decodeBatchPosition(value); c.Oldest.RunID != c.Latest.RunID {
 			c.Oldest = c.Latest
@@ -140,7 +140,7 @@ func (c *RoomChanges) addWrite(kind pebble.InternalKeyKind, key, value []byte) {
 	}
 }
 
-// Apply updates the Positions and LiveEntries of stored, and returns the new control events. It reports false, and leaves stored
+// Apply updates the Positions, LiveEntries and OpenReaders of stored, and returns the new control events. It reports false, and leaves stored
 // unusable, if the room must be read again.
 func (c *RoomChange) Apply(stored *Room) (controlEvents []*event.Event, isApplied bool) {
 	if c.needsLoad {
@@ -151,6 +151,8 @@ func (c *RoomChange) Apply(stored *Room) (controlEvents []*event.Event, isApplie
 		switch suffix := row.key[1+len(RoomHash{}):]; row.key[0] {
 		case prefixPosition:
 			err = stored.applyPosition(suffix, row.value)
+		case prefixReader:
+			stored.applyReadLimit(string(suffix), row.value)
 		case prefixLive:
 			err = stored.applyLiveEntry(event.MembershipID(suffix), row.value)
 		default:
@@ -179,6 +181,16 @@ func (r *Room) applyPosition(streamKey, value []byte) error {
 	return nil
 }
 
+// applyReadLimit keeps OpenReaders sorted. value is nil for a deletion.
+func (r *Room) applyReadLimit(serverName string, value []byte) {
+	index, isPresent := slices.BinarySearch(r.OpenReaders, serverName)
+	if isOpen := value != nil && len(value) == 0; isOpen && !isPresent {
+		r.OpenReaders = slices.Insert(r.OpenReaders, index, serverName)
+	} else if !isOpen && isPresent {
+		r.OpenReaders = slices.Delete(r.OpenReaders, index, index+1)
+	}
+}
+
 // FindLiveEntry returns the index in LiveEntries that a membership has, or would have.
 func (r *Room) FindLiveEntry(id event.MembershipID) (index int, isPresent bool) {
 	return slices.BinarySearchFunc(r.LiveEntries, id, func(entry *event.Event, id event.MembershipID) int {
@@ -202,28 +214,35 @@ func (r *Room) applyLiveEntry(id event.MembershipID, value []byte) error {
 	return err
 }
 
-// JoinRecords has encoded records by membership ID.
-type JoinRecords map[event.MembershipID][]byte
+// JoinRecords has records by membership ID. It omits damaged ones.
+type JoinRecords map[event.MembershipID]*pb.JoinRecord
 
 // ReadJoinRecords returns the record of every live membership, far faster than FindJoinRecord would.
 func (r RoomReader) ReadJoinRecords() (JoinRecords, error) {
 	records, prefix := JoinRecords{}, []byte{prefixJoinRecord}
 	return records, r.view.scanRows(prefix, prefix, func(key, value []byte) (bool, error) {
-		records[event.MembershipID(key[1:])] = append([]byte{}, value...)
+		records.applyRow(event.MembershipID(key[1:]), value)
 		return true, nil
 	})
 }
 
-// Take removes and returns a record. It returns nil if that is missing or damaged.
+// ApplyChanges brings a result of ReadJoinRecords up to date.
+func (r JoinRecords) ApplyChanges(changes RoomChanges) {
+	for id, value := range changes.joinRecords {
+		r.applyRow(id, value)
+	}
+}
+
+// applyRow takes nil for a deletion.
+func (r JoinRecords) applyRow(id event.MembershipID, value []byte) {
+	if r[id] = new(pb.JoinRecord); value == nil || proto.Unmarshal(value, r[id]) != nil {
+		delete(r, id)
+	}
+}
+
+// Take removes and returns a record, or returns nil.
 func (r JoinRecords) Take(id event.MembershipID) *pb.JoinRecord {
-	encoded, isPresent := r[id]
-	if !isPresent {
-		return nil
-	}
+	record := r[id]
 	delete(r, id)
-	record := &pb.JoinRecord{}
-	if proto.Unmarshal(encoded, record) != nil {
-		return nil
-	}
 	return record
 }

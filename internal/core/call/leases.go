@@ -17,6 +17,7 @@ import (
 const edgeSettleDelay = 500 * time.Millisecond
 
 // LeaseReplica is the leases of the edge on the leader's node. A lease is that of the previous leader until the Machine has its membership.
+// It is safe for concurrent use.
 type LeaseReplica interface {
 	FindKeepAlive(event.MembershipID) (keepAliveAt clock.Time, isKnown bool)
 	CountLeases() int

@@ -67,11 +67,11 @@ func (r Rooms) IsUnchangedSince(room *Room, position store.BatchPosition) bool {
 	return isCovered && (room.changedIn.RunID != position.RunID || room.changedIn.Number <= position.Number)
 }
 
-// List returns a copy of each room for SortByRecency, with its ID and Graph.
+// List returns a copy of each room for SortByRecency, with its ID, Graph and live entries. Nothing changes those entries after Loader.Stop.
 func (r Rooms) List() []Room {
 	rooms := make([]Room, 0, len(r.ByID))
 	for _, listed := range r.ByID {
-		copied := Room{ID: listed.ID, Hash: listed.Hash, Graph: listed.Graph}
+		copied := Room{ID: listed.ID, Hash: listed.Hash, Graph: listed.Graph, Stored: store.Room{LiveEntries: listed.Stored.LiveEntries}}
 		if listed.changedIn.RunID == r.oldest.RunID {
 			copied.changedIn = listed.changedIn
 		}
@@ -156,11 +156,7 @@ func (l *Loader) applyChanges() {
 			}
 		}
 	}
-	for id, record := range changes.JoinRecords {
-		if l.rooms.JoinRecords[id] = record; record == nil {
-			delete(l.rooms.JoinRecords, id)
-		}
-	}
+	l.rooms.JoinRecords.ApplyChanges(changes)
 }
 
 // restart leaves ByID nil if the store fails, which the leader's own read then reports.

@@ -110,7 +110,7 @@ func describeRoom(described *Room) string {
 	for _, entry := range described.Stored.LiveEntries {
 		text += fmt.Sprint(" entry ", entry.ID)
 	}
-	return text
+	return text + fmt.Sprint(" readers ", described.Stored.OpenReaders)
 }
 
 // describeStore returns what a leader without preloaded rooms loads inline.
@@ -170,6 +170,10 @@ func TestPreloadedRoomsEqualALoad(t *testing.T) {
 					"active":   func() { r.applyWrite(func(batch *store.Batch) { batch.SetRoomActive(r.id, isSet) }) },
 					"backlog":  func() { r.applyWrite(func(batch *store.Batch) { batch.SetBacklogged(r.hash, r.head, true) }) },
 					"range":    func() { r.applyWrite(func(batch *store.Batch) { batch.ClearBacklog(r.hash) }) },
+					"reader": func() {
+						limit := stream.ReadLimit{State: rapid.SampledFrom([]stream.ReadLimitState{stream.ReadLimitOpen, stream.ReadLimitClosed, stream.ReadLimitUnknown}).Draw(t, "state")}
+						r.applyWrite(func(batch *store.Batch) { batch.PutReadLimit(r.hash, deviceID, limit) })
+					},
 					"import": func() {
 						staged := must(opened.StageImport(bufio.NewReader(bytes.NewReader(transfer))))
 						defer staged.Discard()

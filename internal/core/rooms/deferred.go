@@ -2,6 +2,8 @@ package rooms
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
@@ -24,6 +26,8 @@ type DeferredRooms struct {
 	initialCount int
 	// unregistered has the deferred rooms, and those whose adoption has started a load that still runs.
 	unregistered map[store.RoomHash]*preload.Room
+	// roomsByUser caches listUserRooms for any goroutine, as a []store.RoomHash for each user ID. It is nil while unregistered is empty.
+	roomsByUser atomic.Pointer[sync.Map]
 	// hasUnpublishedRoom is set from an adoption until the next finalisation.
 	hasUnpublishedRoom bool
 	// awaitedRoomIDs has the rooms whose queues the next finalisation resumes.
@@ -33,6 +37,9 @@ type DeferredRooms struct {
 // SetRooms takes ownership of the maps of rooms.
 func (d *DeferredRooms) SetRooms(rooms preload.Rooms) {
 	d.rooms, d.unregistered, d.initialCount = rooms, rooms.ByHash, len(rooms.ByID)
+	if len(d.unregistered) > 0 {
+		d.roomsByUser.Store(&sync.Map{})
+	}
 }
 
 // List is that of preload.Rooms.
@@ -188,7 +195,7 @@ func (d *DeferredRooms) AdoptLoaded(roomID string, control *graph.Graph, stored 
 	}
 	delete(d.rooms.ByID, roomID)
 	if !errors.Is(loadErr, graph.ErrNeedsJob) {
-		delete(d.unregistered, deferred.Hash)
+		d.markRegistered(deferred.Hash)
 	}
 	d.hasUnpublishedRoom = true
 	switch {

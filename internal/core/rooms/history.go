@@ -3,6 +3,7 @@ package rooms
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/core/replication"
 	"github.com/rollcall/rollcall/internal/core/roomsync"
@@ -47,6 +48,9 @@ func (h roomHistory) ReadLiveEntry(id event.MembershipID) *pb.SignedEvent {
 
 // FindReadLimit does not split the open batch. The room's load has applied the earlier writes, and replication caches the later ones.
 func (h roomHistory) FindReadLimit(serverName string) stream.ReadLimit {
+	if slices.Contains(h.openReaders, serverName) {
+		return stream.ReadLimit{State: stream.ReadLimitOpen}
+	}
 	limit, err := h.table.Store.FindReadLimit(h.Hash, serverName)
 	h.table.CheckStore(err)
 	return limit

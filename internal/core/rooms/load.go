@@ -61,7 +61,7 @@ func (t *Table) StartLoad(roomID string, isPartOfStart bool) {
 func (t *Table) finishLoad(r *Room, isPartOfStart bool) {
 	delete(t.Loads, r.ID)
 	if isPartOfStart {
-		delete(t.Deferred.unregistered, store.HashRoomID(r.ID))
+		t.Deferred.markRegistered(r.Hash)
 		r.sync.MarkPartOfStart()
 	}
 	// This also keeps a replay from unloading a room that is slow to load.

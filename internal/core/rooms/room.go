@@ -25,6 +25,8 @@ type Room struct {
 	Hash    store.RoomHash
 	Control *graph.Graph
 	leaves  leaveFilter
+	// openReaders is store.Room.OpenReaders at the load.
+	openReaders []string
 
 	sync       roomsync.State
 	Backlog    Backlog

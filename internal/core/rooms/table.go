@@ -151,7 +151,7 @@ func (r *Room) runTimers() bool {
 
 // AddRoom registers a room that was loaded or is new.
 func (t *Table) AddRoom(roomID string, stored store.Room, control *graph.Graph) *Room {
-	r := &Room{table: t, Hash: store.HashRoomID(roomID), Control: control, usedAt: t.Now}
+	r := &Room{table: t, Hash: store.HashRoomID(roomID), Control: control, openReaders: stored.OpenReaders, usedAt: t.Now}
 	r.Backlog.Room, r.Attendees = r, Attendees{room: r, departures: departureLog{room: r, incompleteAt: t.Now}}
 	r.Admissions.room = r
 	r.sync = roomsync.New(roomFacts{r}, t.Outages, t.Now)
