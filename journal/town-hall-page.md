@@ -25,7 +25,7 @@ Admit all names the listed users. With the API's `all`, a banned guest who knock
 
 ## What failed
 
-- The microphone was silent in 3 of 6 runs of the browser test, all of them on loaded cores. Its worklet returned false from `process`, on the belief that a connected input keeps it alive. It apparently ran once before the input was connected, which ended it. It now runs until it is told to stop.
+- The microphone was silent in 3 of 5 runs of the browser test. Its worklet returned false from `process`, on the belief that a connected input keeps it alive. It apparently ran once before the input was connected, which ended it. It now runs until it is told to stop.
 - Hiding the toolbar while the message box had the focus moved the page under a click: the mouse-down took the focus away, and the mouse-up hit another element. The layout now depends only on the window's size.
 - `raiseHand` failed after a lobby, which had consumed the Welcome that announces hands. Guests join without a lobby, so only an account's page showed it.
 - The first run with 10,000 guests had them in one process, which reached its limit of 20,000 descriptors. It has no figure. Each server's guests are now a process.

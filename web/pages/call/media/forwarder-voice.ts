@@ -35,7 +35,7 @@ export class ForwarderVoice implements AudioVideo {
   ) {}
 
   get isPlaybackBlocked(): boolean {
-    return this.#players.size > 0 && this.#context?.state !== "running";
+    return (this.#players.size > 0 || this.isCapturing("microphone")) && this.#context?.state !== "running";
   }
 
   resumePlayback(): void {
