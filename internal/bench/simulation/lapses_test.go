@@ -31,13 +31,14 @@ func TestLongSeriesOfFailoversExtendsNoLeaseBehindARelay(t *testing.T) {
 func TestRandomFailoverSeriesHideOnlyASilentMember(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+	for index := range 2 * *seedCount {
+		seed, isRelayed := *firstSeed+index/2, index%2 == 1
+		t.Run(fmt.Sprintf("seed=%d,is_relayed=%t", seed, isRelayed), func(t *testing.T) {
 			simulateNodes(t, func(f *nodeFixture) {
 				random := rand.New(rand.NewPCG(uint64(seed), 0))
 				silence := 9*time.Second + time.Duration(random.Int64N(int64(10*time.Second)))
 				vanished := f.joinNode(random.IntN(len(f.nodes)), "vanished")
-				if random.IntN(2) == 0 {
+				if isRelayed {
 					for _, node := range f.nodes {
 						f.Network.Cut(node.Name, f.Servers[serverB].Name)
 					}
