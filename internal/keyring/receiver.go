@@ -14,6 +14,9 @@ const (
 	// departedRetention keeps the keys of a sender that left, for frames in flight and for a member
 	// that returns after a short absence.
 	departedRetention = 10 * time.Second
+	// departedDecryptionDuration is the part of it in which they decrypt. P5: a frame takes up to 5 s. P9: a revocation that
+	// arrives after the leave changes no role, and its 10 s began before that.
+	departedDecryptionDuration = 5500 * time.Millisecond
 	// maxHeldKeyCount bounds the memory for a sender that ignores minRotationSpacing. One that obeys it
 	// draws 80 generations in supersededRetention.
 	maxHeldKeyCount = 1024

@@ -64,7 +64,7 @@ type member struct {
 	// expiresAt is Never while the member is in the roster, the end of its keys' retention after it
 	// has left, and zero in a free slot.
 	expiresAt clock.Time
-	// sendingUntil is Never for a sender, and departedRetention after it has stopped being one.
+	// sendingUntil is Never for a sender, and departedRetention after it has stopped being one, or less once it has left.
 	sendingUntil clock.Time
 	// requestableAt is the end of the backoff after the latest of requestCount unanswered requests.
 	requestableAt clock.Time
@@ -436,6 +436,7 @@ func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
 	removed := &r.members[slot]
 	r.freezeHolder(now, removed, departed)
 	r.setSender(now, removed, false)
+	removed.sendingUntil = min(removed.sendingUntil, now.Add(departedDecryptionDuration))
 	r.origins[removed.originIndex].memberCount--
 	r.slotsByHandle.removeSlot(removed.Handle, slot)
 	r.forgetChecks(&removed.ID)

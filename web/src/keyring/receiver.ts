@@ -9,8 +9,10 @@ import type { ReplayState } from "./received-keys.js";
 import type { Requester } from "./requester.js";
 import type { Peer, PeerTable } from "./state.js";
 
-/** How long the frames of a member that left still decrypt, since they may be in flight. */
+/** How long the keys of a member that left or stopped sending are kept, for frames in flight and for its return. */
 const departedRetention = 10 * second;
+/** How long a member that left is decrypted. P5: a frame takes 5 s. P9: a revocation can arrive after the leave. */
+const departedDecryptionDuration = 5.5 * second;
 /** Bounds the memory for departed members. It is the size of the largest call. */
 const maxReplayStateCount = 24_000;
 
@@ -49,7 +51,7 @@ export class Receiver {
   }
 
   handleRemoval(now: number, peer: Peer, isModerated: boolean): void {
-    this.setSending(now, peer, false);
+    peer.sendingUntil = Math.min(peer.sendingUntil, now + departedDecryptionDuration);
     peer.keptUntil = isModerated ? now : now + departedRetention;
     if (!isModerated) this.#departedPeers.set(peer.id, peer);
     this.#keepReplayState(peer.id, peer.keys.replayState);

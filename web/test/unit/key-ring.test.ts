@@ -51,6 +51,15 @@ test("a freeze during encryption yields no frame", async () => {
   await assert.rejects(frame, { code: "muted" });
 });
 
+test("a leaver is decrypted for the 5 s of its frames, and not for the 10 s of a revocation", () => {
+  const fixture = new Fixture([createEntry(1), createEntry(2)]);
+  fixture.applyDelta({ removals: [{ handle: 2, isModerated: false, confirmedAt: fixture.now }] });
+  for (const expectedCount of [1, 0]) {
+    fixture.now += expectedCount ? 5 * second : second;
+    assert.equal(fixture.ring.receiver.listSenders(createEntry(2).id).length, expectedCount);
+  }
+});
+
 test("concurrent encryptions use distinct counters", async () => {
   const { ring } = new Fixture();
   ring.poll();
