@@ -1,5 +1,7 @@
 # The stage: grants as call events
 
+The [review](town-hall-review.md) changed how grants supersede each other, and how a reboot dates a floor.
+
 ## Problem
 
 Any resident could make itself a sender, and only a ban lasted. A power level is a permanent control event under a quota, so it cannot pass the floor thousands of times.

@@ -4,6 +4,9 @@
 // A grant is a call event by which a moderator's own server gives a user an expiring right, or revokes it. So it needs neither
 // the graph nor that user's server. For each kind and user, the grant with the greatest stamp wins. A grant without a user revokes
 // for all users. The result depends only on the set of grants, not on their order of arrival.
+//
+// Only a grant of the same server supersedes another. So each server's checkpoint has all its revocations that can still matter,
+// also for a peer that lacks the later grants of a third server.
 package grant
 
 import (
@@ -28,12 +31,14 @@ type Grant struct {
 	*pb.CallGrant
 	// datedAt is an upper bound of when it was signed.
 	datedAt elapsed.Time
-	// winCount is the number of kinds for which it is the winner.
+	// uncountedAge is the part of its age that the elapsed clock has missed.
+	uncountedAge time.Duration
+	// winCount is the number of kinds for which it is the winner of its origin.
 	winCount int
 }
 
 func (g *Grant) getExpiryTime() elapsed.Time {
-	return g.datedAt.Add(time.Duration(g.DurationMs) * time.Millisecond)
+	return g.datedAt.Add(time.Duration(g.DurationMs)*time.Millisecond - g.uncountedAge)
 }
 
 // follows reports whether g wins against other, which may be nil.
@@ -41,15 +46,22 @@ func (g *Grant) follows(other *Grant) bool {
 	return other == nil || cmp.Or(cmp.Compare(g.StampUs, other.StampUs), g.ID.Compare(other.ID)) > 0
 }
 
+// originWinners is by kind and user ID. The winner for "" precedes all others of its kind.
+type originWinners [event.LastGrantKind + 1]map[string]*Grant
+
+// findWinner returns nil if no grant concerns kind and userID.
+func (w *originWinners) findWinner(kind pb.GrantKind, userID string) *Grant {
+	return cmp.Or(w[kind][userID], w[kind][""])
+}
+
 // Table has the grants that are not superseded. Its zero value is empty.
 type Table struct {
 	byID map[event.ID]*Grant
 	// unauthorized has the part of byID whose senders are not known to have been moderators.
-	unauthorized map[*Grant]bool
-	// winners is by kind and user ID. The winner for "" precedes all others of its kind.
-	winners        [event.LastGrantKind + 1]map[string]*Grant
-	countsByOrigin map[string]int
-	removed        []*Grant
+	unauthorized    map[*Grant]bool
+	winnersByOrigin map[string]*originWinners
+	countsByOrigin  map[string]int
+	removed         []*Grant
 	// Clock has the stamps of all authorised grants.
 	Clock Clock
 }
@@ -61,9 +73,7 @@ func (t *Table) Add(added *event.Event, datedAt elapsed.Time, isAuthorized bool)
 	}
 	if t.byID == nil {
 		t.byID, t.unauthorized, t.countsByOrigin = map[event.ID]*Grant{}, map[*Grant]bool{}, map[string]int{}
-		for kind := range t.winners {
-			t.winners[kind] = map[string]*Grant{}
-		}
+		t.winnersByOrigin = map[string]*originWinners{}
 	}
 	g := &Grant{Event: added, CallGrant: added.Body.GetCallGrant(), datedAt: datedAt}
 	t.byID[added.ID] = g
@@ -87,9 +97,17 @@ func (t *Table) AuthorizeSenders(wasModerator func(userID string) bool) {
 
 func (t *Table) resolveGrant(g *Grant) {
 	t.Clock.latestUs = max(t.Clock.latestUs, g.StampUs)
+	own := t.winnersByOrigin[g.Stream.Origin]
+	if own == nil {
+		own = &originWinners{}
+		for kind := range own {
+			own[kind] = map[string]*Grant{}
+		}
+		t.winnersByOrigin[g.Stream.Origin] = own
+	}
 	for _, kind := range slices.Concat(g.GrantedKinds, g.RevokedKinds) {
-		winners := t.winners[kind]
-		if !g.follows(t.findWinner(kind, g.UserId)) {
+		winners := own[kind]
+		if !g.follows(own.findWinner(kind, g.UserId)) {
 			continue
 		}
 		if g.UserId != "" {
@@ -119,13 +137,18 @@ func (t *Table) replaceWinner(winners map[string]*Grant, userID string) {
 }
 
 // findWinner returns nil if no grant concerns kind and userID.
-func (t *Table) findWinner(kind pb.GrantKind, userID string) *Grant {
-	return cmp.Or(t.winners[kind][userID], t.winners[kind][""])
+func (t *Table) findWinner(kind pb.GrantKind, userID string) (winner *Grant) {
+	for _, winners := range t.winnersByOrigin {
+		if g := winners.findWinner(kind, userID); g != nil && g.follows(winner) {
+			winner = g
+		}
+	}
+	return winner
 }
 
 // FindGranted returns the winner if it gives the right and has not expired, and otherwise nil.
 func (t *Table) FindGranted(kind pb.GrantKind, userID string, now elapsed.Time) *Grant {
-	if g := t.winners[kind][userID]; g != nil && now < g.getExpiryTime() && slices.Contains(g.GrantedKinds, kind) {
+	if g := t.findWinner(kind, userID); g != nil && now < g.getExpiryTime() && slices.Contains(g.GrantedKinds, kind) {
 		return g
 	}
 	return nil
@@ -140,9 +163,11 @@ func (t *Table) Remove(id event.ID) bool {
 	delete(t.byID, id)
 	delete(t.unauthorized, g)
 	t.countsByOrigin[g.Stream.Origin]--
-	for _, winners := range t.winners {
-		if winners[g.UserId] == g {
-			delete(winners, g.UserId)
+	if own := t.winnersByOrigin[g.Stream.Origin]; own != nil {
+		for _, winners := range own {
+			if winners[g.UserId] == g {
+				delete(winners, g.UserId)
+			}
 		}
 	}
 	t.removed = append(t.removed, g)
@@ -160,6 +185,16 @@ func (t *Table) RemoveOld(now elapsed.Time, oldestLoweredUs int64) (nextExpiryAt
 		}
 	}
 	return nextExpiryAt
+}
+
+// EstimateGap takes elapsed.Clock.GetGapEnd. A floor from before gapEnd is then at least as old as getWallAge states, so that a
+// downtime which nobody has measured does not extend it.
+func (t *Table) EstimateGap(gapEnd, now elapsed.Time, getWallAge func(event.ID) time.Duration) {
+	for id, g := range t.byID {
+		if g.uncountedAge = 0; g.datedAt < gapEnd && slices.Contains(g.GrantedKinds, pb.GrantKind_GRANT_KIND_FLOOR) {
+			g.uncountedAge = max(getWallAge(id)-now.Sub(g.datedAt), 0)
+		}
+	}
 }
 
 // TakeRemoved returns the grants that the table has dropped since the previous call.

@@ -21,7 +21,7 @@ const (
 
 func newEvent(number int, sender string, content *pb.CallGrant) *event.Event {
 	content.DurationMs = uint32(time.Minute.Milliseconds())
-	return &event.Event{ID: event.ID{byte(number)}, Body: &pb.Event{Sender: sender, Content: &pb.Event_CallGrant{CallGrant: content}}}
+	return &event.Event{ID: event.ID{byte(number)}, Stream: event.Stream{Origin: event.GetServerName(sender)}, Body: &pb.Event{Sender: sender, Content: &pb.Event_CallGrant{CallGrant: content}}}
 }
 
 // findNaiveGrant is Table.FindGranted over all events.
@@ -64,7 +64,7 @@ func TestWinnersDependOnNoOrderAndSurviveAReload(t *testing.T) {
 		for current := range table.List() {
 			reloaded.Add(current.Event, elapsed.Epoch, current.Body.Sender != resident)
 		}
-		if keptCount, removedCount := table.Count(""), len(table.TakeRemoved()); keptCount+removedCount != len(events) {
+		if keptCount, removedCount := table.Count("a")+table.Count("b")+table.Count("c"), len(table.TakeRemoved()); keptCount+removedCount != len(events) {
 			t.Fatalf("%d grants are kept and %d removed, expected %d in all", keptCount, removedCount, len(events))
 		}
 		for _, checked := range []*Table{&table, &reloaded} {

@@ -123,7 +123,7 @@ func (c *stageChange) selectUsers(r *Room) (result *pb.ModerationResult, err err
 		if first == nil {
 			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no hand is raised in room %s", r.ID)
 		}
-		return &pb.ModerationResult{UserIds: []string{first.UserID}, IsKnownUser: true}, r.Stage.CheckCapacity()
+		return &pb.ModerationResult{UserIds: []string{first.UserID}, IsKnownUser: true}, cmp.Or(c.checkLevel(r, first.UserID), r.Stage.CheckCapacity())
 	case c.typedID == "":
 		return &pb.ModerationResult{IsKnownUser: true}, nil
 	}
@@ -133,13 +133,21 @@ func (c *stageChange) selectUsers(r *Room) (result *pb.ModerationResult, err err
 	if !result.IsKnownUser && slices.Contains(c.granted, kindFloor) {
 		return nil, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "user %.80q is not in room %s", c.typedID, r.ID)
 	}
-	settings := r.GetSettings()
 	for _, userID := range result.UserIds {
-		if slices.Contains(c.granted, kindSilence) && settings.GetUserLevel(userID) >= settings.GetUserLevel(c.moderatorID) {
-			return nil, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s needs a power level above that of %s to silence that user", c.moderatorID, userID)
+		if err := c.checkLevel(r, userID); err != nil {
+			return nil, err
 		}
 	}
 	return result, r.Stage.CheckCapacity()
+}
+
+// checkLevel fails if the change would begin or end a silence of userID, unless the moderator has a higher level.
+func (c *stageChange) checkLevel(r *Room, userID string) error {
+	endsSilence := (slices.Contains(c.granted, kindFloor) || slices.Contains(c.revoked, kindSilence)) && r.Stage.IsSilenced(userID)
+	if settings := r.GetSettings(); (endsSilence || slices.Contains(c.granted, kindSilence)) && settings.GetUserLevel(userID) >= settings.GetUserLevel(c.moderatorID) {
+		return apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s needs a power level above that of %s to begin or end that user's silence", c.moderatorID, userID)
+	}
+	return nil
 }
 
 // listHands returns the entries of the queue in no particular order.

@@ -70,7 +70,7 @@ func (t *Table) deleteRecord(view originView, membership *retention.MembershipRe
 	for _, key := range membership.Events {
 		t.GetWrites().DeleteEvent(room, key)
 		if membership.IsGrant {
-			t.GetWrites().SetGrantCurrent(room, key, false)
+			store.DeleteCurrentGrant(t.GetWrites(), room, key)
 			t.Loaded[view.roomID].removeGrant(key.ID)
 		}
 		position := view.streams.Find(key.Stream)

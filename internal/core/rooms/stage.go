@@ -31,6 +31,9 @@ type Stage struct {
 	isStale bool
 	// nextExpiryAt is zero if no grant will expire.
 	nextExpiryAt elapsed.Time
+	// wallDates has the grants that loadGrants has read, and gapEnd is what estimateGap has last applied to them.
+	wallDates map[event.ID]time.Time
+	gapEnd    elapsed.Time
 }
 
 type stagePolicy struct {
@@ -107,6 +110,11 @@ func (s *Stage) CheckJoin(userID string, enforcesStage bool, request roomsync.Re
 	return cmp.Or(s.room.CheckIdle(), s.room.RequireOperation(roomsync.RefuseJoin, request), error(refusal))
 }
 
+// IsSilenced reports whether userID has the role SILENCED, in the call or on joining it.
+func (s *Stage) IsSilenced(userID string) bool {
+	return s.loadGrants().DeriveStage(&s.getPolicy().Policy, userID, 0, s.getTime()).Role == pb.StageRole_STAGE_ROLE_SILENCED
+}
+
 // previewJoin returns what the stage would do with a join of userID.
 func (s *Stage) previewJoin(userID string) (isClosed, forbidsSending bool) {
 	policy := s.getPolicy()
@@ -118,12 +126,24 @@ func (s *Stage) loadGrants() *grant.Table {
 		// Only a loaded table writes these rows, so the open batch has none.
 		stored, err := store.ListCurrentGrants(s.room.table.Store, s.room.Hash)
 		s.room.table.CheckStore(err)
-		s.grants, s.isStale = &grant.Table{}, true
+		s.grants, s.isStale, s.wallDates = &grant.Table{}, true, map[event.ID]time.Time{}
 		for _, current := range stored {
-			s.addGrant(current)
+			s.addGrant(current.Event)
+			s.wallDates[current.Event.ID] = current.WallDate
 		}
+		s.estimateGap()
 	}
 	return s.grants
+}
+
+// estimateGap compares two readings of this server's own wall clock, and is undone if a peer then measures the downtime.
+func (s *Stage) estimateGap() {
+	t := s.room.table
+	if gapEnd := t.ElapsedClock.GetGapEnd(); len(s.wallDates) > 0 && gapEnd != s.gapEnd {
+		s.gapEnd, s.isStale = gapEnd, true
+		wallTime := t.Clock.WallTime()
+		s.grants.EstimateGap(gapEnd, s.getTime(), func(id event.ID) time.Duration { return wallTime.Sub(cmp.Or(s.wallDates[id], wallTime)) })
+	}
 }
 
 func (s *Stage) addGrant(added *event.Event) {
@@ -143,7 +163,7 @@ func (s *Stage) applyGrant(applied *event.Event) {
 	applied.Signed.RemovalElapsedUs = int64(datedAt)
 	t.RequestCheckpoints()
 	s.loadGrants()
-	t.GetWrites().SetGrantCurrent(s.room.Hash, store.GetEventKey(applied), true)
+	t.GetWrites().PutCurrentGrant(s.room.Hash, store.GetEventKey(applied), t.Clock.WallTime().Add(datedAt.Sub(now)))
 	s.addGrant(applied)
 	s.deleteRemovedGrants()
 	if content := applied.Body.GetCallGrant(); slices.Contains(slices.Concat(content.GrantedKinds, content.RevokedKinds), pb.GrantKind_GRANT_KIND_GUEST_BAN) {
@@ -161,7 +181,7 @@ func (s *Stage) FindGrant(kind pb.GrantKind, userID string) *grant.Grant {
 
 func (s *Stage) deleteRemovedGrants() {
 	for _, removed := range s.grants.TakeRemoved() {
-		s.room.table.GetWrites().SetGrantCurrent(s.room.Hash, store.GetEventKey(removed.Event), false)
+		store.DeleteCurrentGrant(s.room.table.GetWrites(), s.room.Hash, store.GetEventKey(removed.Event))
 	}
 }
 
@@ -208,7 +228,7 @@ func (s *Stage) Refresh() {
 	if s.policy != nil && s.policy.HasStage && s.policy.directory != r.table.Directory.Get() {
 		s.policy, s.isStale = nil, true
 	}
-	if s.isStale || s.isExpiryDue() {
+	if s.estimateGap(); s.isStale || s.isExpiryDue() {
 		grants, oldestLoweredUs := s.loadGrants(), int64(math.MaxInt64)
 		for entry := range r.Roster.ListEntries() {
 			if s.updateEntry(entry); entry.Stage.HandRaisedAtUs != entry.Content.HandRaisedAtUs {
@@ -266,7 +286,7 @@ func (s *Stage) IsInUse() bool {
 }
 
 // CheckCapacity fails if a request for one user could bring this server's grants near limits.MaxGrantCount. The rest is for
-// peers that have not seen a grant superseded, and for revocations for all users, of which each kind has one.
+// peers that have not seen a grant superseded or expired, and for revocations for all users, of which each kind has one.
 func (s *Stage) CheckCapacity() error {
 	if count := s.loadGrants().Count(s.room.table.ServerName); count >= limits.MaxGrantCount/2 {
 		return apierror.New(pb.ErrorCode_ERROR_CODE_LIMIT_EXCEEDED, "room %s has %d current grants of this server: lower all hands, or end the call", s.room.ID, count)

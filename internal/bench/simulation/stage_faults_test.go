@@ -1,0 +1,209 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/memnet"
+	"github.com/rollcall/rollcall/internal/limits"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func (f *fixture) setSilenced(moderator *client.Services, userID string, isSilenced bool) error {
+	_, err := moderator.Stage.SetSilenced(f.Context(), &pb.SetSilencedRequest{RoomId: f.roomID, UserId: userID, IsSilenced: isSilenced})
+	return err
+}
+
+// P5, P9: the receiver gets the leave first, and so never gets the role. A modified client can still encrypt with its key.
+func TestSpeakerWhoHangsUpAtItsRevocationIsRefusedInTime(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		receiver, speaker := f.joinListener(serverB, "receiver"), f.join(serverB, "speaker")
+		f.giveFloor(speaker, 0)
+		f.waitUntil(time.Second, verifyHeard(speaker, receiver))
+		delayed, delayedError := speaker.Encrypt(nil)
+		forged, forgedError := speaker.Encrypt(nil)
+		f.requireNoError(errors.Join(delayedError, forgedError))
+		f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverB].Name, memnet.Conditions{Latency: 450 * time.Millisecond})
+		revokedAt := time.Now()
+		time.AfterFunc(400*time.Millisecond, func() { _, _ = speaker.Leave(f.Context()) })
+		f.takeFloor()
+		time.Sleep(time.Until(revokedAt.Add(5400 * time.Millisecond)))
+		if _, err := receiver.Decrypt(delayed); err != nil {
+			f.Errorf("5 s after the hang-up Decrypt returned %v, expected the frame", err)
+		}
+		time.Sleep(time.Until(revokedAt.Add(10 * time.Second)))
+		if _, err := receiver.Decrypt(forged); err == nil || len(receiver.ExportReceiverKeys()) > 0 {
+			f.Errorf("10 s after the revocation Decrypt returned %v and %d keys are exported, expected a refusal and no key", err, len(receiver.ExportReceiverKeys()))
+		}
+	})
+}
+
+func TestOnlyAHigherLevelEndsAModeratorsSilence(t *testing.T) {
+	simulateStage(t, "0", func(f stageFixture) {
+		moderators := newGuestFixture(f.fixture)
+		deputy, peer, deputyID := moderators.addModerator(serverB, "deputy"), moderators.addModerator(serverC, "peer"), f.formatUserID(serverB, "deputy")
+		silenced := f.join(serverB, "deputy")
+		f.requireNoError(f.setSilenced(f.chair, deputyID, true))
+		f.requireNoError(silenced.RaiseHand(f.Context()))
+		time.Sleep(time.Second)
+		for _, moderator := range []*client.Services{deputy, peer} {
+			_, namedError := moderator.Stage.GiveFloor(f.Context(), &pb.GiveFloorRequest{RoomId: f.roomID, UserId: deputyID})
+			_, nextError := moderator.Stage.GiveFloor(f.Context(), &pb.GiveFloorRequest{RoomId: f.roomID})
+			for index, err := range []error{namedError, nextError, f.setSilenced(moderator, deputyID, false)} {
+				if code := getRefusal(err).GetCode(); code != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+					f.Errorf("request %d returned %v, expected FORBIDDEN", index, err)
+				}
+			}
+		}
+		f.requireNoError(f.setSilenced(f.chair, deputyID, false))
+		f.waitForRole(silenced, pb.StageRole_STAGE_ROLE_UNSPECIFIED)
+		_, err := deputy.Stage.GiveFloor(f.Context(), &pb.GiveFloorRequest{RoomId: f.roomID, UserId: deputyID})
+		f.requireNoError(err)
+	})
+}
+
+// P9: the floor lasts 100 s, and each outage takes 30 of them.
+func TestOutageNeitherExtendsNorShortensATimedFloor(t *testing.T) {
+	t.Parallel()
+	for _, servers := range [][]int{{serverA}, {serverB}, {serverC}, {serverA, serverB, serverC}} {
+		for name, changeDisk := range map[string]func(*Server) error{"reboot": nil, "wipe": (*Server).WipeData, "snapshot": restoreFirstCopy} {
+			if changeDisk != nil && len(servers) > 1 {
+				continue
+			}
+			t.Run(fmt.Sprint(name, servers), func(t *testing.T) {
+				simulateStage(t, "50", func(f stageFixture) {
+					speaker := f.startDevice(newIntruderOptions(serverB, "speaker")).waitJoined()
+					receivers := []*device{f.joinListener(serverA, "a"), f.joinListener(serverB, "b"), f.joinListener(serverC, "c")}
+					f.requireNoError(f.Servers[servers[0]].CopyData(0))
+					f.giveFloor(speaker, 100*time.Second)
+					expiresAt := time.Now().Add(100 * time.Second)
+					time.Sleep(10 * time.Second)
+					for _, server := range servers {
+						f.Servers[server].CutPower()
+					}
+					time.Sleep(30 * time.Second)
+					for _, server := range servers {
+						if changeDisk != nil {
+							f.requireNoError(changeDisk(f.Servers[server]))
+						}
+						f.requireNoError(f.Servers[server].Start())
+					}
+					f.waitUntil(40*time.Second, verifyHeard(speaker, receivers...))
+					f.requireThroughout(time.Until(expiresAt)-2*time.Second, verifyHeard(speaker, receivers...))
+					time.Sleep(4 * time.Second)
+					f.requireNoError(verifyRefused(speaker, receivers...)())
+				})
+			})
+		}
+	}
+}
+
+// The restriction arrives while the resume waits for the only copy of its join.
+func TestRestoredJoinPassesNoRestriction(t *testing.T) {
+	t.Parallel()
+	for name, restrict := range map[string]func(f guestFixture, userID string) error{
+		"ban": func(f guestFixture, userID string) error {
+			_, err := f.chair.Rooms.BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: userID})
+			return err
+		},
+		"lock":    func(f guestFixture, _ string) error { f.changeJoinRule(pb.JoinRule_JOIN_RULE_INVITE); return nil },
+		"closing": func(f guestFixture, _ string) error { f.changeSetting("join_call_level", "50"); return nil },
+		"knock":   func(f guestFixture, _ string) error { f.changeSetting("guest_rule", "knock"); return nil },
+		"silence": func(f guestFixture, userID string) error { return f.setSilenced(f.chair, userID, true) },
+		"none":    func(guestFixture, string) error { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateGuests(t, func(f guestFixture) {
+				f.changeSetting("send_level", "0")
+				f.changeSetting("guest_rule", "direct")
+				chair, guest := f.join(serverA, creatorName), f.redeem(f.createChairLink(), "guest")
+				var restored *device
+				f.leaveOnlyCopyOnServerB(func() { restored = guest.startDevice().waitJoined() })
+				f.requireNoError(f.Servers[serverA].WaitUntilReady(limits.LostJoinTimeout - time.Second))
+				f.requireNoError(restrict(f, guest.id))
+				time.Sleep(limits.LeaseDelay)
+				switch addedCount := chair.countChanges(client.MemberAdded, "guest"); name {
+				case "none":
+					f.requireNoError(verifyHeard(restored, chair)())
+					f.requireSameMembership(restored)
+				case "silence":
+					stageFixture{f.fixture, f.chair}.waitForRole(restored, pb.StageRole_STAGE_ROLE_SILENCED)
+				default:
+					if state := restored.GetState(); addedCount != 1 || state.Err == nil {
+						f.Errorf("the guest was added %d times and has the state %+v, expected once and an end", addedCount, state)
+					}
+				}
+			})
+		})
+	}
+}
+
+// P9: the chair's server no longer has its revocation as a current grant, since one of a stopped server has superseded it.
+func TestSupersededRevocationReachesAServerThatWasCutOff(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		deputy := newGuestFixture(f.fixture).addModerator(serverB, "deputy")
+		other, receiver, former := f.joinListener(serverA, "other"), f.joinListener(serverC, "receiver"), f.join(serverC, "former")
+		f.giveFloor(former, 0)
+		f.waitUntil(time.Second, verifyHeard(former, receiver))
+		f.cutServer(serverC)
+		for range 300 {
+			f.giveFloor(other, 0)
+		}
+		time.Sleep(time.Second)
+		_, err := deputy.Stage.TakeFloor(f.Context(), &pb.TakeFloorRequest{RoomId: f.roomID})
+		f.requireNoError(err)
+		f.Servers[serverB].CutPower()
+		f.degradeLinks(serverC, memnet.Conditions{Latency: defaultRoundTrip / 2, BytesPerSecond: 16_000})
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		if role := former.GetStage().Role; role != pb.StageRole_STAGE_ROLE_AUDIENCE {
+			f.Errorf("the former speaker has the role %v, expected AUDIENCE", role)
+		}
+	})
+}
+
+// The silence is the only event of its server that the new one needs.
+func TestSilenceBindsOnANewServerWithoutItsModeratorsServer(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"stopped", "left"} {
+		t.Run(name, func(t *testing.T) {
+			simulateStage(t, "0", func(f stageFixture) {
+				deputy, a := newGuestFixture(f.fixture).addModerator(serverB, "deputy"), f.joinListener(serverA, "a")
+				f.requireNoError(f.setSilenced(deputy, f.formatUserID(serverC, "heckler"), true))
+				if name == "stopped" {
+					f.Servers[serverB].CutPower()
+				} else {
+					_, err := deputy.Rooms.LeaveRoom(f.Context(), &pb.LeaveRoomRequest{RoomId: f.roomID})
+					f.requireNoError(err)
+				}
+				time.Sleep(time.Minute)
+				c, heckler := f.joinListener(serverC, "c"), f.startDevice(newIntruderOptions(serverC, "heckler")).waitJoined()
+				time.Sleep(limits.ConvergenceTimeout)
+				f.requireNoError(verifyRefused(heckler, a, c)())
+			})
+		})
+	}
+}
+
+// P9: such a node drops Hello.enforces_stage, and would drop the members' roles too.
+func TestResumeThroughANodeOfThePreviousReleaseIsRefused(t *testing.T) {
+	simulateRoom(t, 1, func(f *fixture) {
+		socket, err := f.dialWebSocket(f.Network.GetHost(deviceHostName), serverA)
+		f.requireNoError(err)
+		defer closeSocket(socket)
+		current, hello := &rawDevice{fixture: f, socket: socket, clock: f.GetDeviceClock()}, &pb.Hello{Token: f.issueToken(serverA, "a"), DeviceId: "a", EnforcesStage: true}
+		f.requireNoError(current.send(&pb.ClientMessage{Body: &pb.ClientMessage_Hello{Hello: hello}}))
+		if refusal := current.request(f.newJoin(1)); refusal != nil {
+			f.Fatal(refusal)
+		}
+		resume := f.newJoin(1)
+		resume.GetJoin().IsResume = true
+		if refusal := f.connectRawDevice(serverA, "a").request(resume); refusal.GetCode() != pb.ErrorCode_ERROR_CODE_UNAVAILABLE || !strings.Contains(refusal.Message, "release 0.3") {
+			f.Errorf("the resume got %v, expected UNAVAILABLE with the node's release", refusal)
+		}
+	})
+}
