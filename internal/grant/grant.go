@@ -154,6 +154,14 @@ func (t *Table) FindGranted(kind pb.GrantKind, userID string, now elapsed.Time) 
 	return nil
 }
 
+// FindAge returns how long ago kind was last given to userID or revoked, and whether it was.
+func (t *Table) FindAge(kind pb.GrantKind, userID string, now elapsed.Time) (_ time.Duration, isFound bool) {
+	if g := t.findWinner(kind, userID); g != nil {
+		return now.Sub(g.datedAt), true
+	}
+	return 0, false
+}
+
 // Remove drops a grant, and reports whether the table had it. What it has superseded does not return.
 func (t *Table) Remove(id event.ID) bool {
 	g := t.byID[id]

@@ -207,3 +207,80 @@ func TestResumeThroughANodeOfThePreviousReleaseIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestTransferReordersSilencesAndLinks(t *testing.T) {
+	simulateStage(t, "0", func(f stageFixture) {
+		guests, successorID, creatorID := newGuestFixture(f.fixture), f.formatUserID(serverB, "successor"), f.formatUserID(serverA, creatorName)
+		successor, link := guests.addModerator(serverB, "successor"), guests.createChairLink()
+		former, owner, receiver := f.startDevice(newIntruderOptions(serverA, creatorName)).waitJoined(), f.join(serverB, "successor"), f.joinListener(serverC, "c")
+		f.requireNoError(f.setSilenced(f.chair, successorID, true))
+		_, err := f.chair.Rooms.TransferRoom(f.Context(), &pb.TransferRoomRequest{RoomId: f.roomID, UserId: successorID})
+		f.requireNoError(err)
+		f.waitUntil(2*time.Second, verifyHeard(owner, receiver))
+		f.requireNoError(f.setSilenced(successor, creatorID, true))
+		f.waitUntil(time.Second, verifyRefused(former, owner, receiver))
+		for index, err := range []error{f.setSilenced(f.chair, creatorID, false), f.setSilenced(f.chair, successorID, true)} {
+			if getRefusal(err).GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
+				f.Errorf("request %d of the former owner returned %v, expected FORBIDDEN", index, err)
+			}
+		}
+		_, err = successor.Rooms.SetPowerLevel(f.Context(), &pb.SetPowerLevelRequest{RoomId: f.roomID, UserId: creatorID})
+		f.requireNoError(err)
+		f.restartServer(serverA, (*Server).WipeData)
+		time.Sleep(limits.ConvergenceTimeout)
+		_, err = guests.tryRedeem(link, "late")
+		guests.requireDenial(err, pb.DenialCause_DENIAL_CAUSE_LINK_REVOKED)
+		f.requireNoError(errors.Join(verifyRefused(former, owner, receiver)(), verifyHeard(owner, receiver)()))
+	})
+}
+
+// P4: the guest's own server learns of the ban late, and the banning server is gone by then.
+func TestGuestBanLocksOutWithoutTheGuestsServer(t *testing.T) {
+	t.Parallel()
+	for name, changeDisk := range map[string]func(*Server) error{"reboot": nil, "wipe": (*Server).WipeData, "snapshot": restoreFirstCopy} {
+		t.Run(name, func(t *testing.T) {
+			simulateGuests(t, func(f guestFixture) {
+				clerk, c := f.addModerator(serverB, "clerk"), f.join(serverC, "c")
+				guest, banned := f.addGuest(f.createChairLink(), "heckler")
+				f.waitUntil(2*time.Second, f.verifyCall(c, banned))
+				f.requireNoError(f.Servers[serverA].CopyData(0))
+				f.cutServer(serverA)
+				_, err := clerk.Rooms.BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: guest.id})
+				f.requireNoError(err)
+				f.Servers[serverB].CutPower()
+				f.restartServer(serverA, func(s *Server) error {
+					if f.Network.HealAll(); changeDisk == nil {
+						return nil
+					}
+					return changeDisk(s)
+				})
+				time.Sleep(limits.KeyValidity)
+				f.requireThroughout(limits.LeaseDelay, func() error { return banned.verifyLockout(c) })
+				f.requireNoError(f.Servers[serverB].Start())
+				time.Sleep(limits.ConvergenceTimeout)
+				guest.requireRefusedJoin(denialBanned)
+				if count := c.countChanges(client.MemberAdded, "heckler"); count != 1 {
+					f.Errorf("the banned guest was added %d times, expected once", count)
+				}
+			})
+		})
+	}
+}
+
+// The guest's lease fires before the ban, so no entry of it is there to end.
+func TestLiftedBanOfAGuestPermitsNoAutomaticRejoin(t *testing.T) {
+	simulateGuests(t, func(f guestFixture) {
+		guest, banned := f.addGuest(f.createChairLink(), "heckler")
+		banned.disconnect()
+		time.Sleep(limits.MaxSilence)
+		_, banError := f.chair.Rooms.BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: guest.id})
+		_, unbanError := f.chair.Rooms.UnbanUser(f.Context(), &pb.UnbanUserRequest{RoomId: f.roomID, UserId: guest.id})
+		f.requireNoError(errors.Join(banError, unbanError))
+		f.Network.HealAll()
+		time.Sleep(limits.ConvergenceTimeout)
+		if state := banned.GetState(); state.Err == nil {
+			f.Errorf("the device has the state %+v, expected an end", state)
+		}
+		guest.requireRefusedJoin(denialMustKnock)
+	})
+}

@@ -132,7 +132,7 @@ func (a *Admissions) findUsable(userID string) *pb.Admission {
 		return nil
 	}
 	decision := r.table.GuestRecords.FindDecision(r.ID, userID)
-	if !attendance.IsEligibleWith(userID, decision.GetAdmission(), func() bool { return true }) {
+	if !attendance.IsEligibleWith(userID, decision.GetAdmission(), func() bool { return true }) || a.precedesLiftedBan(userID, decision) {
 		return nil
 	}
 	// Without the moderator's heads, a removal may precede the admission.
@@ -141,6 +141,13 @@ func (a *Admissions) findUsable(userID string) *pb.Admission {
 		return nil
 	}
 	return decision.Admission
+}
+
+// precedesLiftedBan keeps an unban from returning a guest's admission. The guest cannot knock before this server has the unban.
+func (a *Admissions) precedesLiftedBan(userID string, decision *pb.DecisionRecord) bool {
+	stage := &a.room.Stage
+	age, isFound := stage.loadGrants().FindAge(pb.GrantKind_GRANT_KIND_GUEST_BAN, userID, stage.getTime())
+	return isFound && decision.DecidedAtMs < a.room.table.Clock.WallTime().Add(-age).UnixMilli()
 }
 
 // AttachToEntry completes the body of a local user's event, if that is an entry.
