@@ -88,3 +88,13 @@ Both ran commit 8f870eba.
 ## Does `peak` hold now that devices notice a stalled uplink?
 
 Its only run since the bucket keys had four violations and a lagging generator, so the main figure is unknown. It runs beside release 0.3 on the same machines.
+
+Both used 18 machines for servers and 26 for load, with a generator lag of under 4 ms at p99, and had no violation.
+
+| Commit, seed | Hall p50; p99, ms | Meetings p50; p99, ms | Other figures |
+| --- | --- | --- | --- |
+| 5e39836d, 9310 | 143; **2,261** | 70; **815** | 13.8 KB/s, 10.2 cores, 1,136 shed joins |
+| Release 0.3, 9310 | 158; 508 | 73; 436 | 26.2 KB/s, 11.1 cores, none shed, 715 unplanned reconnections |
+
+In the first run, the machine of three servers lost 56 to 69% of its CPU time for most of the time from 110 to 195 s, and retransmitted 4,600 segments a second around 165 s. The slowest seconds are those. In the second it
+lost up to 72% and retransmitted up to 1,500. One pair cannot tell whether the release or the moment made the difference.
