@@ -59,10 +59,11 @@ func NewServices(options Options) (*Services, error) {
 	authorized.pool.Store(authorized.newPool())
 	// The host is a placeholder, which authorizedClient replaces.
 	const baseURL = "https://server.invalid"
+	stage := rollcallv1connect.NewStageServiceClient(authorized, baseURL)
 	return &Services{
-		Rooms:      rollcallv1connect.NewRoomServiceClient(authorized, baseURL),
+		Rooms:      rollcallv1connect.NewRoomServiceClient(authorized, baseURL, connect.WithInterceptors(newReleaseCheck(stage))),
 		SFU:        rollcallv1connect.NewSfuServiceClient(authorized, baseURL),
-		Stage:      rollcallv1connect.NewStageServiceClient(authorized, baseURL),
+		Stage:      stage,
 		Guests:     rollcallv1connect.NewGuestServiceClient(authorized, baseURL),
 		MyRooms:    rollcallv1connect.NewMyRoomsServiceClient(authorized, baseURL),
 		Events:     rollcallv1connect.NewEventServiceClient(authorized, baseURL),
@@ -162,9 +163,9 @@ func (a *authorizedClient) sendToAnyURL(request *http.Request) (response *http.R
 			break
 		}
 	}
-	if err == nil && response.StatusCode == http.StatusMethodNotAllowed { // The pages of release 0.3 answer an unknown service.
+	if err == nil && isMethodMissing(response) {
 		response.Body.Close()
-		return nil, false, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("the server lacks %s, as release 0.3 does; upgrade it", request.URL.Path))
+		return nil, false, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("the server lacks %s, as release 0.3 does; upgrade it, or check its URL", request.URL.Path))
 	}
 	return response, wasConnected, convertTransportError(request.Context(), err)
 }

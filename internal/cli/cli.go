@@ -134,7 +134,7 @@ func Run(ctx context.Context, arguments []string, console *Console) int {
 	selected.BindTo(ctx, (*context.Context)(nil))
 	if err := cmp.Or(selected.Run(), console.getOutputError()); err != nil {
 		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			err = fmt.Errorf("%w; the server's release lacks this command, or its URL is wrong; `rollcall status` shows its version", err)
+			err = fmt.Errorf("%w\nthe server's release lacks this command if `rollcall status` shows an older version", err)
 		}
 		console.printError(err)
 		return exitFailure

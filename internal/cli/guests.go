@@ -46,6 +46,10 @@ type guestURLArguments struct {
 
 func (a *guestURLArguments) resolvePublicURL(console *Console) (string, error) {
 	if a.PublicURL != "" {
+		// A guest's SDK applies the same check.
+		if _, err := client.NewServices(client.Options{ServerURL: a.PublicURL, Token: client.NewStaticToken("")}); err != nil {
+			return "", fmt.Errorf("--public-url: %w", err)
+		}
 		return a.PublicURL, nil
 	}
 	options, err := a.resolveUserEndpoint(false)
@@ -123,7 +127,7 @@ func (c *guestLinksCommand) Run(ctx context.Context, console *Console) error {
 
 type guestRevokeCommand struct {
 	guestRoomArguments
-	Link string `arg:"" help:"The link's ID, as 'guest links' prints it."`
+	Link string `arg:"" help:"The link's URL, or its ID as 'guest links' prints it."`
 }
 
 func (c *guestRevokeCommand) Run(ctx context.Context, console *Console) error {
@@ -131,7 +135,11 @@ func (c *guestRevokeCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	return console.checkReceipt(services.Guests.RevokeGuestLink(ctx, &pb.RevokeGuestLinkRequest{RoomId: c.Room, LinkId: c.Link}))
+	linkID := c.Link
+	if link, err := client.ParseGuestURL(c.Link); err == nil {
+		linkID = link.Secret[:min(len(link.Secret), event.GuestLinkIDLength)]
+	}
+	return console.checkReceipt(services.Guests.RevokeGuestLink(ctx, &pb.RevokeGuestLinkRequest{RoomId: c.Room, LinkId: linkID}))
 }
 
 type guestRedeemCommand struct {

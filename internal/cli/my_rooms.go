@@ -54,7 +54,11 @@ func printRoomList(console *Console, rooms []client.MyRoom) error {
 		if room.InviterID != "" {
 			state = "invited by " + room.InviterID
 		}
-		table.AddRow(room.ID, state, room.Level, room.CallSize, cmp.Or(room.Ring.CallerID, "-"), room.Name)
+		level := fmt.Sprint(room.Level)
+		if room.Level >= minOwnerLevel { // A former owner keeps such a level until its successor changes it.
+			level = "owner"
+		}
+		table.AddRow(room.ID, state, level, room.CallSize, cmp.Or(room.Ring.CallerID, "-"), room.Name)
 	}
 	return table.Flush()
 }

@@ -187,7 +187,7 @@ func (p *terminalParticipant) sendLines(ctx context.Context, emit emitFunc) erro
 	if _, err := p.call.WaitJoined(ctx); err != nil {
 		return err
 	}
-	emit("* type a line to send it; /roster lists the members, /code prints the safety code, /leave hangs up")
+	emit("* type a line to send it; /roster lists the members, /code prints the safety code, /hand raises a hand, /leave hangs up")
 	lines := bufio.NewScanner(p.console.Stdin)
 	lines.Buffer(nil, maxLineSize)
 	for lines.Scan() {

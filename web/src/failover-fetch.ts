@@ -4,6 +4,7 @@ import { EnvelopeScanner } from "./envelope-scanner.js";
 import { Deferred } from "./events.js";
 import { isLostNodeError, selectPool, watchForNodeLoss } from "./lost-node.js";
 import { type AbandonedWrite, listAbandonedWrites, markPending } from "./pending-writes.js";
+import { isMethodMissing } from "./release-check.js";
 import type { ServerUrls } from "./server-urls.js";
 import { beginWrite, isWrite } from "./write-epoch.js";
 
@@ -120,11 +121,10 @@ async function sendRequest(urls: ServerUrls, path: string, init: RequestInit): P
     const pooledInit = { ...init, credentials: selectPool(serverUrl) };
     const response = await fetchUntilSilent(serverUrl + path, pooledInit, avoidUrl, detectSilence, watchNode);
     if (unavailableStatuses.includes(response.status) && !response.headers.has(staleHeader)) avoidUrl();
-    // The pages of release 0.3 answer an unknown service.
-    if (response.status === 405) {
+    if (isMethodMissing(response)) {
       void response.body?.cancel();
       throw new ConnectError(
-        `the server lacks ${path.split("?")[0]}, as release 0.3 does; upgrade it`,
+        `the server lacks ${path.split("?")[0]}, as release 0.3 does; upgrade it, or check its URL`,
         Code.Unimplemented,
       );
     }

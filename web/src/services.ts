@@ -16,6 +16,7 @@ import { MyRoomsService } from "./generated/rollcall/v1/my_rooms_service_pb.js";
 import { RoomService } from "./generated/rollcall/v1/room_service_pb.js";
 import { SfuService } from "./generated/rollcall/v1/sfu_service_pb.js";
 import { StageService } from "./generated/rollcall/v1/stage_service_pb.js";
+import { createReleaseCheck } from "./release-check.js";
 import { ServerUrls } from "./server-urls.js";
 
 export interface ServerOptions {
@@ -48,16 +49,18 @@ export function createServices(options: ServerOptions): Services {
     return next(request);
   };
   const urls = new ServerUrls(options.serverUrl, options.fallbackUrls);
+  const checkRelease = createReleaseCheck((signal): Promise<unknown> => stage.listHands({}, { signal }));
   const transport = createConnectTransport({
     baseUrl: placeholderUrl,
     useBinaryFormat: true,
-    interceptors: [addToken],
+    interceptors: [checkRelease, addToken],
     fetch: createFailoverFetch(urls),
   });
+  const stage = createCopyingClient(StageService, transport);
   return {
     rooms: createCopyingClient(RoomService, transport),
     sfu: createCopyingClient(SfuService, transport),
-    stage: createCopyingClient(StageService, transport),
+    stage,
     guests: createCopyingClient(GuestService, transport),
     myRooms: createCopyingClient(MyRoomsService, transport),
     events: createCopyingClient(EventService, transport),
