@@ -131,7 +131,7 @@ func TestRestoredJoinPassesNoRestriction(t *testing.T) {
 					f.requireNoError(verifyHeard(restored, chair)())
 					f.requireSameMembership(restored)
 				case "silence":
-					stageFixture{f.fixture, f.chair}.waitForRole(restored, pb.StageRole_STAGE_ROLE_SILENCED)
+					stageFixture(f).waitForRole(restored, pb.StageRole_STAGE_ROLE_SILENCED)
 				default:
 					if state := restored.GetState(); addedCount != 1 || state.Err == nil {
 						f.Errorf("the guest was added %d times and has the state %+v, expected once and an end", addedCount, state)

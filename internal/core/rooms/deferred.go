@@ -2,8 +2,6 @@ package rooms
 
 import (
 	"errors"
-	"sync"
-	"sync/atomic"
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
@@ -26,8 +24,8 @@ type DeferredRooms struct {
 	initialCount int
 	// unregistered has the deferred rooms, and those whose adoption has started a load that still runs.
 	unregistered map[store.RoomHash]*preload.Room
-	// roomsByUser caches listUserRooms for any goroutine, as a []store.RoomHash for each user ID. It is nil while unregistered is empty.
-	roomsByUser atomic.Pointer[sync.Map]
+	// roomsByUser is enabled unless unregistered is empty. Nothing writes to those rooms, so its results stay valid for them.
+	roomsByUser preload.UserRoomCache
 	// hasUnpublishedRoom is set from an adoption until the next finalisation.
 	hasUnpublishedRoom bool
 	// awaitedRoomIDs has the rooms whose queues the next finalisation resumes.
@@ -38,7 +36,7 @@ type DeferredRooms struct {
 func (d *DeferredRooms) SetRooms(rooms preload.Rooms) {
 	d.rooms, d.unregistered, d.initialCount = rooms, rooms.ByHash, len(rooms.ByID)
 	if len(d.unregistered) > 0 {
-		d.roomsByUser.Store(&sync.Map{})
+		d.roomsByUser.Enable()
 	}
 }
 

@@ -9,7 +9,7 @@ func (d *DeferredRooms) CountUserEntries(userID string) (entryCount int) {
 		return 0
 	}
 	t := d.table
-	hashes, err := d.listUserRooms(userID)
+	hashes, err := d.roomsByUser.ListRooms(t.Store, userID)
 	t.CheckStore(err)
 	for _, hash := range hashes {
 		room := d.unregistered[hash]
@@ -32,36 +32,13 @@ func (d *DeferredRooms) CountUserEntries(userID string) (entryCount int) {
 
 // PrefetchUser reads the index for a later CountUserEntries. It needs no iteration.
 func (d *DeferredRooms) PrefetchUser(userID string) {
-	if d.roomsByUser.Load() != nil {
-		_ = d.table.Store.RunRead(func() error { _, err := d.listUserRooms(userID); return err }) // The event loop reads again after an error.
+	if d.roomsByUser.IsEnabled() {
+		_ = d.table.Store.RunRead(func() error { _, err := d.roomsByUser.ListRooms(d.table.Store, userID); return err }) // The event loop reads again after an error.
 	}
-}
-
-// listUserRooms returns at least the unregistered rooms with an event of userID. Nothing writes to those, so a result stays valid.
-func (d *DeferredRooms) listUserRooms(userID string) (hashes []store.RoomHash, _ error) {
-	cache := d.roomsByUser.Load()
-	if cache == nil {
-		return nil, nil
-	}
-	if cached, isCached := cache.Load(userID); isCached {
-		return cached.([]store.RoomHash), nil
-	}
-	index, err := store.OpenUserIndex(d.table.Store, store.HashUserID(userID))
-	if err != nil || !index.IsComplete() {
-		return nil, err
-	}
-	hash, err := index.FindNextRoom(nil)
-	for ; hash != nil; hash, err = index.FindNextRoom(hash[:]) {
-		hashes = append(hashes, *hash)
-	}
-	if err == nil {
-		cache.Store(userID, hashes)
-	}
-	return hashes, err
 }
 
 func (d *DeferredRooms) markRegistered(hash store.RoomHash) {
 	if delete(d.unregistered, hash); len(d.unregistered) == 0 {
-		d.roomsByUser.Store(nil)
+		d.roomsByUser.Disable()
 	}
 }
