@@ -66,7 +66,7 @@ func TestOnlyAHigherLevelEndsAModeratorsSilence(t *testing.T) {
 	})
 }
 
-// P9: the floor lasts 100 s, and each outage takes 30 of them.
+// P9: the floor lasts 100 s, and each outage takes 30 of them. The wall clocks differ by hours.
 func TestOutageNeitherExtendsNorShortensATimedFloor(t *testing.T) {
 	t.Parallel()
 	for _, servers := range [][]int{{serverA}, {serverB}, {serverC}, {serverA, serverB, serverC}} {
@@ -76,6 +76,7 @@ func TestOutageNeitherExtendsNorShortensATimedFloor(t *testing.T) {
 			}
 			t.Run(fmt.Sprint(name, servers), func(t *testing.T) {
 				simulateStage(t, "50", func(f stageFixture) {
+					f.requireNoError(errors.Join(f.Servers[serverA].SetClockOffset(-time.Hour), f.Servers[serverC].SetClockOffset(time.Hour)))
 					speaker := f.startDevice(newIntruderOptions(serverB, "speaker")).waitJoined()
 					receivers := []*device{f.joinListener(serverA, "a"), f.joinListener(serverB, "b"), f.joinListener(serverC, "c")}
 					f.requireNoError(f.Servers[servers[0]].CopyData(0))
