@@ -46,7 +46,8 @@ type deviceOptions struct {
 	// onJoinSent, if set, runs before each Join is written.
 	onJoinSent func()
 	// useLobby, if set, runs between Client.OpenLobby and the join.
-	useLobby func(*client.Lobby)
+	useLobby  func(*client.Lobby)
+	onMessage func(client.Message)
 }
 
 // device is an SDK instance that a test scripts.
@@ -110,7 +111,7 @@ func (f *fixture) startDevice(options deviceOptions) *device {
 		d.useLobby(lobby)
 	}
 	var err error
-	d.Call, err = d.client.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, PrefersSummary: d.prefersSummary, Observer: &client.Observer{
+	d.Call, err = d.client.StartJoin(f.roomID, client.JoinOptions{IsSender: !d.isListener, PrefersSummary: d.prefersSummary, OnMessage: d.onMessage, Observer: &client.Observer{
 		KeyReceived:   func(key client.Key) { appendLocked(&d.mutex, &d.observed.keys, key) },
 		RosterChanged: func(change client.RosterChange) { appendLocked(&d.mutex, &d.observed.changes, change) },
 		JoinSent: func(client.MembershipID, bool) {

@@ -163,8 +163,7 @@ var roomListActions = []hallAction{{8, func(h *townHall, random *rand.Rand) { h.
 // verifyFinalRoomLists must precede the checks that write events.
 func verifyFinalRoomLists(h *townHall) {
 	// A server whose clock is behind takes ring_until for later than it is, up to the limit of a ring.
-	hasClockSkew := slices.ContainsFunc(h.faults, func(fault scenario.Fault) bool { return fault.Kind == scenario.FaultClockSkew })
-	h.waitUntil(hallSettleTimeout, func() error { return h.roomLists.verifyLists(hasClockSkew) })
+	h.waitUntil(hallSettleTimeout, func() error { return h.roomLists.verifyLists(len(h.listSkewedServers()) > 0) })
 	h.waitUntil(limits.MaxRingDuration, func() error { return h.roomLists.verifyLists(false) })
 	h.roomLists.verifyBackends(h.faults)
 	for _, user := range h.listUsers() {

@@ -17,9 +17,10 @@ var guestActions = []hallAction{
 	{10, startRandomVisit},
 	{6, func(h *townHall, random *rand.Rand) { decideRandomKnocks(h, random, true) }},
 	{1, func(h *townHall, random *rand.Rand) { decideRandomKnocks(h, random, false) }},
-	{2, banRandomGuest},
+	{3, banRandomGuest},
 	{1, revokeRandomLink},
-	{1, lockAndUnlockRoom},
+	{2, lockAndUnlockRoom},
+	{1, changeAndRestoreGuestRule},
 }
 
 // hallGuests is what the actions have sent and got back.
@@ -28,6 +29,8 @@ type hallGuests struct {
 	mutex  sync.Mutex // guards the fields below, and those of their elements
 	links  []*hallLink
 	guests []*hallGuest
+	// mayAdmitDirectly is set once the guest_rule "direct" has been requested.
+	mayAdmitDirectly bool
 }
 
 type hallLink struct {
@@ -62,6 +65,17 @@ func selectLocked[Value any](g *hallGuests, random *rand.Rand, values *[]*Value)
 	return selected
 }
 
+func (h *townHall) listJoinedGuests() (devices []*device) {
+	h.guests.update(func() {
+		for _, guest := range h.guests.guests {
+			if guest.device != nil && guest.device.GetState().Phase == client.Joined {
+				devices = append(devices, guest.device)
+			}
+		}
+	})
+	return devices
+}
+
 func (h *townHall) newRequestContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(h.ctx, hallRequestTimeout)
 }
@@ -88,8 +102,13 @@ func startRandomVisit(h *townHall, random *rand.Rand) {
 		h.Errorf("link %s was redeemed after its revocation", link.LinkId)
 	}
 	guest := &hallGuest{knocker: redeemed, link: link}
+	h.members.profiles.Store(guest.id, event.Profile{Name: guest.name, Kind: pb.MemberKind_MEMBER_KIND_GUEST})
 	state.update(func() { state.guests = append(state.guests, guest) })
 	state.visits.Go(func() { h.visitCall(guest) })
+	if random.IntN(2) == 0 {
+		time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
+		decideRandomKnocks(h, random, true)
+	}
 }
 
 // visitCall also joins after a refusal, as a modified client would.
@@ -98,19 +117,17 @@ func (h *townHall) visitCall(guest *hallGuest) {
 		ctx, cancel := context.WithTimeout(h.ctx, time.Duration(1+count%3*30)*time.Second)
 		refusal := guest.services.WaitForAdmission(ctx, h.roomID, nil)
 		cancel()
-		d := h.startDevice(deviceOptions{server: guest.server, id: guest.name, user: guest.user, hostName: fmt.Sprint(guest.name, "-", count), isListener: true})
+		d := h.startDevice(deviceOptions{server: guest.server, id: guest.name, user: guest.user, hostName: fmt.Sprint(guest.name, "-", count), isListener: true, onMessage: h.newMessageHandler(guest.id)})
 		h.guests.update(func() { guest.device, guest.refusal = d, refusal })
 		_, err := d.WaitJoined(h.ctx)
 		observed := d.getObservations()
 		h.guests.update(func() {
-			if !guest.mayBeAdmitted && (err == nil || len(observed.keys)+len(observed.changes) > 0) {
+			if !guest.mayBeAdmitted && !h.guests.mayAdmitDirectly && (err == nil || len(observed.keys)+len(observed.changes) > 0) {
 				h.Errorf("P9: nobody has admitted %s, whose device has observed %+v", guest.id, observed)
 			}
 		})
-		for state := range d.WatchState(h.ctx) {
-			if state.Phase == client.Ended {
-				break
-			}
+		if err == nil {
+			h.followStage(d)
 		}
 		d.Close()
 		time.Sleep(2 * time.Second)
@@ -140,12 +157,18 @@ func decideRandomKnocks(h *townHall, random *rand.Rand, isAdmission bool) {
 	_, _ = guests.AdmitKnocks(ctx, &pb.AdmitKnocksRequest{RoomId: h.roomID, UserIds: userIDs})
 }
 
+// banRandomGuest bans or kicks. A guest cannot return from either.
 func banRandomGuest(h *townHall, random *rand.Rand) {
 	if guest := selectLocked(&h.guests, random, &h.guests.guests); guest != nil {
 		ctx, cancel := h.newRequestContext()
 		defer cancel()
 		h.guests.update(func() { guest.mayBeBanned = true })
-		response, _ := selectRandom(random, h.moderators).services.Rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: h.roomID, UserId: guest.id})
+		var response interface{ GetReceipt() *pb.Receipt }
+		if rooms := selectRandom(random, h.moderators).services.Rooms; random.IntN(3) > 0 {
+			response, _ = rooms.BanUser(ctx, &pb.BanUserRequest{RoomId: h.roomID, UserId: guest.id})
+		} else {
+			response, _ = rooms.KickUser(ctx, &pb.KickUserRequest{RoomId: h.roomID, UserId: guest.id})
+		}
 		h.guests.update(func() { guest.isBanned = guest.isBanned || response.GetReceipt().GetIsMirrored() })
 	}
 }
@@ -160,10 +183,24 @@ func revokeRandomLink(h *townHall, random *rand.Rand) {
 	}
 }
 
+// lockAndUnlockRoom makes a member leave after each change, who may then have to knock.
 func lockAndUnlockRoom(h *townHall, random *rand.Rand) {
 	for _, rule := range []pb.JoinRule{pb.JoinRule_JOIN_RULE_INVITE, pb.JoinRule_JOIN_RULE_PUBLIC} {
 		ctx, cancel := h.newRequestContext()
 		_, _ = selectRandom(random, h.moderators).services.Rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: h.roomID, JoinRule: rule})
+		cancel()
+		h.actAsMember(random, leaveCall)
+		time.Sleep(time.Duration(random.IntN(10_000)) * time.Millisecond)
+		decideRandomKnocks(h, random, true)
+		time.Sleep(time.Duration(random.IntN(5000)) * time.Millisecond)
+	}
+}
+
+func changeAndRestoreGuestRule(h *townHall, random *rand.Rand) {
+	for _, rule := range []string{selectRandom(random, []string{"direct", "refused", "refused"}), "knock"} {
+		h.guests.update(func() { h.guests.mayAdmitDirectly = h.guests.mayAdmitDirectly || rule == "direct" })
+		ctx, cancel := h.newRequestContext()
+		_, _ = selectRandom(random, h.moderators).services.Rooms.SetRoomSetting(ctx, &pb.SetRoomSettingRequest{RoomId: h.roomID, Name: "guest_rule", Value: rule})
 		cancel()
 		time.Sleep(time.Duration(random.IntN(10_000)) * time.Millisecond)
 	}
@@ -174,6 +211,7 @@ func verifyFinalGuests(h *townHall) {
 	chair := guestFixture{h.fixture, h.moderators[0].services}
 	chair.changeJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC)
 	h.setSetting("join_call_level", "")
+	h.setSetting("guest_rule", "knock")
 	h.guests.update(func() {
 		for _, guest := range h.guests.guests {
 			guest.mayBeAdmitted = true

@@ -17,9 +17,9 @@ import (
 )
 
 var stageActions = []hallAction{
-	{12, func(h *townHall, random *rand.Rand) { h.actAsResident(random, (*client.Call).RaiseHand) }},
-	{2, func(h *townHall, random *rand.Rand) { h.actAsResident(random, (*client.Call).LowerHand) }},
-	{2, func(h *townHall, random *rand.Rand) { h.actAsResident(random, leaveCall) }},
+	{12, func(h *townHall, random *rand.Rand) { h.actAsMember(random, (*client.Call).RaiseHand) }},
+	{2, func(h *townHall, random *rand.Rand) { h.actAsMember(random, (*client.Call).LowerHand) }},
+	{2, func(h *townHall, random *rand.Rand) { h.actAsMember(random, leaveCall) }},
 	{8, giveRandomFloor},
 	{4, takeRandomFloor},
 	{4, setRandomSilence},
@@ -33,10 +33,10 @@ func leaveCall(call *client.Call, ctx context.Context) error { //nolint:revive /
 	return err
 }
 
-func (h *townHall) actAsResident(random *rand.Rand, action func(*client.Call, context.Context) error) {
+func (h *townHall) actAsMember(random *rand.Rand, action func(*client.Call, context.Context) error) {
 	ctx, cancel := context.WithTimeout(h.ctx, hallRequestTimeout)
 	defer cancel()
-	_ = action(h.selectResident(random).getDevice().Call, ctx)
+	_ = action(h.selectDevice(random).Call, ctx)
 }
 
 // selectResident favours the one who ignores the stage.
@@ -44,12 +44,12 @@ func (h *townHall) selectResident(random *rand.Rand) *hallUser {
 	return h.residents[max(random.IntN(len(h.residents)+3)-3, 0)]
 }
 
-// selectTarget returns the ID of a resident, or one in three times "".
+// selectTarget returns the ID of a resident or a guest, or one in three times "".
 func (h *townHall) selectTarget(random *rand.Rand) string {
 	if random.IntN(3) == 0 {
 		return ""
 	}
-	return h.selectResident(random).userID
+	return h.getUserID(h.selectDevice(random))
 }
 
 // moderate records the request of a random moderator. send returns its writes, which may depend on the receipt.
@@ -91,7 +91,7 @@ func takeRandomFloor(h *townHall, random *rand.Rand) {
 
 func setRandomSilence(h *townHall, random *rand.Rand) {
 	h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {
-		request := &pb.SetSilencedRequest{RoomId: h.roomID, UserId: h.selectResident(random).userID, IsSilenced: random.IntN(3) > 0}
+		request := &pb.SetSilencedRequest{RoomId: h.roomID, UserId: h.getUserID(h.selectDevice(random)), IsSilenced: random.IntN(3) > 0}
 		response, _ := services.Stage.SetSilenced(ctx, request)
 		writes := []check.StageWrite{{Fact: check.IsSilenced, Value: request.IsSilenced, UserID: request.UserId}}
 		if request.IsSilenced {

@@ -21,7 +21,7 @@ import (
 // different servers and the residents take random actions, and every device that can encrypt sends frames to all others.
 
 const (
-	hallActionInterval, hallFrameInterval, hallRequestTimeout = 3 * time.Second, 500 * time.Millisecond, 5 * time.Second
+	hallActionInterval, hallFrameInterval, hallRequestTimeout = 2 * time.Second, 500 * time.Millisecond, 5 * time.Second
 	// hallSettleTimeout is the catch-up allowance and P3's limit.
 	hallSettleTimeout = 20 * time.Second
 )
@@ -34,8 +34,8 @@ type hallAction struct {
 
 // Each feature has its actions, and its checks after the faults, in a file of its own.
 var (
-	hallActions     = slices.Concat(stageActions, guestActions, roomListActions, operatorActions)
-	hallFinalChecks = []func(*townHall){verifyFinalRoomLists, verifyFinalGuests, verifyFinalRemovals, verifyFinalStage}
+	hallActions     = slices.Concat(stageActions, guestActions, roomListActions, operatorActions, memberActions)
+	hallFinalChecks = []func(*townHall){verifyFinalRoomLists, verifyFinalParticipants, verifyFinalGuests, verifyFinalRemovals, verifyFinalStage, verifyFinalParticipants}
 )
 
 func TestTownHallSchedules(t *testing.T) { simulateTownHalls(t, SingleDisk) }
@@ -83,6 +83,7 @@ type townHall struct {
 	stage                 *check.Stage
 	guests                hallGuests
 	removals              hallRemovals
+	members               hallMembers
 	roomLists             *roomListModel
 	faults                []scenario.Fault
 	// ctx ends with the hall's devices.
@@ -128,7 +129,7 @@ func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.S
 			goroutines.Go(func() { h.attendCall(user) })
 		}
 		h.waitUntil(hallSettleTimeout, h.verifyAllJoined)
-		h.roomLists, h.faults = newRoomListModel(f, len(f.Servers)), s.Faults
+		h.roomLists, h.faults, h.members.sfu = newRoomListModel(f, len(f.Servers)), s.Faults, f.startSFU()
 
 		var script sync.WaitGroup
 		f.OnStart = func(timeline *check.Timeline) {
@@ -145,8 +146,10 @@ func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.S
 }
 
 func (h *townHall) newUser(options deviceOptions) *hallUser {
-	nodes := h.Servers[options.server].Nodes
-	return &hallUser{deviceOptions: options, userID: "@" + options.id + ":" + nodes[0].Name, services: h.newUserServices(options.server, options.id)}
+	userID := h.formatUserID(options.server, options.id)
+	options.profile, options.onMessage = getScheduledProfile(options.id), h.newMessageHandler(userID)
+	h.members.profiles.Store(userID, options.profile)
+	return &hallUser{deviceOptions: options, userID: userID, services: h.newUserServices(options.server, options.id)}
 }
 
 // newUserServices returns clients that know every node of server.
@@ -169,6 +172,7 @@ func (h *townHall) openHall(random *rand.Rand, filterFrame func(*pb.ServerFrame)
 	_, err = rooms.SetPowerLevel(h.ctx, &pb.SetPowerLevelRequest{RoomId: h.roomID, UserId: h.moderators[1].userID, Level: 50})
 	h.requireNoError(err)
 	h.setSetting("send_level", "50")
+	h.setSetting("knock_when_locked", fmt.Sprint(random.IntN(3) > 0))
 	for index := range len(h.Servers) + 2 {
 		// Every server has a resident. The one who ignores the stage is on any of them.
 		options := deviceOptions{server: index % len(h.Servers), id: fmt.Sprint("resident", index), isListener: true, prefersSummary: random.IntN(2) == 0, filterFrame: filterFrame}
@@ -193,7 +197,7 @@ func (h *townHall) verifyAllJoined() error {
 	return nil
 }
 
-// attendCall prepares and speaks whenever the device's role permits it.
+// attendCall knocks after a join that a lock has refused.
 func (h *townHall) attendCall(user *hallUser) {
 	for h.ctx.Err() == nil {
 		user.mutex.Lock()
@@ -204,16 +208,23 @@ func (h *townHall) attendCall(user *hallUser) {
 		user.current = d
 		user.mutex.Unlock()
 		if _, err := d.WaitJoined(h.ctx); err == nil {
-			for stage := range d.WatchStage(h.ctx) {
-				if stage.MaySend() {
-					_ = d.StartSpeaking(h.ctx) // It fails if the role changes again.
-				} else if stage.Role == pb.StageRole_STAGE_ROLE_NEXT {
-					_ = d.PrepareToSpeak(h.ctx)
-				}
-			}
+			h.followStage(d)
+		} else if getDenialCause(err) == pb.DenialCause_DENIAL_CAUSE_MUST_KNOCK {
+			_ = user.services.WaitForAdmission(h.ctx, h.roomID, nil) // The next join has the result.
 		}
 		d.Close()
 		time.Sleep(2 * time.Second)
+	}
+}
+
+// followStage prepares and speaks whenever the role of d permits it, until its call ends.
+func (h *townHall) followStage(d *device) {
+	for stage := range d.WatchStage(h.ctx) {
+		if stage.MaySend() {
+			_ = d.StartSpeaking(h.ctx) // It fails if the role changes again.
+		} else if stage.Role == pb.StageRole_STAGE_ROLE_NEXT {
+			_ = d.PrepareToSpeak(h.ctx)
+		}
 	}
 }
 
@@ -235,15 +246,20 @@ func selectRandom[Value any](random *rand.Rand, values []Value) Value {
 	return values[random.IntN(len(values))]
 }
 
-// sendFrames hands each resident's frames to every other device, across every partition.
+// sendFrames hands the frames of each resident and guest to every other honest device, across every partition.
 func (h *townHall) sendFrames(duration time.Duration) {
 	for ; h.Clock.GetElapsed() < duration; time.Sleep(hallFrameInterval) {
-		for _, sender := range h.residents {
+		var devices []*device
+		for _, user := range h.listUsers() {
+			devices = append(devices, user.getDevice())
+		}
+		devices = append(devices, h.listJoinedGuests()...)
+		for _, sender := range devices[len(h.moderators):] {
 			sentAt := h.Clock.GetElapsed()
-			frame, err := sender.getDevice().Encrypt(nil)
-			for _, receiver := range h.listUsers() {
-				if d := receiver.getDevice(); err == nil && receiver != sender && receiver != h.residents[0] {
-					h.receiveFrame(d, frame, check.StageFrame{SenderUserID: sender.userID, ReceiverUserID: receiver.userID, ReceiverServer: receiver.server, SentAt: sentAt})
+			frame, err := sender.Encrypt(nil)
+			for _, receiver := range devices {
+				if err == nil && receiver != sender && receiver.id != h.residents[0].id {
+					h.receiveFrame(receiver, frame, check.StageFrame{SenderUserID: h.getUserID(sender), ReceiverUserID: h.getUserID(receiver), ReceiverServer: receiver.server, SentAt: sentAt})
 				}
 			}
 		}
