@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// frameHoldTimeout is the time within which a new sender's key must arrive (P5).
-	frameHoldTimeout = 5 * time.Second
+	// frameHoldTimeout is the time within which a new sender's key must arrive (P5), on a clock that may run 0.1% fast.
+	frameHoldTimeout = 5*time.Second + 5*time.Millisecond
 	// maxHeldFramesSize bounds a call's held frames, each of which counts heldFrameOverhead bytes more.
 	maxHeldFramesSize = 4 << 20
 	heldFrameOverhead = 128

@@ -141,7 +141,7 @@ func TestHeldFramesAreBoundedAndChangeNoState(t *testing.T) {
 		alice.DecryptOrHold(frame, log.addResult)
 		alice.DecryptOrHold(frame, log.addResult)
 		log.requireResults(t, "frame", client.ErrReplay.Error())
-		time.Sleep(5*time.Second - time.Millisecond)
+		time.Sleep(5005*time.Millisecond - time.Millisecond) // 5 s can take 5,005 ms on the device's clock.
 		log.requireResults(t)
 		time.Sleep(time.Millisecond)
 		log.requireResults(t, client.ErrMissingKey.Error())

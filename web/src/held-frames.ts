@@ -1,11 +1,11 @@
 // Holds the frames that overtake their key, as a new speaker's first ones can.
 
-import { type Clock, second } from "./clock.js";
+import { type Clock, millisecond, second } from "./clock.js";
 import { convertToError, FrameError } from "./errors.js";
 import { Deferred } from "./events.js";
 
-/** The time within which a new sender's key must arrive (P5). */
-const holdTimeout = 5 * second;
+/** The time within which a new sender's key must arrive (P5), on a clock that may run 0.1% fast. */
+const holdTimeout = 5 * second + 5 * millisecond;
 /** Bounds a call's held frames, each of which counts `frameOverhead` bytes more. */
 const maxHeldSize = 4 << 20;
 const frameOverhead = 128;

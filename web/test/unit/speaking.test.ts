@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import fc from "fast-check";
-import { second } from "../../src/clock.js";
+import { millisecond, second } from "../../src/clock.js";
 import { FrameError } from "../../src/errors.js";
 import { HeldFrames } from "../../src/held-frames.js";
 import { computeSenderCode } from "../../src/identity.js";
@@ -131,7 +131,7 @@ test("a frame is held for 5 s, and a call holds 4 MiB", async () => {
       codes.push((error as FrameError).code);
     });
   for (let count = 0; count < 4; count++) holdFrame(1 << 20);
-  await clock.advance(5 * second - 1);
+  await clock.advance(5_005 * millisecond - 1); // 5 s can take 5,005 ms on the device's clock.
   assert.deepEqual(codes, ["unknown-sender"]);
   await clock.advance(1);
   assert.equal(codes.length, 4);
