@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -30,9 +32,18 @@ func (f *fixture) newAdminClient(server int) *client.Services {
 	return services
 }
 
-// removeRandomLocalMembers removes a device, a user, or all users of a server.
+// removeRandomLocalMembers removes a device, a user, or all users of a server. One in three times, the target's lease has fired.
 func removeRandomLocalMembers(h *townHall, random *rand.Rand) {
 	target, scope := selectRandom(random, h.residents), random.IntN(4)
+	if d := target.getDevice(); random.IntN(3) == 0 && d.filterFrame == nil && d.GetState().Phase == client.Joined {
+		d.disconnectFromNodes()
+		defer func() {
+			for _, node := range h.Servers[d.server].Nodes {
+				h.Network.Heal(d.hostName, node.Name)
+			}
+		}()
+		time.Sleep(limits.LeaseDelay + limits.KeepAliveInterval)
+	}
 	var selected []*device
 	for _, user := range h.listUsers() {
 		// The time of a pending first join is not mirrored.
