@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,19 @@ import (
 // holds a mutex while it rotates a log and waits for that log's fsync, and virtual time stands still
 // while a goroutine waits for a mutex. Below this size the smallest memtable is far from full.
 const maxDelayedLogSize = 64 << 10
+
+// isRotatingLog reports whether the caller syncs a log for its rotation. One large batch causes that below maxDelayedLogSize too.
+func isRotatingLog() bool {
+	var counters [24]uintptr
+	frames := runtime.CallersFrames(counters[:runtime.Callers(0, counters[:])])
+	for hasMore := true; hasMore; {
+		var frame runtime.Frame
+		if frame, hasMore = frames.Next(); strings.HasSuffix(frame.Function, ".rotateWAL") {
+			return true
+		}
+	}
+	return false
+}
 
 // purgeStart is when a purge began. It rotates the log whatever its size, so it ends the delay of each fsync in
 // progress, and no fsync is delayed at that instant.
@@ -58,7 +72,7 @@ func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, p
 			if purge.at.Equal(time.Now()) {
 				break
 			}
-			if info, err := files.Stat(operation.Path); err == nil && strings.HasSuffix(operation.Path, ".log") && info.Size() < maxDelayedLogSize {
+			if info, err := files.Stat(operation.Path); err == nil && strings.HasSuffix(operation.Path, ".log") && info.Size() < maxDelayedLogSize && !isRotatingLog() {
 				// Once the process is killed, nothing reads these files again.
 				_ = processClock.Sleep(purge.ctx, time.Duration(d.syncDelay.Load()))
 			}
