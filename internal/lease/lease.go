@@ -10,13 +10,10 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// Lease is the deadline of one holder.
+// Lease is the deadline of one holder, which may embed it. It must not be copied after Table.Add.
 type Lease[Holder any] struct {
 	holder   Holder
 	deadline clock.Time
-	// queuedDeadline orders the heap and is at most deadline. A keep-alive leaves it alone, so a
-	// lease moves in the heap once per lease delay instead of once per keep-alive.
-	queuedDeadline clock.Time
 	// heapIndex is -1 once the lease has fired or been removed.
 	heapIndex int
 }
@@ -31,12 +28,10 @@ type Table[Holder any] struct {
 	queue leaseHeap[Holder]
 }
 
-// Add starts a lease as of a keep-alive written at writtenAt. Zero makes it overdue.
-func (t *Table[Holder]) Add(holder Holder, writtenAt clock.Time) *Lease[Holder] {
-	deadline := writtenAt.Add(limits.LeaseDelay)
-	added := &Lease[Holder]{holder: holder, deadline: deadline, queuedDeadline: deadline}
+// Add starts the unused lease added as of a keep-alive written at writtenAt. Zero makes it overdue.
+func (t *Table[Holder]) Add(added *Lease[Holder], holder Holder, writtenAt clock.Time) {
+	added.holder, added.deadline = holder, writtenAt.Add(limits.LeaseDelay)
 	heap.Push(&t.queue, added)
-	return added
 }
 
 // Remove cancels a lease. It ignores one that has fired or been removed.
@@ -52,18 +47,17 @@ func (t *Table[Holder]) Restore(popped *Lease[Holder], now clock.Time) bool {
 	if popped.deadline <= now {
 		return false
 	}
-	popped.queuedDeadline = popped.deadline
 	heap.Push(&t.queue, popped)
 	return true
 }
 
 func (t *Table[Holder]) hasOverdue(now clock.Time) bool {
 	for len(t.queue) > 0 && t.queue[0].queuedDeadline <= now {
-		first := t.queue[0]
-		if first.deadline <= now {
+		first := &t.queue[0]
+		if first.lease.deadline <= now {
 			return true
 		}
-		first.queuedDeadline = first.deadline
+		first.queuedDeadline = first.lease.deadline
 		heap.Fix(&t.queue, 0)
 	}
 	return false
@@ -80,25 +74,32 @@ func (t *Table[Holder]) PopDue(now clock.Time) (holder Holder, ok bool) {
 // Len returns the number of running leases.
 func (t *Table[Holder]) Len() int { return len(t.queue) }
 
-type leaseHeap[Holder any] []*Lease[Holder]
+type leaseHeap[Holder any] []queuedLease[Holder]
+
+type queuedLease[Holder any] struct {
+	// queuedDeadline orders the heap and is at most the lease's deadline. A keep-alive leaves it alone, so a
+	// lease moves in the heap once per lease delay instead of once per keep-alive.
+	queuedDeadline clock.Time
+	lease          *Lease[Holder]
+}
 
 func (h leaseHeap[Holder]) Len() int           { return len(h) }
 func (h leaseHeap[Holder]) Less(i, j int) bool { return h[i].queuedDeadline < h[j].queuedDeadline }
 
 func (h leaseHeap[Holder]) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
+	h[i].lease.heapIndex, h[j].lease.heapIndex = i, j
 }
 
 func (h *leaseHeap[Holder]) Push(value any) {
 	pushed := value.(*Lease[Holder])
 	pushed.heapIndex = len(*h)
-	*h = append(*h, pushed)
+	*h = append(*h, queuedLease[Holder]{pushed.deadline, pushed})
 }
 
 func (h *leaseHeap[Holder]) Pop() any {
 	last := len(*h) - 1
-	popped := (*h)[last]
-	(*h)[last], *h, popped.heapIndex = nil, (*h)[:last], -1
+	popped := (*h)[last].lease
+	(*h)[last], *h, popped.heapIndex = queuedLease[Holder]{}, (*h)[:last], -1
 	return popped
 }

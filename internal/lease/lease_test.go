@@ -34,7 +34,9 @@ func TestTableAgreesWithAListOfDeadlines(t *testing.T) {
 			"add": func(t *rapid.T) {
 				writtenAt := now.Add(-drawAge(t))
 				deadlines[len(leases)] = writtenAt.Add(limits.LeaseDelay)
-				leases = append(leases, table.Add(len(leases), writtenAt))
+				added := &Lease[int]{}
+				table.Add(added, len(leases), writtenAt)
+				leases = append(leases, added)
 			},
 			"extend": func(t *rapid.T) {
 				holder, writtenAt := drawHolder(t), now.Add(-drawAge(t))

@@ -91,7 +91,7 @@ func (m *Machine) fireDueLeases() {
 // restoreLeases ends the absence of each membership of r that has had a keep-alive.
 func (m *Machine) restoreLeases(r *Room) {
 	for member := range m.absences[r].members {
-		isRestored := m.leases.Restore(member.lease, m.now)
+		isRestored := m.leases.Restore(&member.lease, m.now)
 		if isRestored {
 			m.removeAbsence(member)
 		}

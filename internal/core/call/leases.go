@@ -131,7 +131,7 @@ func (m *Machine) applyLossCredit(due *membership) bool {
 		return false
 	}
 	due.lease.Extend(due.keepAliveAt.Add(limits.LossCredit))
-	return m.leases.Restore(due.lease, m.now)
+	return m.leases.Restore(&due.lease, m.now)
 }
 
 func (m *Machine) markLeaseChanged(member *membership) {

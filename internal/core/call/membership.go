@@ -20,7 +20,7 @@ import (
 type membership struct {
 	room  *Room
 	entry *roster.Entry
-	lease *lease.Lease[*membership]
+	lease lease.Lease[*membership]
 	// session is nil while the device is disconnected.
 	session *session
 	// isNew is set if this run created the membership, so that no disk can have lost its leave.
@@ -78,7 +78,7 @@ func (m *Machine) AddMembership(r *Room, entry *roster.Entry) {
 		added.loadedHeadIDs, r.hasLoadedHeads = r.state.GetGraph().ListHeadIDs(), true
 	}
 	m.markLeaseChanged(added)
-	added.lease = m.leases.Add(added, added.keepAliveAt)
+	m.leases.Add(&added.lease, added, added.keepAliveAt)
 	m.memberships[entry.ID] = added
 	m.membershipsOf[entry.UserID] = append(m.membershipsOf[entry.UserID], added)
 	r.mayExcludeOwn = r.mayExcludeOwn || m.getOwnExclusion(added) != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
@@ -99,7 +99,7 @@ func (m *Machine) RemoveMembership(id event.MembershipID, reason pb.LeaveReason)
 		return
 	}
 	userID := removed.entry.UserID
-	m.leases.Remove(removed.lease)
+	m.leases.Remove(&removed.lease)
 	m.markLeaseChanged(removed)
 	m.removeAbsence(removed)
 	m.addEffect(DeleteJoinRecord{id})
