@@ -54,6 +54,9 @@ func (s *Store) FindRoomID(room RoomHash) (string, error) {
 	return events[0].RoomID, nil
 }
 
+// FindRoomID is that of Store.
+func (r RoomReader) FindRoomID(room RoomHash) (string, error) { return r.view.FindRoomID(room) }
+
 // SetNeedsResync records whether a peer may have events that this server has lost.
 func (b *Batch) SetNeedsResync(serverName string, needsResync bool) {
 	b.setFlag([]byte(resyncKeyPrefix+serverName), needsResync)

@@ -23,11 +23,13 @@ func (t *Table) ServePage(p *replication.Peer, request *pb.RoomListRequest) {
 func (t *Table) readPage(serverName string, first []byte) *pb.RoomListPage {
 	rooms, next := t.readDigests(first, MaxPageRoomCount)
 	page := &pb.RoomListPage{FirstRoomHash: first, NextRoomHash: next}
+	reader := t.options.GetStore().NewRoomReader()
+	defer reader.Close()
 	for _, stored := range rooms {
 		if !slices.Contains(stored.Origins, serverName) {
 			continue
 		}
-		roomID, err := t.options.GetStore().FindRoomID(stored.Room)
+		roomID, err := reader.FindRoomID(stored.Room)
 		t.options.CheckStore(err)
 		if roomID != "" {
 			page.Rooms = append(page.Rooms, &pb.RoomDigest{RoomId: roomID, Digest: stored.Digest[:]})
