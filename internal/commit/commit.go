@@ -26,6 +26,8 @@ const (
 	OverloadSyncInterval = 25 * time.Millisecond
 	// maxLogRecordSize starts another mirror record, so that each fits in one link message.
 	maxLogRecordSize = 1 << 20
+	// maxReusedSize bounds the buffers that a burst leaves allocated.
+	maxReusedSize = 512 << 10
 	// MaxEventCount makes peers wait, and sheds joins, when the disk cannot keep up.
 	MaxEventCount = 20_000
 	// MaxDelay sheds joins before the backlog could delay leaves and renewals for long.
@@ -66,6 +68,8 @@ type Pipeline struct {
 	options Options
 	wakeup  chan struct{}
 	open    *Batch
+	// decisions has further fields of open.record, encoded. encoded is the whole record. Both buffers are reused.
+	decisions, encoded []byte
 	// startedAt is the clock.Time at which the oldest batch that is being synced was finalized, or zero.
 	startedAt atomic.Int64
 	// shedUntil is the clock.Time until which a slow commit counts.
@@ -77,10 +81,8 @@ type Batch struct {
 	number      uint64
 	finalizedAt clock.Time
 	// writes and record are not yet applied to the store, and are applied together.
-	writes *store.Batch
-	record *pb.LogRecord
-	// decisions has further fields of record, encoded.
-	decisions  []byte
+	writes     *store.Batch
+	record     *pb.LogRecord
 	recordSize int
 	needsSync  bool
 	eventCount int
@@ -130,9 +132,9 @@ func (p *Pipeline) GetLogRecord(size int) *pb.LogRecord {
 
 // AddToLogRecord appends the lists of decisions to those of the mirror record.
 func (p *Pipeline) AddToLogRecord(decisions *pb.LogRecord) {
-	encoded := wire.Encode(decisions)
-	p.GetLogRecord(len(encoded))
-	p.open.decisions = append(p.open.decisions, encoded...)
+	previousSize := len(p.decisions)
+	p.decisions = wire.Append(p.decisions, decisions)
+	p.GetLogRecord(len(p.decisions) - previousSize)
 }
 
 // IsLogRecordFull reports whether ApplyWrites is due.
@@ -150,12 +152,16 @@ func (p *Pipeline) ApplyWrites() error {
 	open.writes.PutElapsedCheckpoint(checkpoint)
 	if open.record != nil {
 		suffix := wire.Encode(&pb.LogRecord{ElapsedCheckpoint: checkpoint.EncodeForRecord()})
-		for _, payload := range SplitLogRecord(append(wire.Encode(open.record), open.decisions...)) {
+		p.encoded, p.decisions = append(wire.Append(p.encoded[:0], open.record), p.decisions...), p.decisions[:0]
+		for _, payload := range SplitLogRecord(p.encoded) {
 			open.mirrorIndex = p.options.Mirror.Append(open.writes, slices.Concat(payload, suffix))
+		}
+		if cap(p.encoded) > maxReusedSize {
+			p.encoded, p.decisions = nil, nil
 		}
 	}
 	err := store.DeferApply(p.options.Store, open.writes)
-	open.writes, open.record, open.decisions, open.recordSize, open.needsSync = nil, nil, nil, 0, true
+	open.writes, open.record, open.recordSize, open.needsSync = nil, nil, 0, true
 	return err
 }
 

@@ -64,7 +64,11 @@ func ComputeKeyID(publicKey ed25519.PublicKey) uint32 { return binary.BigEndian.
 
 // Sign sets the key ID of body, takes ownership of it and signs it.
 func Sign(body *pb.Event, key ed25519.PrivateKey) (*Event, error) {
-	signed, err := encodeUnsigned(body, key)
+	unsigned, err := encodeUnsigned(body, key)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := Decode(unsigned)
 	if err != nil {
 		return nil, err
 	}
@@ -72,13 +76,13 @@ func Sign(body *pb.Event, key ed25519.PrivateKey) (*Event, error) {
 	return signed, nil
 }
 
-func encodeUnsigned(body *pb.Event, key ed25519.PrivateKey) (*Event, error) {
-	body.KeyId = ComputeKeyID(key.Public().(ed25519.PublicKey))
+func encodeUnsigned(body *pb.Event, key ed25519.PrivateKey) (*pb.SignedEvent, error) {
+	body.KeyId = ComputeKeyID(ed25519.PublicKey(key[ed25519.SeedSize:]))
 	encoded, err := proto.Marshal(body)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	return Decode(&pb.SignedEvent{Body: encoded})
+	return &pb.SignedEvent{Body: encoded}, nil
 }
 
 // Verify decodes an untrusted event and checks its signature.
@@ -117,6 +121,11 @@ func Decode(signed *pb.SignedEvent) (*Event, error) {
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(signed.GetBody(), body); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
+	return newEvent(signed, body)
+}
+
+// newEvent checks body, of which signed has the encoding.
+func newEvent(signed *pb.SignedEvent, body *pb.Event) (*Event, error) {
 	if err := validateBody(body); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}

@@ -23,9 +23,14 @@ type pendingSignature struct {
 	signature []byte
 }
 
-// StartSigning is Sign, except that the signature consists of zeros until Finish, and IsSignaturePending is set.
+// StartSigning is Sign, except that the signature consists of zeros until Finish, and IsSignaturePending is set. body must be
+// that of a call event. It becomes the event's Body without a copy, so nothing that it refers to may change afterwards.
 func (s *Signer) StartSigning(body *pb.Event, key ed25519.PrivateKey) (*Event, error) {
-	unsigned, err := encodeUnsigned(body, key)
+	encoded, err := encodeUnsigned(body, key)
+	if err != nil {
+		return nil, err
+	}
+	unsigned, err := newEvent(encoded, body)
 	if err != nil {
 		return nil, err
 	}

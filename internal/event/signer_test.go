@@ -3,6 +3,7 @@ package event
 import (
 	"testing"
 
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 )
 
@@ -22,8 +23,12 @@ func TestSignerSignsEveryEventByFinish(t *testing.T) {
 			}
 			signer.Finish()
 			for _, finished := range started {
-				if _, err := Verify(finished.Signed, lookupTestKey); err != nil || finished.IsSignaturePending {
+				decoded, err := Verify(finished.Signed, lookupTestKey)
+				if err != nil || finished.IsSignaturePending {
 					t.Fatalf("the error is %v and IsSignaturePending is %t, expected neither", err, finished.IsSignaturePending)
+				}
+				if !proto.Equal(finished.Body, decoded.Body) || finished.ID != decoded.ID || finished.MembershipID != decoded.MembershipID {
+					t.Fatalf("the event is %+v, expected the decoded %+v", finished, decoded)
 				}
 			}
 		}

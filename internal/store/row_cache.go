@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/rollcall/rollcall/internal/event"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -221,19 +223,31 @@ func (c *RowCache) FindRoomCountBound(userID string) (bound int, isKnown bool) {
 	return row.roomCount, row.isLoaded
 }
 
+// findCachedMessage is findMessage without an allocation for a row that is known to be absent, as most rows of a join are.
+func findCachedMessage[Value any, Message interface {
+	*Value
+	proto.Message
+}](c *RowCache, prefix byte, id []byte) (Message, error) {
+	key := append(append(make([]byte, 0, 1+len(event.MembershipID{})), prefix), id...)
+	if row := c.findRow(key); row.isLoaded && row.value == nil {
+		return nil, nil
+	}
+	return findMessage(c, bytes.Clone(key), Message(new(Value)))
+}
+
 // FindLocalTombstone is that of Store.
 func (c *RowCache) FindLocalTombstone(id event.MembershipID) (*pb.LocalTombstone, error) {
-	return findMessage(c, encodeIDKey(prefixTombstone, id[:]), &pb.LocalTombstone{})
+	return findCachedMessage[pb.LocalTombstone](c, prefixTombstone, id[:])
 }
 
 // FindExpiry is that of Store.
 func (c *RowCache) FindExpiry(deviceKey []byte) (*pb.Expiry, error) {
-	return findMessage(c, encodeIDKey(prefixExpiry, deviceKey), &pb.Expiry{})
+	return findCachedMessage[pb.Expiry](c, prefixExpiry, deviceKey)
 }
 
 // FindLastRemoval returns nil if key has none.
 func (c *RowCache) FindLastRemoval(key event.MembershipID) (*pb.LastRemoval, error) {
-	return findMessage(c, encodeIDKey(prefixLastRemoval, key[:]), &pb.LastRemoval{})
+	return findCachedMessage[pb.LastRemoval](c, prefixLastRemoval, key[:])
 }
 
 // FindLeave is that of Store.

@@ -55,6 +55,16 @@ func countFields(encoded []byte, descriptor protoreflect.MessageDescriptor) (fie
 // Encode encodes a message whose strings are valid UTF-8, which cannot fail.
 func Encode(message proto.Message) []byte {
 	encoded, err := proto.Marshal(message)
+	return checkEncoding(message, encoded, err)
+}
+
+// Append is Encode at the end of buffer.
+func Append(buffer []byte, message proto.Message) []byte {
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(buffer, message)
+	return checkEncoding(message, encoded, err)
+}
+
+func checkEncoding(message proto.Message, encoded []byte, err error) []byte {
 	if err != nil {
 		panic("wire: encode " + string(proto.MessageName(message)) + ": " + err.Error())
 	}
