@@ -12,6 +12,7 @@ A model that had not written the code read it, and turned each doubt into a test
 | After a power loss of all servers, a timed floor lasted longer by the downtime | A floor from before an unmeasured downtime is also aged by the server's own wall clock. A clock that is set back meanwhile still extends it | Ending it at the reboot: one server would refuse a speaker whom the others hear. The signer's date: it needs synchronised clocks |
 | A resume without `enforces_stage`, as a node of release 0.3 forwards it, kept a membership that claimed to enforce the stage | The core refuses it and closes the connection, in every room, since any can get a stage. The test omits the field, and runs no such node | |
 | After an unban, a guest's banned device rejoined by itself with its earlier admission | An admission from before the guest's last ban or unban is void | Deleting the admission when the ban arrives: a replayed ban would delete a later one |
+| A knock ended while its admission was in transit. `AdmitKnocks` counted it, or failed if it was that server's last one. Seed 7004 of the node schedules showed the latter | The knocker's server answers with the number that it has stored | |
 
 Two faults remain, with expected-failure tests: [frames that overtake the floor](../test/known-issues/frames-overtake-the-floor), and [a grant with the greatest stamp](../test/known-issues/grant-exhausts-the-stamps).
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -284,4 +285,28 @@ func TestLiftedBanOfAGuestPermitsNoAutomaticRejoin(t *testing.T) {
 		}
 		guest.requireRefusedJoin(denialMustKnock)
 	})
+}
+
+// The moderator's server still lists the knock, which its own server has dropped.
+func TestAdmissionOfAWithdrawnKnockCountsNobody(t *testing.T) {
+	t.Parallel()
+	for _, otherCount := range []uint32{0, 1} {
+		t.Run(fmt.Sprint("other_count=", otherCount), func(t *testing.T) {
+			simulateGuests(t, func(f guestFixture) {
+				link, clerk := f.createChairLink(), f.addModerator(serverB, "clerk")
+				f.Network.SetConditions(f.Servers[serverA].Name, f.Servers[serverB].Name, memnet.Conditions{Latency: 400 * time.Millisecond})
+				ctx, withdraw := context.WithCancel(f.Context())
+				f.redeem(link, "withdrawn").knockUntil(ctx)
+				for range otherCount {
+					f.redeem(link, "other").knock()
+				}
+				time.Sleep(2 * time.Second)
+				withdraw()
+				response, err := clerk.Guests.AdmitKnocks(f.Context(), &pb.AdmitKnocksRequest{RoomId: f.roomID, All: true})
+				if err != nil || response.Count != otherCount {
+					f.Errorf("AdmitKnocks returned %v and the error %v, expected the count %d", response, err, otherCount)
+				}
+			})
+		})
+	}
 }

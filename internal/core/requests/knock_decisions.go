@@ -40,9 +40,10 @@ type decisionPlan struct {
 
 type pendingDecisions struct {
 	serverName string
-	// answered is closed once err is valid.
-	answered chan struct{}
-	err      error
+	// answered is closed once storedCount and err are valid.
+	answered    chan struct{}
+	storedCount uint32
+	err         error
 }
 
 // DecideKnocks admits or refuses the selected knocks, oldest first, and returns their number.
@@ -87,10 +88,11 @@ func (q *GuestRequests) DecideKnocks(ctx context.Context, moderatorID string, se
 		group.Go(func() error {
 			sortKnocks(selected)
 			for part := range slices.Chunk(selected, limits.MaxKnockDecisionCount) {
-				if err := q.deliverDecisions(ctx, plan.roomID, serverName, plan.buildDecisions(part)); err != nil {
+				storedCount, err := q.deliverDecisions(ctx, plan.roomID, serverName, plan.buildDecisions(part))
+				if err != nil {
 					return err
 				}
-				decidedCount.Add(uint32(len(part)))
+				decidedCount.Add(min(storedCount, uint32(len(part))))
 			}
 			return nil
 		})
@@ -126,11 +128,11 @@ func (p decisionPlan) buildDecisions(decided []*pb.Knock) *pb.KnockDecisions {
 	return message
 }
 
-// deliverDecisions returns once message is on the disk of serverName.
-func (q *GuestRequests) deliverDecisions(ctx context.Context, roomID, serverName string, message *pb.KnockDecisions) error {
+// deliverDecisions returns the number of decisions that serverName has stored, once they are on its disk.
+func (q *GuestRequests) deliverDecisions(ctx context.Context, roomID, serverName string, message *pb.KnockDecisions) (uint32, error) {
 	host, table := q.service.host, q.service.rooms
 	if serverName == table.ServerName {
-		return host.Read(ctx, func() error { q.applyDecisions(roomID, message); return nil })
+		return uint32(len(message.Decisions)), host.Read(ctx, func() error { q.applyDecisions(roomID, message); return nil })
 	}
 	pending := &pendingDecisions{serverName: serverName, answered: make(chan struct{})}
 	err := host.Run(ctx, func() error {
@@ -152,9 +154,9 @@ func (q *GuestRequests) deliverDecisions(ctx context.Context, roomID, serverName
 		return nil
 	})
 	if isAnswered {
-		return pending.err
+		return pending.storedCount, pending.err
 	}
-	return cmp.Or[error](err, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "server %s did not answer within %v", serverName, decisionTimeout))
+	return 0, cmp.Or[error](err, apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "server %s did not answer within %v", serverName, decisionTimeout))
 }
 
 func (q *GuestRequests) applyDecisions(roomID string, message *pb.KnockDecisions) {

@@ -107,6 +107,7 @@ func (q *GuestRequests) HandleMessage(serverName, roomID string, r *rooms.Room, 
 			answer.Error = apierror.Encode(err)
 		} else {
 			q.applyDecisions(roomID, body.Decisions)
+			answer.StoredCount = uint32(len(body.Decisions.Decisions))
 		}
 		q.sendMessage(serverName, roomID, &pb.KnockMessage{Body: &pb.KnockMessage_DecisionsAnswer{DecisionsAnswer: answer}})
 	case *pb.KnockMessage_DecisionsAnswer:
@@ -115,6 +116,7 @@ func (q *GuestRequests) HandleMessage(serverName, roomID string, r *rooms.Room, 
 			if refusal := body.DecisionsAnswer.Error; refusal != nil {
 				pending.err = apierror.Decode(refusal)
 			}
+			pending.storedCount = body.DecisionsAnswer.StoredCount
 			close(pending.answered)
 		}
 	}
@@ -139,14 +141,14 @@ func (q *GuestRequests) handleUpdate(serverName string, r *rooms.Room, update *p
 // Outside the room, the moderator's authority is checked by the join.
 func (q *GuestRequests) authorizeDecisions(serverName string, r *rooms.Room, waiting *waitingRoom, message *pb.KnockDecisions) error {
 	table := q.service.rooms
+	message.Decisions = slices.DeleteFunc(message.Decisions, func(decision *pb.KnockDecision) bool { return waiting == nil || !waiting.HasKnock(decision.UserId) })
 	var refusal error
 	switch {
-	case waiting == nil || !waiting.HasRecipient(serverName):
-		refusal = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "server %s no longer has these knocks", table.ServerName)
+	case len(message.Decisions) == 0:
+	case !waiting.HasRecipient(serverName):
+		refusal = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "server %s has not sent these knocks to server %s", table.ServerName, serverName)
 	case r != nil && r.Own.IsParticipant && !r.Admissions.HasAuthority(message.ModeratorId):
 		refusal = apierror.New(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s is no moderator of room %s on server %s", message.ModeratorId, r.ID, table.ServerName)
-	default:
-		message.Decisions = slices.DeleteFunc(message.Decisions, func(decision *pb.KnockDecision) bool { return !waiting.HasKnock(decision.UserId) })
 	}
 	return cmp.Or(table.CheckReady(), refusal)
 }

@@ -482,9 +482,11 @@ func (x *KnockDecision) GetAdmission() *Admission {
 
 // KnockDecisionsAnswer follows the fsync of the decisions.
 type KnockDecisionsAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Error     *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The decisions whose knocks still waited. The others are dropped.
+	StoredCount   uint32 `protobuf:"varint,3,opt,name=stored_count,json=storedCount,proto3" json:"stored_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *KnockDecisionsAnswer) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *KnockDecisionsAnswer) GetStoredCount() uint32 {
+	if x != nil {
+		return x.StoredCount
+	}
+	return 0
 }
 
 // DecisionRecord is the last decision on a knock of a local user, in the store and the log.
@@ -761,11 +770,12 @@ const file_rollcall_v1_knock_proto_rawDesc = "" +
 	"\tdecisions\x18\x04 \x03(\v2\x1a.rollcall.v1.KnockDecisionR\tdecisions\"^\n" +
 	"\rKnockDecision\x12\x17\n" +
 	"\auser_id\x18\x01 \x01(\tR\x06userId\x124\n" +
-	"\tadmission\x18\x02 \x01(\v2\x16.rollcall.v1.AdmissionR\tadmission\"_\n" +
+	"\tadmission\x18\x02 \x01(\v2\x16.rollcall.v1.AdmissionR\tadmission\"\x82\x01\n" +
 	"\x14KnockDecisionsAnswer\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.rollcall.v1.ErrorR\x05error\"\xed\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.rollcall.v1.ErrorR\x05error\x12!\n" +
+	"\fstored_count\x18\x03 \x01(\rR\vstoredCount\"\xed\x01\n" +
 	"\x0eDecisionRecord\x12\x1b\n" +
 	"\tuser_hash\x18\x01 \x01(\fR\buserHash\x12\x17\n" +
 	"\aroom_id\x18\x02 \x01(\tR\x06roomId\x124\n" +
