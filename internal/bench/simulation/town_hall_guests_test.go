@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,8 @@ type hallGuests struct {
 	mutex  sync.Mutex // guards the fields below, and those of their elements
 	links  []*hallLink
 	guests []*hallGuest
+	// lateResidents arrived during the scenario, and take no random action.
+	lateResidents []*hallUser
 	// mayAdmitDirectly is set once the guest_rule "direct" has been requested.
 	mayAdmitDirectly bool
 }
@@ -183,12 +186,32 @@ func revokeRandomLink(h *townHall, random *rand.Rand) {
 	}
 }
 
-// lockAndUnlockRoom makes a member leave after each change, who may then have to knock.
+func (h *townHall) addLateResident(random *rand.Rand) {
+	user := h.newUser(deviceOptions{server: random.IntN(len(h.Servers)), id: fmt.Sprint("late", random.Uint32()), isListener: true})
+	appendLocked(&h.guests.mutex, &h.guests.lateResidents, user)
+	h.guests.visits.Go(func() { h.attendCall(user) })
+}
+
+// verifyLateResidents checks that each one is in the call, and on both moderators' servers' rosters.
+func (h *townHall) verifyLateResidents() error {
+	for _, moderator := range h.moderators {
+		deviceIDs, err := h.readRoster(moderator.getDevice())
+		for _, user := range h.guests.lateResidents {
+			if state := user.getDevice().GetState(); err != nil || state.Phase != client.Joined || !slices.Contains(deviceIDs, user.id) {
+				return fmt.Errorf("%s has the state %+v, and server %d lists %v with the error %w", user.userID, state, moderator.server, deviceIDs, err)
+			}
+		}
+	}
+	return nil
+}
+
+// lockAndUnlockRoom lets a member leave and a new account arrive after each change. The lock keeps only the former.
 func lockAndUnlockRoom(h *townHall, random *rand.Rand) {
 	for _, rule := range []pb.JoinRule{pb.JoinRule_JOIN_RULE_INVITE, pb.JoinRule_JOIN_RULE_PUBLIC} {
 		ctx, cancel := h.newRequestContext()
 		_, _ = selectRandom(random, h.moderators).services.Rooms.SetJoinRule(ctx, &pb.SetJoinRuleRequest{RoomId: h.roomID, JoinRule: rule})
 		cancel()
+		h.addLateResident(random)
 		h.actAsMember(random, leaveCall)
 		time.Sleep(time.Duration(random.IntN(10_000)) * time.Millisecond)
 		decideRandomKnocks(h, random, true)
@@ -221,7 +244,7 @@ func verifyFinalGuests(h *townHall) {
 	h.waitUntil(2*time.Minute, func() error {
 		_, err := h.moderators[1].services.Guests.AdmitKnocks(h.ctx, &pb.AdmitKnocksRequest{RoomId: h.roomID, All: true})
 		h.requireNoError(err)
-		return h.verifyGuestRosters(true)
+		return errors.Join(h.verifyGuestRosters(true), h.verifyLateResidents())
 	})
 	chair.changeSetting("guest_rule", "refused")
 	h.waitUntil(10*time.Second, func() error { return h.verifyGuestRosters(false) })
