@@ -97,7 +97,7 @@ func (s *server) getSigningKey() ed25519.PrivateKey {
 // serveStore opens the store and serves from it until ctx ends or the store fails.
 func (s *server) serveStore(ctx context.Context) error {
 	startedAt := s.Clock.Now()
-	opened, err := store.Open(store.Options{Directory: s.Config.DataDirectory, FS: s.FS, Logger: s.Logger})
+	opened, err := store.Open(store.Options{Directory: s.Config.DataDirectory, FS: s.FS, Logger: s.Logger, BeforeApply: s.BeforeApply})
 	if err != nil {
 		return startError{error: err, isPermanent: errors.Is(err, store.ErrUnsupportedFormat)}
 	}

@@ -75,6 +75,8 @@ type Options struct {
 	Directory *directory.Holder
 	// AdoptionDelay is that of core.Options.
 	AdoptionDelay time.Duration
+	// BeforeApply is that of store.Options.
+	BeforeApply func(size, rowCount int)
 	// GraphTuning is nil outside the simulation.
 	GraphTuning *graph.Tuning
 	// MirrorQuota, in bytes, replaces limits.mirror_quota_mib. It is zero outside the simulation, whose logs are under 1 MiB.

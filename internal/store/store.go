@@ -51,6 +51,8 @@ type Options struct {
 	BootID uint64
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
+	// BeforeApply is called before each batch reaches Pebble, with its size in bytes. It is nil outside the simulation.
+	BeforeApply func(size, rowCount int)
 }
 
 func (o Options) withDefaults() Options {
@@ -219,6 +221,9 @@ func (b *Batch) insertRows(s *Store) error {
 	}
 	// Pebble takes the content out of a large batch, and then no longer changes it.
 	encoded := b.batch.Repr()
+	if s.options.BeforeApply != nil {
+		s.options.BeforeApply(len(encoded), int(b.batch.Count()))
+	}
 	err := s.runWrite(func() error { return s.db.Apply(b.batch, pebble.NoSync) })
 	s.watch.Load().recordBatch(encoded)
 	if b.purge.hasRequest {

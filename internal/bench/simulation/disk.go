@@ -34,18 +34,22 @@ func isRotatingLog() bool {
 	return false
 }
 
-// purgeStart is when a purge began. It rotates the log whatever its size, so it ends the delay of each fsync in
+// maxUnsyncedSize is the memtable space, at memTableRowSize more for each row, that the batches since the start of the
+// last fsync may take before they can cause a rotation, which then waits for an fsync that is already delayed.
+const maxUnsyncedSize, memTableRowSize = 96 << 10, 200
+
+// delayPeriod lasts until the next operation that may rotate the log. That ends each delay in
 // progress, and no fsync is delayed at that instant.
-type purgeStart struct {
-	at time.Time
-	// ctx ends with the next purge, or with the process.
+type delayPeriod struct {
+	startedAt time.Time
+	// ctx ends with the period, or with the process.
 	ctx    context.Context
 	cancel context.CancelFunc
 }
 
-func newPurgeStart(ctx context.Context, at time.Time) *purgeStart {
+func newDelayPeriod(ctx context.Context, startedAt time.Time) *delayPeriod {
 	ctx, cancel := context.WithCancel(ctx)
-	return &purgeStart{at, ctx, cancel}
+	return &delayPeriod{startedAt, ctx, cancel}
 }
 
 // diskConditions is how a server's disk behaves, across restarts.
@@ -56,27 +60,37 @@ type diskConditions struct {
 	fault      atomic.Pointer[activeDiskFault]
 }
 
-// wrapFileSystem returns files as a process with these ctx and clock sees them.
-func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, processClock clock.Clock) vfs.FS {
-	var latestPurge atomic.Pointer[purgeStart]
-	latestPurge.Store(newPurgeStart(ctx, time.Time{}))
+// wrapFileSystem returns files as a process with these ctx and clock sees them, and the BeforeApply of its store.
+func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, processClock clock.Clock) (_ vfs.FS, beforeApply func(size, rowCount int)) {
+	// A purge rotates the log whatever its size, and ends both periods. Large batches do not end that of a DiskFault.
+	var faultPeriod, syncPeriod atomic.Pointer[delayPeriod]
+	faultPeriod.Store(newDelayPeriod(ctx, time.Time{}))
+	syncPeriod.Store(newDelayPeriod(ctx, time.Time{}))
+	var unsyncedSize atomic.Int64
+	beforeApply = func(size, rowCount int) {
+		if unsyncedSize.Add(int64(size+rowCount*memTableRowSize)) > maxUnsyncedSize {
+			syncPeriod.Swap(newDelayPeriod(ctx, time.Now())).cancel()
+		}
+	}
 	return reopeningFS{errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpList:
 			if bytes.Contains(debug.Stack(), []byte("store.(*Store).replaceLogs")) {
-				latestPurge.Swap(newPurgeStart(ctx, time.Now())).cancel()
+				faultPeriod.Swap(newDelayPeriod(ctx, time.Now())).cancel()
+				syncPeriod.Swap(newDelayPeriod(ctx, time.Now())).cancel()
 			}
 			return nil
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo:
-			purge := latestPurge.Load()
-			if purge.at.Equal(time.Now()) {
+			ofFault, ofSync := faultPeriod.Load(), syncPeriod.Load()
+			if ofFault.startedAt.Equal(time.Now()) || !strings.HasSuffix(operation.Path, ".log") {
 				break
 			}
-			if info, err := files.Stat(operation.Path); err == nil && strings.HasSuffix(operation.Path, ".log") && info.Size() < maxDelayedLogSize && !isRotatingLog() {
+			unsyncedSize.Store(0)
+			if info, err := files.Stat(operation.Path); err == nil && info.Size() < maxDelayedLogSize && !ofSync.startedAt.Equal(time.Now()) && !isRotatingLog() {
 				// Once the process is killed, nothing reads these files again.
-				_ = processClock.Sleep(purge.ctx, time.Duration(d.syncDelay.Load()))
+				_ = processClock.Sleep(ofSync.ctx, time.Duration(d.syncDelay.Load()))
 			}
-			d.injectSyncFault(purge.ctx, processClock, operation)
+			d.injectSyncFault(ofFault.ctx, processClock, operation)
 		case errorfs.OpFileReadAt:
 			return d.injectReadFault(ctx, processClock, operation)
 		case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
@@ -88,7 +102,7 @@ func (d *diskConditions) wrapFileSystem(ctx context.Context, files *vfs.MemFS, p
 			return *err
 		}
 		return nil
-	}))}
+	}))}, beforeApply
 }
 
 // reopeningFS keeps a recycled write-ahead log subject to faults. The ReuseForWrite of errorfs returns a file without them.

@@ -132,6 +132,7 @@ func (s *Server) Start() error {
 	if s.bootID == 0 {
 		s.boot()
 	}
+	files, beforeApply := s.disk.wrapFileSystem(ctx, s.files, started.clock)
 	options := server.Options{
 		Boot:              elapsed.Boot{ID: s.bootID, UptimeAtEpoch: time.Since(s.bootedAt) - started.clock.Now().Sub(clock.Epoch)},
 		Config:            s.identity.Config,
@@ -139,7 +140,8 @@ func (s *Server) Start() error {
 		Secrets:           s.identity.Secrets,
 		Logger:            s.logger,
 		Clock:             started.clock,
-		FS:                s.disk.wrapFileSystem(ctx, s.files, started.clock),
+		FS:                files,
+		BeforeApply:       beforeApply,
 		Directory:         directory.NewHolder(f.cluster.Directory, func([]byte) error { return nil }),
 		GraphTuning:       f.newGraphTuning(started.clock),
 		AdoptionDelay:     f.adoptionDelay,
