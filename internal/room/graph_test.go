@@ -152,7 +152,7 @@ func TestHonestEventIsValidAtAnyHeadCount(t *testing.T) {
 }
 
 // State resolution v2.1 replays power events first, so a fork that predates a valid event exposes
-// it to later restrictions. docs/rooms.md lists this limit.
+// it to later restrictions. README.md lists this limit.
 func TestOldForkReplaysJoinsUnderLaterJoinRule(t *testing.T) {
 	f := newFixture(t)
 	base := f.GetHeads()

@@ -108,7 +108,7 @@ func TestSurplusHeadsHideNoRetirement(t *testing.T) {
 	f.expectMembership(member, membershipBan)
 }
 
-// listRevokedEvents is the rule of docs/rooms.md for the accepted events, written apart from the resolver.
+// listRevokedEvents is the rule of README.md for the accepted events, written apart from the resolver.
 func listRevokedEvents(events []*event.Event, isAccepted map[event.ID]bool) map[event.ID]bool {
 	ancestors := map[event.ID]map[event.ID]bool{}
 	for _, child := range events {

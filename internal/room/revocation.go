@@ -13,7 +13,7 @@ import (
 //  3. Events that wait for each other are decided by cycles.go.
 //  4. Each key gets one of its kept events that have no kept descendant of that key; see winners.go. A transfer pins one; see ownership.go.
 //
-// docs/rooms.md has the details.
+// README.md has the details.
 
 type eventStatus uint8
 

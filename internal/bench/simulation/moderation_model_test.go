@@ -9,7 +9,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// This file judges requests by the rules of docs/rooms.md. It shares no logic with the resolver.
+// This file judges requests by the rules of docs/rooms.md and internal/room/README.md. It shares no logic with the resolver.
 
 // requestKind is ordered, for the kinds that set a membership, from the least restrictive to the most.
 type requestKind int

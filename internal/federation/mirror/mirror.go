@@ -5,7 +5,7 @@
 // Records are encrypted under a key of their incarnation with their index as the nonce, so a mirror can withhold
 // the end of a segment but cannot read, forge or reorder records. A record is sent only after the local fsync and
 // acknowledged only after the mirror's. When a link comes up, each side sends an inventory, which lists the
-// segments that it holds of the other's log. docs/storage.md states the recovery rules.
+// segments that it holds of the other's log. README.md states the recovery rules.
 //
 // The package has three roles: push.go sends the log, holder.go stores other servers' logs, and recovery.go
 // fetches the log back, from the servers that quorum.go and restore.go name. compact.go replaces it with a snapshot. Run owns

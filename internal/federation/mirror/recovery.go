@@ -196,7 +196,7 @@ func (r *recovery) haveMirrorsAnswered() bool {
 	return !slices.ContainsFunc(r.chosen, func(name string) bool { return r.sessions[name] == nil || !r.sessions[name].source.hasAnswered })
 }
 
-// canFinish reports whether recovery may end, by the rules in docs/storage.md. The caller must hold r.mutex.
+// canFinish reports whether recovery may end, by the rules in README.md. The caller must hold r.mutex.
 func (r *recovery) canFinish() bool {
 	haveAllAnswered := r.haveMirrorsAnswered()
 	if !haveAllAnswered && !r.isPastTimeout {
