@@ -8,7 +8,7 @@ import type { PageContext } from "./context.js";
 import { AdmissionWait } from "./entry/admission.js";
 import { type CallLink, formatCallLink } from "./entry/call-link.js";
 import { loadOrCreateDevice } from "./entry/device.js";
-import { forgetGuest } from "./entry/guest.js";
+import { forgetGuest, recordGuestJoin } from "./entry/guest.js";
 import { describePreview } from "./entry/preview.js";
 import { type RejoinState, saveInterruptedCall, takeInterruptedCall } from "./entry/reload.js";
 import { describeDenial, describeLinkFailure } from "./failures.js";
@@ -64,7 +64,7 @@ export async function startCallPage(link: CallLink, { fixedName, joinsAtOnce }: 
   setVisible("show-home", !link.guestSecret);
   const interrupted = takeInterruptedCall(link);
   context.isMutedByUser = interrupted?.isMuted ?? link.isListener;
-  if (joinsAtOnce || interrupted?.rejoinState) {
+  if (joinsAtOnce || interrupted?.rejoinState || interrupted?.resumesWait) {
     joinCall(context, interrupted?.rejoinState);
     return;
   }
@@ -152,6 +152,7 @@ function joinCall(context: PageContext, rejoinState?: RejoinState): void {
   context.media.setRedialsPaused(true);
   call.on("state", ({ phase }) => {
     context.media.setRedialsPaused(phase === "joining" || phase === "reconnecting");
+    if (phase === "joined") recordGuestJoin(link);
     // A node of release 0.3 reports no state in the call.
     if (phase === "joined" && !call.getRoom()) room.refreshSettings().catch(console.warn);
     renderPage(context);
@@ -229,7 +230,11 @@ function bindLifecycle(context: PageContext): void {
     }, unloadTimeoutMs);
   });
   addEventListener("pagehide", () => {
-    if (isInCall()) leaveForUnload();
+    const waitStatus = context.admission.status;
+    if (waitStatus?.notice?.canStopWaiting) {
+      void hangUp();
+      saveInterruptedCall(link, undefined, context.isMutedByUser, waitStatus);
+    } else if (isInCall()) leaveForUnload();
     else if (isNavigatingFromCall && view) {
       saveInterruptedCall(link, undefined, context.isMutedByUser, view.describeStatus());
     }

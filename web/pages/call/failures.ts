@@ -65,7 +65,7 @@ export function describeDenial(error: unknown): Notice | undefined {
       return { text: "You left this room, on another device or in another app.", canRejoin: true };
     case DenialCause.NOT_INVITED:
       return {
-        text: "This room is locked. Ask a moderator to invite you, then join again. A guest needs a new link.",
+        text: "This room is locked. Ask a moderator to invite you, or for a new link if you are a guest.",
         canRejoin: true,
       };
     case DenialCause.REMOVED_BY_OPERATOR:

@@ -20,6 +20,8 @@ const creatorLevel = 2 ** 53;
 /** The room's state, as last known. It decides only what is shown: the server authorises each action. */
 export class Room {
   state: RoomState | undefined;
+  /** The names of the guests whom this page has banned, by user ID. No server lists a guest's ban. */
+  readonly bannedGuests = new Map<string, string>();
   #call: Call | undefined;
   #requestCount = 0;
 
@@ -101,6 +103,13 @@ export class Room {
     const response = await this.services.rooms.getRoom({ roomId: this.roomId, view }, callOptions);
     if (requestNumber === this.#requestCount && !this.#isLive()) this.state = this.#decodeState(response);
     return response;
+  }
+
+  /** Outside the call nothing reports a change, such as another moderator's closing of the call. */
+  pollStageSettings(): void {
+    const isOutsideCall = (this.#call?.getState().phase ?? "ended") === "ended";
+    if (isOutsideCall && this.hasStage && this.isModerator() && !document.hidden)
+      this.refreshSettings().catch(console.warn);
   }
 
   /** Shows the name, and the lock while it is known to be current. */

@@ -13,18 +13,36 @@ export interface Guest {
   readonly name: string;
   readonly roomName: string;
   readonly expiresAtMs: number;
+  readonly joinedAtMs?: number;
 }
 
 const keyPrefix = `guest ${location.pathname} `;
 
-/** Returns the guest that this browser has for `link`, and forgets all expired ones. */
+/** The duration of an admission and of a guest's ban. */
+const maxMeetingDurationMs = 12 * 3_600_000;
+
+const readGuest = (key: string) => (JSON.parse(localStorage.getItem(key) ?? "null") ?? undefined) as Guest | undefined;
+
+/** A token cannot be renewed, so one that could expire in the next meeting is kept only for the present one. */
+function isUsable({ expiresAtMs, joinedAtMs = 0 }: Guest): boolean {
+  const isAttending = Date.now() - joinedAtMs < maxMeetingDurationMs;
+  return expiresAtMs - Date.now() > (isAttending ? 0 : maxMeetingDurationMs);
+}
+
+/** Returns the guest that this browser has for `link`, and forgets all unusable ones. */
 export function loadGuest({ guestSecret }: CallLink): Guest | undefined {
-  const readGuest = (key: string) => JSON.parse(localStorage.getItem(key) ?? "null") as Guest | null;
-  for (const key of Object.keys(localStorage))
-    if (key.startsWith(keyPrefix) && (readGuest(key)?.expiresAtMs ?? 0) < Date.now()) localStorage.removeItem(key);
-  const guest = readGuest(keyPrefix + guestSecret) ?? undefined;
+  for (const key of Object.keys(localStorage)) {
+    const stored = key.startsWith(keyPrefix) ? readGuest(key) : undefined;
+    if (stored && !isUsable(stored)) localStorage.removeItem(key);
+  }
+  const guest = readGuest(keyPrefix + guestSecret);
   if (guest) showRoomName(guest.roomName);
   return guest;
+}
+
+export function recordGuestJoin({ guestSecret }: CallLink): void {
+  const guest = readGuest(keyPrefix + guestSecret);
+  if (guest) localStorage.setItem(keyPrefix + guestSecret, JSON.stringify({ ...guest, joinedAtMs: Date.now() }));
 }
 
 export function forgetGuest({ guestSecret }: CallLink): void {

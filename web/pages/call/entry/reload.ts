@@ -26,6 +26,8 @@ export interface RejoinState {
 
 export interface InterruptedCall {
   readonly isMuted: boolean;
+  /** The page was waiting for an admission or for the call to open, and resumes that. */
+  readonly resumesWait: boolean;
   /** Set if the page rejoins. */
   readonly rejoinState: RejoinState | undefined;
   /** Set if the call ended between the start of the navigation and the unload. */
@@ -62,5 +64,12 @@ export function takeInterruptedCall({ roomId, token }: CallLink): InterruptedCal
     previousPublicKey: Uint8Array.from(saved.previousPublicKey),
     rejoinContext: Uint8Array.from(saved.rejoinContext ?? []),
   };
-  return { isMuted: saved.isMuted, rejoinState: isRecent ? rejoinState : undefined, endStatus: saved.endStatus };
+  const { isMuted, endStatus } = saved;
+  const wasWaiting = endStatus?.notice?.canStopWaiting === true;
+  return {
+    isMuted,
+    resumesWait: isRecent && wasWaiting,
+    rejoinState: isRecent ? rejoinState : undefined,
+    endStatus: wasWaiting ? undefined : endStatus,
+  };
 }

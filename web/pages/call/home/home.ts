@@ -1,7 +1,15 @@
 // The page of a link without a room: the user's rooms and invitations, and the creation of a room.
 
 import { createServices, type MyRoom, type Services, watchMyRooms } from "@rollcall/client";
-import { createButton, createElement, formatError, getElement, setText, setVisible } from "../../dom.js";
+import {
+  addSubmitListener,
+  createButton,
+  createElement,
+  formatError,
+  getElement,
+  setText,
+  setVisible,
+} from "../../dom.js";
 import { getServerUrl } from "../../link.js";
 import { type CallLink, formatCallLink } from "../entry/call-link.js";
 import { describeLinkFailure, describeRequestFailure } from "../failures.js";
@@ -46,6 +54,11 @@ export function startHomePage(link: CallLink): void {
     showNotice("error", describeLinkFailure(error) ?? { text: describeRequestFailure(error, false) });
   });
   bindCreation(services, link);
+  addSubmitListener("open-room-form", () => {
+    const text = getElement("open-room-id", HTMLInputElement).value.trim();
+    const roomId = new URLSearchParams(text.split("#")[1]).get("room") ?? text;
+    location.hash = formatCallLink({ ...link, roomId });
+  });
   setText("room-summary", "End-to-end encrypted calls");
   setVisible("home", true);
 }

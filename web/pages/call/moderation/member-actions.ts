@@ -79,7 +79,8 @@ function confirmKick(room: Room, member: Member): void {
 /** `onSettled` runs when the request has succeeded or failed. */
 export function confirmBan(room: Room, { userId, name }: DepartedUser, onSettled?: () => void): void {
   const { roomId } = room;
-  const effect = userId.startsWith("@=guest-")
+  const isGuest = userId.startsWith("@=guest-");
+  const effect = isGuest
     ? "This guest leaves the call, and is banned for 12 hours. Another browser can use the link as a new guest."
     : `Every device of ${userId} leaves the call, and cannot return until you lift the ban under Moderate.`;
   confirmAction({
@@ -88,7 +89,10 @@ export function confirmBan(room: Room, { userId, name }: DepartedUser, onSettled
     buttonLabel: "Ban",
     hasReason: true,
     action: (reason) =>
-      room.moderate(({ rooms }) => rooms.banUser({ roomId, userId, reason }, callOptions), userId).finally(onSettled),
+      room
+        .moderate(({ rooms }) => rooms.banUser({ roomId, userId, reason }, callOptions), userId)
+        .then(() => isGuest && room.bannedGuests.set(userId, name))
+        .finally(onSettled),
   });
 }
 

@@ -185,7 +185,8 @@ export class ModerationDialog {
   async #liftBan(userId: string): Promise<void> {
     const { roomId } = this.room;
     await this.room.moderate(({ rooms }) => rooms.unbanUser({ roomId, userId }, callOptions), userId);
-    if (this.#settings?.joinRule !== JoinRule.INVITE) return;
+    const wasGuest = this.room.bannedGuests.delete(userId);
+    if (wasGuest || this.#settings?.joinRule !== JoinRule.INVITE) return;
     this.#showResult(
       "unban-result",
       `The ban is lifted. The room is locked, so ${userId} also needs an invitation to return.`,
@@ -205,6 +206,7 @@ export class ModerationDialog {
         .filter((member) => member.membership === membership)
         .map(({ userId, reason }) => ({ userId, detail: reason }));
     const [invites, bans] = [listUsers(RoomMembership.INVITE), listUsers(RoomMembership.BAN)];
+    for (const [userId, name] of this.room.bannedGuests) bans.push({ userId, detail: name });
     const bannedIds = new Set(bans.map(({ userId }) => userId));
     const departures = this.departedUsers
       .list()

@@ -7,6 +7,8 @@ import { GuestLinksDialog } from "./guest-links-dialog.js";
 import { ModerationDialog } from "./moderation-dialog.js";
 import { SettingsDialog } from "./settings-dialog.js";
 
+const settingsPollIntervalMs = 3_000;
+
 /** A moderator's tools work before, during and after the call. */
 export function bindModeratorTools({ room, departedUsers, link }: PageContext): void {
   const dialogs = {
@@ -15,6 +17,7 @@ export function bindModeratorTools({ room, departedUsers, link }: PageContext): 
     "show-guest-links": new GuestLinksDialog(room, link.mediaUrl),
   };
   for (const [id, dialog] of Object.entries(dialogs)) addClickListener(id, () => dialog.open());
+  setInterval(() => room.pollStageSettings(), settingsPollIntervalMs);
   addClickListener("show-attendance", () => showAttendanceDialog(room));
   addClickListener("open-call", () =>
     runAction(getElement("open-call", HTMLButtonElement), () => room.setSetting("join_call_level", "")),
