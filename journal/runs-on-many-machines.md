@@ -98,3 +98,7 @@ Both used 18 machines for servers and 26 for load, with a generator lag of under
 
 In the first run, the machine of three servers lost 56 to 69% of its CPU time for most of the time from 110 to 195 s, and retransmitted 4,600 segments a second around 165 s. The slowest seconds are those. In the second it
 lost up to 72% and retransmitted up to 1,500. One pair cannot tell whether the release or the moment made the difference.
+
+## Do `site-loss` and `address` hold after their corrections?
+
+The slowed benchmark of the takeover has no watchers and no sockets, and no single machine holds 100 servers that are short of CPU time.
