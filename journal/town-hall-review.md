@@ -14,6 +14,9 @@ A model that had not written the code read it, and turned each doubt into a test
 | After an unban, a guest's banned device rejoined by itself with its earlier admission | An admission from before the guest's last ban or unban is void | Deleting the admission when the ban arrives: a replayed ban would delete a later one |
 | A knock ended while its admission was in transit. `AdmitKnocks` counted it, or failed if it was that server's last one. Seed 7004 of the node schedules showed the latter | The knocker's server answers with the number that it has stored | |
 
+The check of resumes first broke P6. An edge passed a departed device's pending resume to the next leader in a session with only its two IDs, so the core refused it and the lease fired:
+seed 71011 of `TestOverlappingNodeSchedules`. That session now has the device's whole description, which also keeps the name and kind of a restored entry.
+
 Two faults remain, with expected-failure tests: [frames that overtake the floor](../test/known-issues/frames-overtake-the-floor), and [a grant with the greatest stamp](../test/known-issues/grant-exhausts-the-stamps).
 
 ## Wrong guesses

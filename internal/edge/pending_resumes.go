@@ -23,6 +23,7 @@ type pendingResumes struct {
 type resumingDevice struct{ userID, deviceID, roomID string }
 
 type pendingResume struct {
+	device              *pb.SessionOpen
 	join                *pb.Join
 	joinedAt, writtenAt clock.Time
 }
@@ -40,7 +41,7 @@ func (s *session) rememberResume(join *pb.Join, writtenAt clock.Time) {
 		pending.byDevice = map[resumingDevice]pendingResume{}
 	}
 	if previous, isKnown := pending.byDevice[device]; writtenAt > previous.writtenAt && (isKnown || len(pending.byDevice) < maxPendingResumeCount) {
-		pending.byDevice[device] = pendingResume{join, s.joinedAt, writtenAt}
+		pending.byDevice[device] = pendingResume{s.device, join, s.joinedAt, writtenAt}
 	}
 }
 
@@ -52,12 +53,12 @@ func (l *Link) sendPendingResumes() {
 	resumes := e.pendingResumes.byDevice
 	e.pendingResumes.byDevice = nil
 	e.pendingResumes.mutex.Unlock()
-	for device, resume := range resumes {
+	for _, resume := range resumes {
 		e.mutex.Lock()
 		e.sessionCount++
 		number := e.sessionCount
 		e.mutex.Unlock()
-		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: device.userID, DeviceId: device.deviceID}}})
+		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: resume.device}})
 		l.sendResume(number, proto.CloneOf(resume.join), resume.joinedAt, resume.writtenAt)
 		l.sendInput(&pb.SessionInput{Session: number, Body: &pb.SessionInput_Close{Close: &pb.SessionClose{}}})
 	}
