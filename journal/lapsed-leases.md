@@ -17,7 +17,10 @@ Each node omits such a member from its own devices' rosters, and reports it to e
 **Relays.** The report first needed a direct path, and a peer behind a relay listed the member for 33 s in the same test. A node without a leader has no link on which to search for a relay, so after 0.5 s without
 an answer it tries each third server, spread over 1 s. An unreachable peer thus costs one handshake with each server, at most every 15 s if the dials time out, and only while a member has lapsed.
 
-## Why release 0.3 is a limit
+## Beside release 0.3
 
 That release refuses the report. Before an entry's expiry it removes a member only for a signed leave, or for a renewal or checkpoint that follows all of the origin's events. A node without a commit may
 sign no leave, since the next leader could continue that membership or reuse the sequence number. Nor can it state where the log ends. So such a peer hides the member 35 s after the last renewal, as it does beside an origin of its own release.
+
+This was first listed as a limit, but it only follows from the design. A silence of 25 s has ended P6's protection, so the next leader need not continue the membership. A leave on a stream of its own reuses no number, and a
+majority of nodes can store it without a leader, since it contradicts no other write. That is not built.

@@ -12,4 +12,4 @@ three mechanisms made a shortage worse, and each began only after 5 s without a 
 
 **Not changed.** A device's handshake cost 1.2 ms, and was 40 of the seven nodes' 135 s of CPU time. The packet budget fell to its floor of one packet a second for each device, as it should on a path that loses packets.
 
-**What is lost.** A node no longer passes on the keep-alives that it fetched from a third one. A new leader still gets those of the newest replica.
+**What that broke.** A voter that could not reach one node no longer learnt its keep-alives from the others, and [hid its live members](speed-and-sfu-review.md). In a round in which a node does not answer, a voter now also fetches one other voter's whole table.

@@ -19,8 +19,8 @@ const (
 	// lapseRelayDelay is the head start of the direct path. The relays then start within lapseRelayPeriod. P2: limits.LapseDelay
 	// leaves 5 s for these and the two handshakes of a relayed path.
 	lapseRelayDelay, lapseRelayPeriod = 500 * time.Millisecond, time.Second
-	// maxLapseRelayCount bounds the relayed paths of all reports. A node that is short of CPU time gets no direct answer in time, and
-	// would otherwise open one for each pair of servers.
+	// maxLapseRelayCount bounds the relayed paths that all reports share. A node that is short of CPU time gets no direct answer in time, and
+	// would otherwise open one for each pair of servers. Each report has one more, since those for a dead server can hold all of these.
 	maxLapseRelayCount = 32
 )
 
@@ -38,6 +38,7 @@ func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.Laps
 	ctx, endDials := context.WithCancelCause(ctx)
 	defer endDials(nil)
 	var hasAnswered atomic.Bool
+	ownRelaySemaphore := make(chan struct{}, 1)
 	startRound := func(relayName string) {
 		for addressIndex := range n.countRoundDials(name, relayName) {
 			dials.Go(func() error {
@@ -45,6 +46,8 @@ func (n *Network) ReportLapses(ctx context.Context, name string, report *pb.Laps
 					select {
 					case n.lapseRelaySemaphore <- struct{}{}:
 						defer func() { <-n.lapseRelaySemaphore }()
+					case ownRelaySemaphore <- struct{}{}:
+						defer func() { <-ownRelaySemaphore }()
 					case <-ctx.Done():
 						return context.Cause(ctx)
 					}

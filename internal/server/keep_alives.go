@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/edge"
@@ -48,13 +49,21 @@ func (s *server) exchangeKeepAlives(ctx context.Context) {
 		edgelink.ServeLeases(ctx, s.getEdgeLinkOptions(), link.PurposeKeepAlives, s.describeKeepAlives)
 	})
 	tasks.Go(func() { reportLapses(ctx, s) })
-	for s.Clock.Sleep(ctx, getFetchInterval(s.edge)) == nil {
+	for round := 0; s.Clock.Sleep(ctx, getFetchInterval(s.edge)) == nil; round++ {
 		if !s.needsKeepAlives() {
 			continue
 		}
+		// A node that does not answer this voter may answer the others, so one of them in turn is asked for all that it has.
+		voters := s.selectOtherNodes(isVoting)
+		var needsReplica atomic.Bool
+		needsReplica.Store(len(voters) > 0 && !s.Config.Nodes.ServesOnlyDevices)
 		for _, address := range s.listOtherNodes() {
 			tasks.Go(func() {
-				s.edge.MergeKeepAlives(s.fetchLeases(ctx, link.PurposeKeepAlives, address, keepAliveFetchTimeout))
+				fetched := s.fetchLeases(ctx, link.PurposeKeepAlives, address, keepAliveFetchTimeout)
+				if fetched == nil && needsReplica.Swap(false) {
+					fetched = s.fetchLeases(ctx, link.PurposeLeases, voters[round%len(voters)], keepAliveFetchTimeout)
+				}
+				s.edge.MergeKeepAlives(fetched)
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,6 +46,33 @@ func TestDeviceNodeHidesOnlyASilentMemberInAFailoverSeries(t *testing.T) {
 						if count := observer.countChanges(client.MemberRemoved, member.id); count != 0 {
 							f.Errorf("device %s has removed the live member %s %d times", observer.id, member.id, count)
 						}
+					}
+				}
+			})
+		})
+	}
+}
+
+// P6: one voter can learn the member's keep-alives only from the other voters.
+func TestFailoverSeriesHidesNoLiveMemberOfANodeThatOneVoterCannotReach(t *testing.T) {
+	slow.SkipIfShort(t)
+	t.Parallel()
+	for voterIndex := range 3 {
+		t.Run(fmt.Sprint("voter ", voterIndex), func(t *testing.T) {
+			simulateDeviceNodes(t, func(f *nodeFixture) {
+				live := f.devices[3]
+				for _, node := range f.nodes {
+					if node != f.nodes[3] {
+						f.Network.Cut(live.hostName, node.Name)
+					}
+				}
+				f.Network.Cut(f.nodes[3].Name, f.nodes[voterIndex].Name)
+				f.runVoterFailoverSeries(0, limits.LapseDelay+2*time.Second)
+				time.Sleep(limits.LeaseDelay)
+				f.requireSameMembership(live)
+				for _, observer := range f.devices {
+					if count := observer.countChanges(client.MemberRemoved, live.id); count != 0 {
+						f.Errorf("device %s has removed the live member %d times", observer.id, count)
 					}
 				}
 			})
