@@ -1,8 +1,12 @@
 package test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"io"
+	"mime/multipart"
 	"net/http"
 	"strings"
 	"testing"
@@ -12,6 +16,24 @@ import (
 	"github.com/rollcall/rollcall/internal/sfuticket"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
+
+// dialWithForm returns the answer, as an error, to a WebSocket upgrade that has a parameter in a multipart body.
+func (s *site) dialWithForm(token, name, value string) error {
+	var body bytes.Buffer
+	form := multipart.NewWriter(&body)
+	s.requireNoError(errors.Join(form.WriteField(name, value), form.Close()))
+	request, err := http.NewRequestWithContext(s.newStepContext(), http.MethodGet, s.gatewayURL+"/rtc?protocol=15&access_token="+token, &body)
+	s.requireNoError(err)
+	request.Header = http.Header{
+		"Content-Type": {form.FormDataContentType()}, "Connection": {"Upgrade"}, "Upgrade": {"websocket"},
+		"Sec-Websocket-Version": {"13"}, "Sec-Websocket-Key": {"AAAAAAAAAAAAAAAAAAAAAA=="},
+	}
+	response, err := http.DefaultClient.Do(request)
+	s.requireNoError(err)
+	defer response.Body.Close()
+	start, _ := io.ReadAll(io.LimitReader(response.Body, 256)) // The error has whatever was read.
+	return fmt.Errorf("%d %q", response.StatusCode, start)
+}
 
 func TestGatewayRefusesBadTickets(t *testing.T) {
 	t.Parallel()
@@ -48,6 +70,7 @@ func TestGatewayRefusesBadTickets(t *testing.T) {
 	}
 	_, err = dialSignalling(t.Context(), formatEndpoint(s.gatewayURL)+"publish=second&", granted.Token)
 	s.expectRefusal(err, "400", "second identity")
+	s.expectRefusal(s.dialWithForm(granted.Token, "publish", "second"), "400", "has a body")
 
 	t.Log("A token opens only the room of its ticket.")
 	other, err := s.tryJoin(s.newStepContext(), s.Servers[1], "bob", otherRoomID)

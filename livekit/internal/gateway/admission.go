@@ -118,6 +118,9 @@ func (g *Gateway) proxySignalling(writer http.ResponseWriter, request *http.Requ
 	if query.Has("publish") {
 		return newRefusal(http.StatusBadRequest, "the parameter publish is refused, since it gives a membership a second identity")
 	}
+	if request.ContentLength != 0 {
+		return newRefusal(http.StatusBadRequest, "the request has a body, from which LiveKit would read unchecked parameters")
+	}
 	presented, _ := strings.CutPrefix(request.Header.Get("Authorization"), "Bearer ")
 	roomID, id, err := g.liveKit.verifyJoinToken(cmp.Or(presented, query.Get(tokenParameter)))
 	if err != nil {
