@@ -165,6 +165,7 @@ func TestOnlyTheNextDistributesKeysAndOnlyTheFloorIsDecrypted(t *testing.T) {
 
 		f.giveFloor(nil, 0)
 		f.waitUntil(time.Second, verifyHeard(intruder, a, c))
+		f.waitForRole(first, pb.StageRole_STAGE_ROLE_AUDIENCE) // Its server may publish the grant after the receivers' servers.
 		if _, err := first.Encrypt(nil); !errors.Is(err, client.ErrNoRightToSend) {
 			f.Errorf("the previous speaker encrypts with the error %v, expected %v", err, client.ErrNoRightToSend)
 		}
