@@ -9,7 +9,7 @@ command line, and another from the call page in Chromium, at widths of 1,280 and
 gave the floor, silenced, banned, locked, wrote, rang, transferred, ended and exported, and then held a second meeting in the room. It mistyped flags, names and IDs, used expired,
 revoked and truncated links, reloaded in each state, and restarted the guests' server.
 
-As a developer it ran `rollcall demo` (22 s) and `make livekit-example`, and built the example outside the checkout from the packed SDK, with Vite. Video played in both.
+As a developer it ran `rollcall demo` (22 s) and `make livekit-example`, and built the example outside the checkout from the packed SDK, with Vite. Video played in both, and in a hall on the call page through `rollcall livekit`. It also called the new commands and TypeScript methods against release 0.3.
 
 ## Faults
 

@@ -101,7 +101,10 @@ test("a user with an account opens a hall by its guest link, and joins without k
   await pressVisible(chair, "Open the call");
   const link = await shareGuestLink(chair);
   const carol = await visitors.openAccount(1, "Carol Lindqvist");
-  await carol.getByLabel("Room ID or guest link").fill(link);
+  const input = carol.getByLabel("Room ID or guest link");
+  await input.fill("Water");
+  assert.equal(await input.evaluate((element: HTMLInputElement) => element.checkValidity()), false);
+  await input.fill(link);
   await checkLayout(carol, "open-room");
   await pressVisible(carol, "Open the room");
   await pressVisible(carol, "Join");
