@@ -18,7 +18,35 @@ These are single runs on a shared machine. The first two changes were measured t
 
 On a separate machine of 32 cores, in turns, the rate went from 2,668, 3,358 and 2,380 to 4,586, 3,554 and 4,831 with all changes: **1.7 times, where the target needs about 3.**
 That machine's cores waited for their host for 60 to 430 s in each run, so its rates are low. On 32 cores with a load average of 10, also in turns, the rate went from 5,002, 4,465 and 4,996 to 7,155, 6,744 and 7,798:
-**1.45 times, and 60% of the target.** The floor of this design is the loop's 70 to 90 µs, or 11,000 to 14,000 a second. What limits the final code below that has not been profiled.
+**1.45 times, and 60% of the target.** The floor of this design is the loop's 70 to 90 µs, or 11,000 to 14,000 a second.
+
+## The second pass
+
+With counters in the real server, the loop was busy for 80 to 90% of a burst, with about 200 joins in each edge batch and 50 in each commit. So the loop is the limit, and neither the hand-offs nor the commit.
+All runs below had six server cores on a machine with a load average of 30 to 170, which slowed equal runs by up to 40%. Each cell lists alternating runs.
+
+| Change | Loop, µs for a join | Other effect |
+| --- | --- | --- |
+| The next read, write or sync inserts a batch's rows (`store.DeferApply`), and decisions are encoded once for the mirror record | 115, 105, 92, then 83, 79, 65 | The insertion was 19% of the loop's profile, and the decisions 3% |
+| A part's joins are read in key order with one iterator | | The prefetch fell from 12% to 6% of the server's CPU time |
+| No message for an absent row, reused buffers for the mirror record, and no decoding of an own call event | 74, 73, 76, then 64, 71, 74 | The loop allocates 9.9 KB for a join, and did 15.2 |
+
+| Build | Joins a second |
+| --- | --- |
+| Before stages, guests and names | 5,436, 5,830, 5,847 |
+| With them; the loop allocates 10% more | 5,369, 5,673, 5,045 |
+| With this pass too | **7,044, 6,945, 8,217** |
+
+That is 1.38 times, and **12,000 was not reached**: the best run, under less load, had 8,986. The loop's 65 µs allow 15,000 a second, but the whole server also needs about 0.4 ms of CPU time for a join,
+a quarter of it in writes to devices, so 12,000 needs five free cores.
+
+I had planned to change fifteen readers before the insertion could leave the loop. None changed: the store finishes the deferred batch before any other operation, so the deferral cannot be observed.
+`RowCache` alone skips that wait, since it pins the rows of each unapplied batch.
+
+| Tried and dropped | Result |
+| --- | --- |
+| Parts that double from 2 joins, so that the loop waits less for a batch's first reads | The loop was as busy as before: batches are large |
+| Huge pages for the heap, by `madvise` | 73, 72, 63 µs against 83, 79, 65. It needs a goroutine that follows the heap's mappings, and its resident memory was not measured |
 
 ## Signing
 
@@ -31,7 +59,7 @@ Control events are still signed on the loop: the graph serves them from memory a
 
 | Work | Share | Why it is still there |
 | --- | --- | --- |
-| Inserting the batch into Pebble's memtable | 17% | Fifteen readers rely on the finalisation having applied it, and each load of a room would wait for it anyway. Not built |
+| The server user's control event, once for each room | 7% in calls of 7 | See above |
 | Loading an idle room | 120 to 400 µs for each | A load in the background costs two wake-ups, which a single join would notice. Not built |
 | A peer's entry looks up its tombstone in a room that was loaded from the store | Not measured | |
 

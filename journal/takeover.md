@@ -71,6 +71,30 @@ with 110,000 devices and 1,100 joins a second. Each row is one run on eight core
 I first took the order of the lanes for the cause, and the schedule alone gained nothing. The loop has no spare capacity, so each admitted join delays the adoption's end, which P3 bounds at 10 s. That is why shedding
 returns after 5 s. The adoption costs about 20 µs for each member, in a flat profile of cache misses. The last row's tail includes joins that the benchmark's devices let grow too old, by sending no keep-alive.
 
+### Less work on the loop
+
+The times are seconds in CPU profiles of the loops of `BenchmarkTakeover`, the peer's included, for 10 s after the fault. It had 110,000 devices and 1,100 joins a second, and the loop spun for 0.2 times each task's duration.
+Each column is one run. Some unchanged functions also took a third less in the second, so the changes explain only about 1.2 s of the difference, or 15%.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A join's prefetch reads the user index for the limit of devices | 0.43 | Under 0.02 |
+| A graph is swept only in a tick in which one of its pages is due (`graph/sweep_queue.go`) | 0.45 | 0.16 |
+| The commit inserts a batch's rows; see [the join rate](join-rate.md) | 0.17 | 0.01 |
+| Urgent leases are found outside the loop | 0.14 | 0 |
+| Followers preload the open read limits | 0.13 | Under 0.02 |
+| Followers decode the join records | 0.41 | 0.30 |
+| A lease is inside its membership, and its deadline in the heap | 0.19 | 0.14 |
+| The registration of the rooms, which includes the join records | 1.78 | 1.71 |
+| The whole loop | 8.0 | 5.8 |
+| Join p99; slowest | 5.5; 5.6 | 4.2; 4.4 |
+
+With a spin of 0.4 on a busier machine, the adoption ended after 13.6 and 10.2 s, and p99 was 24 and 13 s. Without a spin, a build with part of the changes had a p99 of 2.0 s against 1.0 before, while the machine's load doubled.
+
+I expected to halve the cost, and did not. **The registration still takes about 15 µs for each member.** Decoding the join records earlier gained little, because the decoded record is as cold as its bytes were.
+What remains is a cache miss in each of five tables and in each object that a follower allocated long ago. Only a follower that builds the rosters and memberships itself would remove that.
+A peer's room list now uses one iterator, with no gain beyond the noise.
+
 ## Not built
 
 - The background adoption and the summaries for peers still visit every room: 2.5 to 5 s in the benchmark, and 8 s in that run. Until then, the limit of devices for each user counts only adopted rooms.
