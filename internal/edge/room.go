@@ -84,6 +84,8 @@ type origin struct {
 	relinkedAt           clock.Time
 	// summaryCount is the part of memberCount that room.summary lists.
 	memberCount, summaryCount int
+	// hasExpiredSender is set from the expiry of a sender's entry until the next member of the server is added.
+	hasExpiredSender bool
 	// silentSince is the first confirmation since the last push that was written beyond limits.SilentOriginAge, or zero.
 	silentSince clock.Time
 	// version is the last update after which devices needed the confirmation.
@@ -222,6 +224,7 @@ func (r *room) applyEntry(entry *pb.RoomEntry, now clock.Time, summary *changeSu
 			profile: event.ReadProfile(entry.Content), content: entry.Content, isSender: entry.Content.IsSender, addedAt: now,
 		}
 		changed.origin.memberCount++
+		changed.replaceExpiredSender()
 		r.byID[id], r.lastAddedVersion = changed, r.version
 		r.byHandle.addMember(changed)
 		r.byName.addMember(changed)
@@ -269,6 +272,9 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 	r.byName.removeMember(removed)
 	r.byPrefix.removeMember(removed)
 	removed.origin.memberCount--
+	if removed.isSender && removal.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED {
+		removed.origin.hasExpiredSender = true
+	}
 	summary.hasChange, summary.hasRemoval = true, true
 	isExpiry := removal.Reason == pb.LeaveReason_LEAVE_REASON_LEASE_EXPIRED || removal.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED
 	if isExpiry && removed.origin == r.origins[0] && now.Sub(clock.Time(r.edge.leases.graceEndsAt.Load())) < idleDelay {

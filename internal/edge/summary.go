@@ -108,6 +108,14 @@ func (v *summaryView) scheduleExpiry(listed *member) {
 	}
 }
 
+// replaceExpiredSender makes a new member count as a former sender, if it is its server's first since a sender's entry expired.
+// A device reports that sender as cut off until its roster gets a member of that server, so a summary must get one too.
+func (m *member) replaceExpiredSender() {
+	if m.origin.hasExpiredSender {
+		m.origin.hasExpiredSender, m.inSummaryUntil = false, never
+	}
+}
+
 // updateSummary follows a change of a member's entry, with isEntryChanged, or of the moderators.
 func (r *room) updateSummary(changed *member, isEntryChanged bool, now clock.Time, news *changeSummary) {
 	isListed := changed.isSender || changed.stageRole == pb.StageRole_STAGE_ROLE_FLOOR || r.isModerator(changed.userID) || event.IsAutomated(changed.profile.Kind)
@@ -126,7 +134,7 @@ func (r *room) updateSummary(changed *member, isEntryChanged bool, now clock.Tim
 	}
 	listed := v.listings[changed]
 	switch {
-	case listed == nil && changed.inSummaryUntil == never:
+	case listed == nil && now < changed.inSummaryUntil:
 		listed = v.addMember(changed, r.version)
 	case listed == nil || !isEntryChanged:
 		return

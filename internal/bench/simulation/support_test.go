@@ -143,6 +143,26 @@ func TestDiagnosisFollowsACutUntilItHeals(t *testing.T) {
 	})
 }
 
+func TestCutOffEndsInASummaryWhenTheSenderReturnsAsAListener(t *testing.T) {
+	simulateRoom(t, 2, func(f *fixture) {
+		remote := f.join(serverB, "remote")
+		listener := f.startDevice(deviceOptions{id: "listener", isListener: true, prefersSummary: true}).waitJoined()
+		f.waitUntil(time.Second, listener.verifyCauses(client.CauseListener, ""))
+		f.cutServer(serverB)
+		f.waitUntil(45*time.Second, listener.verifyCauses(client.CauseListener, client.CauseCutOff))
+		remote.hangUp()
+		f.startDevice(deviceOptions{server: serverB, id: "remote", isListener: true}).waitJoined()
+		f.Network.HealAll()
+		f.waitUntil(10*time.Second, listener.verifyCauses(client.CauseListener))
+		f.waitUntil(30*time.Second, func() error {
+			if roster := listener.GetRoster(); len(roster) != 1 {
+				return fmt.Errorf("the summary has %+v, expected only its own device", roster)
+			}
+			return nil
+		})
+	})
+}
+
 func TestPinReportFollowsADeviceToAnotherNode(t *testing.T) {
 	simulateDeviceNodes(t, func(f *nodeFixture) {
 		pinning, pinned, admin := f.joinNode(3, "pinning"), f.join(serverB, "pinned"), f.newAdminClient(serverA)
