@@ -120,3 +120,37 @@ three joins in four follow a lobby of up to 4 s, half of the rooms show names to
    a [stated limit](../test/known-issues/snapshot-revives-a-membership).
 
 Not covered: unmuting without preparation, `DecryptOrHold`, summary rosters, redirects, and what a lobby is shown (P9).
+
+## The town hall
+
+A model that wrote none of it added two calls to the load, with about 20 devices each, and 37 rules. Moderators on random servers act on both.
+
+| Source | Load | Rules |
+| --- | --- | --- |
+| P9, the stage | Floors that are given, timed, taken or lost by a demotion; silences and hands. Four devices run a modified SDK that always sends | No frame decrypts, and no ticket permits sending, 10 s after a loss of the right or before any grant. A floor holder is decrypted. Final roles and queues are equal |
+| P9, guests | Knocks, admissions, refusals, bans, kicks, removals, rejoins, a lock, and links that are limited or revoked | No key, roster or join precedes an admission or follows a removal. An admission lasts through every fault. A token opens nothing else. A lock stops strangers and links, and keeps members |
+| P3, P5 | Summary rosters, and listeners that unmute without preparation | The members, the count and the pages are right in 10 s. Held frames decrypt |
+| Messages, names | Messages to moderators and to single members | At most once, to their recipients only. `delivered` is true, and is the result for a settled pair. Each name and kind is the token's |
+| Streams | Two backends on each server, down for up to 8 s and 58 s. Invitations that are accepted, declined or withdrawn | `WatchEvents` has each event once, and refuses a cursor only after a disk loss. `WatchMyRooms` is right in 10 s. `GetMembershipStates` gives each leave, and no false one |
+
+A rule applies only where the order of two opposing requests is certain: on one server, or after 5 s of connection. **The checker can fail.** It finds 37 of 37 new seeded errors, and the earlier 38.
+An SDK without the receiver's check of the role gave 1,893 violations of P9 in one run.
+
+| Commit | Runs (profile and seed) | Driver lag | Result |
+| --- | --- | --- | --- |
+| 7763a71b | Without the town hall: seed 41 of disks2, disks3, disks5, node-disks, double-loss, recovery-crashes, failovers, mixed | 41 ms | Pass |
+| 52100e52 | Seed 1 of no fault, failovers, links, restarts, disks3, node-disks, mixed, majority | 251 ms | Pass |
+| eb1181fc | Seed 2 of no fault, disks2, disks3, disks5, restarts, edges, edge-outages, long-cut, majority, links, failovers; disks2 3, node-disks 3 | 335 ms | Pass |
+| eb1181fc | Seed 2 of double-loss, recovery-crashes, quarantine, node-disks | 266 ms | Finding 4: rosters were refused for 10.3 to 13.7 s. In node-disks a join took 10.05 s. Six runs saturated the three cores |
+| eb1181fc | mixed 2 | 188 ms | The checker's error of `absent_members` again. It now counts from the stream's opening too |
+| bce1f74c | Seed 4 of no fault, disks2, disks3, node-disks, double-loss, recovery-crashes, majority, links, failovers; disks2 5 | 85 ms | Pass |
+| bce1f74c | restarts 4 | 53 ms | A [stated limit](../test/known-issues/leaver-listed-after-a-heal): a stream opened 0.17 s after the home server's start, and listed five leavers. The two that were traced stayed for 0.3 s |
+| bce1f74c | disks3 5 | 91 ms | Finding 8. Unmirrored writes returned with their mirror, a stated limit. The replay began a second grace period, in which rosters were refused for 14.4 s (finding 4) |
+| 2d9db21d | Floors of 50 s across six outages of 20 to 25 s: reboots of one server, of three nodes and of all servers, a reboot behind a cut, a wipe, a snapshot | 46 ms | Pass |
+
+8. **Open: [an earlier kick that returns late hides a restored join](../test/known-issues/late-kick-hides-a-restored-join)** on a third server.
+
+The load grew: tickets, links and timed floors came with eb1181fc, and demotions, kicks of guests and the slow backend with bce1f74c.
+After a disk loss, the history may now have two joins of one membership.
+
+Not covered: rings, transfers, closing the call, `guest_rule` and `knock_when_locked`, several OIDC issuers, the LiveKit gateway, the stage's refusal of release 0.3, and calls of over about 30 devices.
