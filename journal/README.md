@@ -141,6 +141,9 @@ Figures here date from the decision; [docs/performance.md](../docs/performance.m
 | | [seed-campaign](seed-campaign.md) | New seeds of every simulation schedule |
 | | [key-review](key-review.md) | Review of buckets, unmuting, summaries and lobbies |
 | | [review-of-room-version-4](review-of-room-version-4.md) | Review of room version 4, attendees and key retirement |
+| | [speed-and-sfu-review](speed-and-sfu-review.md) | Review of the speed work, the SFU gateway and sealed messages |
+| | [town-hall-review](town-hall-review.md) | A review of the stage, guests and transfers |
+| | [town-hall-trial](town-hall-trial.md) | A town hall from the manual alone |
 
 ## Bugs
 

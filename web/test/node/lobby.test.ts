@@ -73,6 +73,9 @@ test("a lobby without names counts the members, and its join needs no key agreem
     memberCount: 2,
     hasNames: false,
     members: [],
+    hasRecorder: false,
+    isClosed: false,
+    maySend: true,
     error: undefined,
   });
   assert.equal(anna.getRoster().length, 2);
