@@ -68,6 +68,21 @@ func TestModeratorOnAnotherServerAdmitsAndRefusesGuests(t *testing.T) {
 	})
 }
 
+func TestRefusalLastsAMinuteAfterTheClockStepsBack(t *testing.T) {
+	simulateGuests(t, func(f guestFixture) {
+		guest := f.redeem(f.createChairLink(), "guest").knock()
+		f.requireNoError(f.Servers[serverA].SetClockOffset(5 * time.Minute))
+		_, err := f.chair.Guests.RefuseKnocks(f.Context(), &pb.RefuseKnocksRequest{RoomId: f.roomID, All: true})
+		f.requireNoError(err)
+		f.requireNoError(f.Servers[serverA].SetClockOffset(0))
+		f.requireDenial(guest.knock().waitForAnswer(time.Second), pb.DenialCause_DENIAL_CAUSE_KNOCK_REFUSED)
+		time.Sleep(limits.KnockRefusalLifetime)
+		guest.knock()
+		// The clock passes the time of the refusal again.
+		f.requireThroughout(5*time.Minute, f.verifyKnocks(f.chair, "guest"))
+	})
+}
+
 func TestKnockEndsWithItsKnocker(t *testing.T) {
 	simulateGuests(t, func(f guestFixture) {
 		link, clerk := f.createChairLink(), f.addModerator(serverB, "clerk")

@@ -244,9 +244,13 @@ func (t *Table) CheckEntry(roomID, userID string, request roomsync.Request, fini
 	})
 }
 
-// CheckRefusal fails if a moderator has recently refused the knock of the local user userID.
+// CheckRefusal fails if a moderator has recently refused the knock of the local user userID. A refusal with more than its
+// lifetime left predates a backward step of the wall clock, and is stored again with the present time.
 func (g *GuestRecords) CheckRefusal(roomID, userID string) error {
 	if decision := g.FindDecision(roomID, userID); decision != nil && decision.Admission == nil {
+		if decision.ExpiresAtMs > g.getWallTimeMs()+limits.KnockRefusalLifetime.Milliseconds() {
+			g.CommitDecisions(roomID, nil, &pb.KnockDecision{UserId: userID})
+		}
 		return NewDenialError(pb.DenialCause_DENIAL_CAUSE_KNOCK_REFUSED, "a moderator of room %s has refused the knock of user %s, who may knock again %v after that", roomID, userID, limits.KnockRefusalLifetime)
 	}
 	return nil
