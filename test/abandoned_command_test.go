@@ -11,6 +11,15 @@ import (
 	"testing"
 )
 
+// answerProbes passes only RPCs to handleRPC. A command also sends HEAD /healthz beside a request that has waited for 0.5 s.
+func answerProbes(handleRPC http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodHead {
+			handleRPC(writer, request)
+		}
+	}
+}
+
 func TestAbandonedUnbanDoesNotUndoTheBanOfALaterCommand(t *testing.T) {
 	t.Parallel()
 	federation := launchFederation(t, 1)
@@ -22,7 +31,7 @@ func TestAbandonedUnbanDoesNotUndoTheBanOfALaterCommand(t *testing.T) {
 	requireSuccess(t, err)
 
 	delayed := make(chan *http.Request, 1)
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	proxy := httptest.NewServer(answerProbes(func(writer http.ResponseWriter, request *http.Request) {
 		body, err := io.ReadAll(request.Body)
 		if err != nil {
 			t.Error(err)
@@ -51,7 +60,7 @@ func TestAbandonedUnbanDoesNotUndoTheBanOfALaterCommand(t *testing.T) {
 func TestCommandSupersedesAPendingWriteOnlyAfterItsProcessIsKilled(t *testing.T) {
 	t.Parallel()
 	queries, home := make(chan string, 1), t.TempDir()
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	server := httptest.NewServer(answerProbes(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body)
 		queries <- request.URL.RawQuery
 		if request.Header.Get("Authorization") == "Bearer pending" {

@@ -26,7 +26,7 @@ func TestFailingCommandsStarveNoBan(t *testing.T) {
 	forwarder := httputil.NewSingleHostReverseProxy(serverURL)
 	forwarder.Transport = &http.Transport{TLSClientConfig: federation.NewTLSConfig(), DisableKeepAlives: true}
 	var attemptCount atomic.Int32
-	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	proxy := httptest.NewServer(answerProbes(func(writer http.ResponseWriter, request *http.Request) {
 		if attemptCount.Add(1) <= maxAttemptCount {
 			_, _ = owner.tryCommand("room", "create", "Other", "--server", failing.URL, "--token", token)
 			if _, err := owner.tryCommand("room", "create", "Other", "--as", "clerk"); err != nil {

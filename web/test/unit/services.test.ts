@@ -182,6 +182,10 @@ describe("createServices", { concurrency: true }, () => {
   });
 });
 
+/** Passes only RPCs to `handler`. The SDK also sends probes beside a request that has waited for 0.5 s. */
+const startRpcNode = (context: TestContext, handler: Handler) =>
+  startNode(context, (response) => (response.req.method === "HEAD" ? answer : handler)(response));
+
 test("raises the epoch of later writes after one with an unknown result", async (context) => {
   const queries: URLSearchParams[] = [];
   const createHandler =
@@ -190,7 +194,7 @@ test("raises the epoch of later writes after one with an unknown result", async 
       response.writeHead(status).end();
   const disconnect: Handler = (response) => response.destroy();
   const handlers = [answer, createHandler(403), disconnect, createHandler(504), answer];
-  const serverUrl = await startNode(context, (response) => {
+  const serverUrl = await startRpcNode(context, (response) => {
     queries.push(new URLSearchParams(response.req.url?.split("?")[1]));
     handlers.shift()?.(response);
   });
@@ -212,8 +216,8 @@ test("replaces its client ID at a server where another party has raised its epoc
     if (refusalCount-- > 0) response.writeHead(503, { "Rollcall-Stale-Epoch": "1" }).end();
     else answer(response);
   };
-  const blocked = createServices({ serverUrl: await startNode(context, handleWrite), token: "token" });
-  const other = createServices({ serverUrl: await startNode(context, handleWrite), token: "token" });
+  const blocked = createServices({ serverUrl: await startRpcNode(context, handleWrite), token: "token" });
+  const other = createServices({ serverUrl: await startRpcNode(context, handleWrite), token: "token" });
   refusalCount = 1;
   for (const services of [blocked, blocked, other]) await services.rooms.banUser({});
   const [originalId, replacementId] = clientIds;
@@ -226,11 +230,11 @@ test("replaces its client ID at a server where another party has raised its epoc
 
 test("repeats a write that it still awaits if another's failure has made its epoch stale", async (context) => {
   const failing = createServices({
-    serverUrl: await startNode(context, (response) => response.destroy()),
+    serverUrl: await startRpcNode(context, (response) => response.destroy()),
     token: "token",
   });
   const epochs: number[] = [];
-  const serverUrl = await startNode(context, (response) => {
+  const serverUrl = await startRpcNode(context, (response) => {
     epochs.push(Number(new URLSearchParams(response.req.url?.split("?")[1]).get("epoch")));
     if (epochs.length > 1) answer(response);
     else failing.rooms.banUser({}).catch(() => response.writeHead(503, { "Rollcall-Stale-Epoch": "1" }).end());
@@ -246,12 +250,12 @@ test("repeats a write with a margin that outlasts the failures of others", async
     latestEpoch = Number(getQuery(response.req.url).get("epoch"));
     response.writeHead(504).end();
   };
-  const failing = createServices({ serverUrl: await startNode(context, handleFailure), token: "token" });
+  const failing = createServices({ serverUrl: await startRpcNode(context, handleFailure), token: "token" });
   const failWrites = async (count: number) => {
     for (let index = 0; index < count; index++) await assert.rejects(failing.rooms.banUser({}));
   };
   const lastEpochs: number[] = [];
-  const serverUrl = await startNode(context, (response) => {
+  const serverUrl = await startRpcNode(context, (response) => {
     const query = getQuery(response.req.url);
     const lastEpoch = Number(query.get("epoch")) + Number(query.get("margin"));
     lastEpochs.push(lastEpoch);
@@ -269,7 +273,7 @@ test("repeats a write with a margin that outlasts the failures of others", async
 test("raises the epoch after a refusal that may answer only a browser's second copy of a write", async (context) => {
   const statuses = [429, 401, 408, 403];
   const epochs: number[] = [];
-  const serverUrl = await startNode(context, (response) => {
+  const serverUrl = await startRpcNode(context, (response) => {
     epochs.push(Number(new URLSearchParams(response.req.url?.split("?")[1]).get("epoch")));
     response.writeHead(statuses.shift() ?? 500).end();
   });
