@@ -29,6 +29,11 @@ The limit of a silent device at a peer of release 0.3 is [an open issue](lapsed-
 | Sealed messages | Keys are for one direction of one pair, a private key never outlives its sequence counter, and the nonce separates the three uses. Both edges check a moderator |
 | Tickets | One algorithm, type and audience. The room's URL gets a ticket only for itself, and a membership's user must match |
 
+## Changed tests
+
+These keep their assertions: the key ring's retention scenario and transcripts, which now pin both sides of 5.5 s; the hold of 5,005 ms; the wait for a previous speaker's role; and the test servers that answer probes apart from writes.
+The simulation no longer delays an fsync that rotates a log or meets a large write. That narrows its slow disks, but those cases deadlocked before.
+
 ## Doubts
 
 - A holder of a bucket key, helped by a server, can give a receiver a wrong key, which the sender's own record then replaces. LiveKit's slots compare only the key index, so they keep the wrong one for that generation.
