@@ -79,6 +79,31 @@ These seeds were not played again. The generator has changed since, so they name
 
 With the marker's count of acknowledgements, seeds 800000 to 800059 of five schedules had 298 passes and two failures of the first two kinds above: snapshot 800024 and nodes 800004.
 
+## Town halls
+
+Each feature had a schedule, but none combined them, and none drew `guest_rule`, an account's knock or the removal of a guest. The town halls now draw these, guests on the stage, sealed messages, tickets, names and transfers.
+Counting outcomes showed that my first version never made an account knock, because a lock keeps those who are in the call. New accounts now arrive under the lock.
+
+| Commit | Schedules | Seeds | Passed | Failed |
+| --- | --- | --- | --- | --- |
+| df85db45 | The three town halls before these additions; guests, room lists, SFU; messages | 700000 to 700069 | 210; 210; 21 | 0 |
+| Two drafts of b487652a | Town halls | From 701000 and 702000 | 214 | 6, in which my checker expected a kicked guest to return |
+| A draft of ade08e74 | Random, multi-disk, nodes, node disks | From 700000 | 130 | 0 |
+| b487652a and 2d9db21d, before their rebases | Town halls: 400 plain, 350 outages, 250 nodes | From 703000, 704000 and 705000 | 999 | 703164 |
+| ade08e74, and 21c2645f for the last 310 | Guests, messages, room lists and SFU, 200 each; random, multi-disk, nodes and node disks, 150 each | From 710000 | 1,400 | 0 |
+| 21c2645f | Town halls, divided as above | From 706000, 707000 and 708000 | 997 | 706220, 707205, 707236 |
+
+No run had `blocked_device_removed`. Each seed below passes with its fix.
+
+| Seeds | Symptom | Cause and fix |
+| --- | --- | --- |
+| Guests 5022 | `frame_undecryptable` | Both SDKs held an early frame for 5 s on a clock that may run 0.1% fast. They now hold it for 5,005 ms. |
+| Plain 703164 | `AdmitKnocks` failed without a fault | A server's last knock ended while its admission was in transit. 564d4f23 had just fixed that. |
+| Nodes 7002 | A summary still reported a sender as `cut-off` after the heal | Only listeners returned, and a summary lists none. A server's first member after the expiry of a sender now counts as a former sender. Clearing the cause when the count grows would hide a lasting cut in any large hall. |
+| Plain 706220; outages 707205, 707236 | A refused guest could not knock for 6 or 61 minutes | A fast clock had dated the refusal, and then stepped back. A refusal with more than its minute left is now dated again. |
+
+The resident who ignores the stage gets no ticket, because its proxy serves only WebSockets, and no ticket is requested from a server with a clock skew.
+
 ## Injected load delays
 
 Seed 8 of `TestLowThresholdSchedules` failed about one run in ten with `P3.member_missing`, once schedules drew past members. That schedule delays each step of a load by up to 100 ms, and a room with
