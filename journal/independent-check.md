@@ -147,6 +147,10 @@ An SDK without the receiver's check of the role gave 1,893 violations of P9 in o
 | bce1f74c | restarts 4 | 53 ms | A [stated limit](../test/known-issues/leaver-listed-after-a-heal): a stream opened 0.17 s after the home server's start, and listed five leavers. The two that were traced stayed for 0.3 s |
 | bce1f74c | disks3 5 | 91 ms | Finding 8. Unmirrored writes returned with their mirror, a stated limit. The replay began a second grace period, in which rosters were refused for 14.4 s (finding 4) |
 | 2d9db21d | Floors of 50 s across six outages of 20 to 25 s: reboots of one server, of three nodes and of all servers, a reboot behind a cut, a wipe, a snapshot | 46 ms | Pass |
+| dd1990e6 | Seed 6 of mixed, node-disks, failovers, links, restarts | 83 ms | Pass |
+| dd1990e6 | disks3 6 | 87 ms | Finding 4, and [the limit of snapshots](../test/known-issues/snapshot-revives-a-membership), twice. While the only mirror with them was away, a removal was undone for 0.4 s, a link of 3 uses was redeemed 5 times, and a leave and an unanswered ban were missing |
+| 4af1d4b1 | Seed 7 of mixed, node-disks, disks3, failovers, restarts | 82 ms | Pass |
+| 4af1d4b1 | links 7 | 32 ms | The checker's: it took a `RemoveFromCall` for a ban. The moderator's server was cut off and had not seen the guest's join, so the removal [named no membership](../docs/protocol.md#the-order-of-joins-and-removals). The guest stayed, and its next join had to knock |
 
 8. **Open: [an earlier kick that returns late hides a restored join](../test/known-issues/late-kick-hides-a-restored-join)** on a third server.
 
