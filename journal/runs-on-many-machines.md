@@ -102,3 +102,12 @@ lost up to 72% and retransmitted up to 1,500. One pair cannot tell whether the r
 ## Do `site-loss` and `address` hold after their corrections?
 
 The slowed benchmark of the takeover has no watchers and no sockets, and no single machine holds 100 servers that are short of CPU time.
+
+| Scenario, commit, seed | Violations | Observed |
+| --- | --- | --- |
+| `site-loss`, d2af9316, 9311 | Not run | I set its start too early for the rooms |
+| `address`, d2af9316, 9312 | 0 | Most machines lost over 40% of their CPU time at some moment, and no server fell behind for good. No join was shed. Join p50 692 ms, p99 2,048 ms, but the generator was 32 ms late at p99 and 0.6 s at most |
+| `site-loss`, 0ad814ac, 9313 | **2** | Gap 1.0 to 2.0 s. Joins in the failover: p99 5.4 s, max 9.7 s, and over 2,300 shed. Otherwise p99 0.69 s. The adoption took 6.9 s |
+
+Both violations are `P8.key_unusable` for one pair, 1.8 and 2.8 s after the fault, as once before. The receiver held the key, so its roster must have lacked the sender, a new member of another server. My guess, untested: the renewal
+that showed that sender was in the lost leader's last batch, which has no write and reached only a lost node. The device then resumed on an edge whose replica counted as unchanged.
