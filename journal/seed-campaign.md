@@ -1,6 +1,6 @@
 # New seeds of every simulation schedule
 
-The aim was 1,000 passing seeds of each schedule. **It is not met:** the kinds of failure in the last table remain. A model ran and traced all of this. Campaigns 2 to 5 were stopped early, the first three of them to include fixes.
+[1,000 new seeds of the town halls](#town-halls) pass. For the older schedules, the aim was 1,000 passing seeds of each. **It is not met:** the kinds of failure in the last table remain. A model ran and traced all of this. Campaigns 2 to 5 were stopped early, the first three of them to include fixes.
 
 | Campaign | Commit | Schedules | Seeds | Runs passed | Runs failed |
 | --- | --- | --- | --- | --- | --- |
@@ -92,6 +92,7 @@ Counting outcomes showed that my first version never made an account knock, beca
 | b487652a and 2d9db21d, before their rebases | Town halls: 400 plain, 350 outages, 250 nodes | From 703000, 704000 and 705000 | 999 | 703164 |
 | ade08e74, and 21c2645f for the last 310 | Guests, messages, room lists and SFU, 200 each; random, multi-disk, nodes and node disks, 150 each | From 710000 | 1,400 | 0 |
 | 21c2645f | Town halls, divided as above | From 706000, 707000 and 708000 | 997 | 706220, 707205, 707236 |
+| aca14110, with all fixes below | Town halls: 300 nodes, 350 outages, 350 plain | 709000 to 709999 | **1,000** | 0 |
 
 No run had `blocked_device_removed`. Each seed below passes with its fix.
 
