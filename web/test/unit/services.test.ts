@@ -26,6 +26,13 @@ async function startNode(context: TestContext, handler: Handler): Promise<string
   return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
+/** Passes only RPCs to `handler`. The SDK also sends probes beside a request that has waited for 0.5 s. */
+function answerProbes(handler: Handler): Handler {
+  return (response) => (response.req.method === "HEAD" ? answer : handler)(response);
+}
+
+const startRpcNode = (context: TestContext, handler: Handler) => startNode(context, answerProbes(handler));
+
 /** Without an answer to its probes, no request moves to the node by itself. */
 const answerWithoutProbes: Handler = (response) => (response.req.method === "HEAD" ? hang : answer)(response);
 
@@ -147,7 +154,10 @@ describe("createServices", { concurrency: true }, () => {
 
   test("leaves a node after status 502, but not after a refusal", async (context) => {
     const statuses = [403, 502];
-    const { rooms } = await startServer(context, (response) => response.writeHead(statuses.shift() ?? 500).end());
+    const { rooms } = await startServer(
+      context,
+      answerProbes((response) => response.writeHead(statuses.shift() ?? 500).end()),
+    );
     await assert.rejects(rooms.getRoster({}), { code: Code.PermissionDenied });
     await assert.rejects(rooms.getRoster({}), { code: Code.Unavailable });
     await rooms.getRoster({});
@@ -181,10 +191,6 @@ describe("createServices", { concurrency: true }, () => {
     assert.equal((await admin.watchRosters({})[Symbol.asyncIterator]().next()).done, false);
   });
 });
-
-/** Passes only RPCs to `handler`. The SDK also sends probes beside a request that has waited for 0.5 s. */
-const startRpcNode = (context: TestContext, handler: Handler) =>
-  startNode(context, (response) => (response.req.method === "HEAD" ? answer : handler)(response));
 
 test("raises the epoch of later writes after one with an unknown result", async (context) => {
   const queries: URLSearchParams[] = [];
