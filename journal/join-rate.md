@@ -69,3 +69,5 @@ The rest of the profile is flat, and mostly cache misses.
 
 I expected the block cache of 2 MiB to slow the reads of a large store. A throwaway test wrote the rows of a million stays at 38,000 a second. A join's reads took 0.25 to 1.06 ms with 2 MiB, and 0.24 to 1.04 ms with 24 MiB.
 The cost was the number of levels to search, up to 67, since one compaction at a time falls behind at that rate. Concurrent compactions would need another rule for a purge's disk space.
+
+On 32 idle cores, with the generator beside it, the code with all these changes took 11,365, 10,409 and 11,760 joins a second. The earlier build did not run beside it there.

@@ -53,3 +53,7 @@ Each batch with a grant derives all roles again, which is the linear part of `Gi
 
 Seeds 100 to 199 of the single-disk and the node schedules had only that failure. With the other features' actions, seeds 1000 to 1149 of the single-disk and the outage schedules, and 1000 to 1089 with nodes,
 broke no rule of the stage. Seed 1033 failed the check of the room list in both of the former.
+
+## Listing hands
+
+On 32 idle cores, 2,000 hands took 2.5, 2.9 and 3.2 ms, and 20,000 took 36, 43 and 45. Sorting copies of the times in place of the entries gave 3.3, 2.8 and 3.4 ms, and 35, 34 and 29.

@@ -161,6 +161,27 @@ func (r *Room) listHands() (raised []*roster.Entry) {
 	return raised
 }
 
+// sortHands sorts by roster.CompareHands. It copies the times first, since a comparison of two entries costs two cache misses.
+func sortHands(raised []*roster.Entry) {
+	type hand struct {
+		raisedAtUs int64
+		entry      *roster.Entry
+	}
+	hands := make([]hand, len(raised))
+	for index, entry := range raised {
+		hands[index] = hand{entry.Stage.HandRaisedAtUs, entry}
+	}
+	slices.SortFunc(hands, func(a, b hand) int {
+		if a.raisedAtUs == b.raisedAtUs {
+			return roster.CompareHands(a.entry, b.entry)
+		}
+		return cmp.Compare(a.raisedAtUs, b.raisedAtUs)
+	})
+	for index := range hands {
+		raised[index] = hands[index].entry
+	}
+}
+
 // findFirstHand returns nil if the queue is empty.
 func (r *Room) findFirstHand() *roster.Entry {
 	if raised := r.listHands(); len(raised) > 0 {
@@ -175,7 +196,7 @@ func (s StageRequests) ListHands(ctx context.Context, userID string, request *pb
 	var incomplete error
 	err := s.Service.readRoom(ctx, request.RoomId, userID, func(r *Room) {
 		raised := r.listHands()
-		slices.SortFunc(raised, roster.CompareHands)
+		sortHands(raised)
 		incomplete, response.HandCount = r.RequireRoster(true), uint32(len(raised))
 		response.Entries = make([]*pb.RosterEntry, min(response.HandCount, cmp.Or(request.Limit, response.HandCount)))
 		wallTime := s.Service.rooms.Clock.WallTime()
