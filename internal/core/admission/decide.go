@@ -67,7 +67,7 @@ func DecideJoin(request *Request, facts *Facts) Decision {
 	c := check{request, facts}
 	if ended := c.decideEnd(); ended.Outcome != Admit {
 		if facts.Room != nil && event.IsByModerator(ended.LeaveReason) && ended.LeaveReason != pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED {
-			return cmp.Or(c.deferRefusal(ended.LeaveReason), ended)
+			return cmp.Or(c.deferRefusal(ended.LeaveReason), c.refuseBannedUser(ended), ended)
 		}
 		return ended
 	}
@@ -114,6 +114,15 @@ func (c check) decideEnd() Decision {
 		return cmp.Or(c.decideSeries(c.PreviousID, c.Stored.Previous), c.decideDeviceOrder())
 	}
 	return cmp.Or(endMembership(RemovedWhilePending, c.GetDelay(c.Now).FindRemoval(c.Stored.Removals[:]...)), c.decideDeviceOrder())
+}
+
+// refuseBannedUser gives a banned user's first join one answer, whether it is dated before the ban or after it. A ban's receipt
+// does not wait for limits.MaxDatingError, so a join that follows the receipt can have either date.
+func (c check) refuseBannedUser(ended Decision) Decision {
+	if membership, _ := c.Room.Members.GetMember(c.UserID); ended.Reason != RemovedWhilePending || membership != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+		return Decision{}
+	}
+	return refuseRequest(IsOutsideRoom, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is banned from the room", c.UserID))
 }
 
 // hasOwnExpiry reports whether the membership has left an Expiry. A removal from the room does that only if it is provisional.

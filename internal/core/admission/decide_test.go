@@ -31,7 +31,7 @@ type chain struct {
 	length byte
 	// callEnd, userRemoval and roomExit are event IDs, or zero.
 	callEnd, userRemoval, roomExit byte
-	isOutside                      bool
+	isOutside, isBanned            bool
 	// removedID is a membership that a removal names.
 	removedID event.MembershipID
 }
@@ -71,6 +71,9 @@ func (c *chain) GetModeration(_ string, id event.MembershipID) (reason pb.LeaveR
 	return reason
 }
 func (c *chain) GetMember(string) (pb.RoomMembership, event.ID) {
+	if c.isBanned {
+		return pb.RoomMembership_ROOM_MEMBERSHIP_BAN, event.ID{c.roomExit}
+	}
 	if c.isOutside {
 		return pb.RoomMembership_ROOM_MEMBERSHIP_LEAVE, event.ID{c.roomExit}
 	}
@@ -114,6 +117,10 @@ func (s *scene) endCallAgo(age time.Duration) {
 	s.Stored.Removals[1] = &pb.LastRemoval{Reason: callEnded, RemovalElapsedUs: int64(now.Add(-age))}
 }
 
+func (s *scene) removeUserAgo(age time.Duration) {
+	s.Stored.Removals[0] = &pb.LastRemoval{Reason: removedFromRoom, RemovalElapsedUs: int64(now.Add(-age))}
+}
+
 func (s *scene) setLastJoin(last RequestTime) {
 	s.Stored.LastJoin = (&Request{ID: event.MembershipID{9}, Time: last}).NewJoinRecord(now)
 }
@@ -148,6 +155,9 @@ func TestDecideJoin(t *testing.T) {
 		{"first", "end after the request", func(s *scene) { s.endCallAgo(9 * time.Second) }, endMembership(RemovedWhilePending, callEnded)},
 		{"first", "end during a backlog", func(s *scene) { s.endCallAgo(time.Second); s.Sync.Refusal = roomsync.Wait }, wait(AwaitsBacklog)},
 		{"first", "end in an overdue backlog", func(s *scene) { s.endCallAgo(time.Second); s.Sync.Refusal = roomsync.Retry }, endMembership(RemovedWhilePending, callEnded)},
+		{"first", "kick or lifted ban after the request", func(s *scene) { s.removeUserAgo(time.Second); s.isOutside = true }, endMembership(RemovedWhilePending, removedFromRoom)},
+		{"first", "ban after the request", func(s *scene) { s.removeUserAgo(time.Second); s.isBanned = true }, refuse(IsOutsideRoom)},
+		{"first", "ban during a backlog", func(s *scene) { s.removeUserAgo(time.Second); s.isBanned, s.Sync.Refusal = true, roomsync.Wait }, wait(AwaitsBacklog)},
 		{"first", "earlier live join", func(s *scene) { s.Live = Membership{IsLive: true, Time: newRequestTime(time.Minute, 0)} }, admit},
 		{"first", "later live join", func(s *scene) { s.Live = Membership{IsLive: true, Time: newRequestTime(time.Second, 0)} }, endMembership(HasLaterJoin, replaced)},
 		{"first", "later ended join", func(s *scene) { s.setLastJoin(newRequestTime(time.Second, -time.Hour)) }, endMembership(HasLaterJoin, replaced)},
