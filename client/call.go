@@ -106,7 +106,7 @@ type Call struct {
 	// keysChanged wakes LiveKitKeys.Run after every input that can change a key. It is nil without that.
 	keysChanged chan<- struct{}
 	// membershipStorage embeds the membership in the Call, so that encrypting or decrypting a frame touches fewer
-	// memory pages; see journal/generator-speed.md.
+	// memory pages; see journal/decisions/speed/generator-speed.md.
 	membershipStorage membership
 }
 

@@ -15,7 +15,7 @@ import (
 
 // Only the issuer and the claim together identify a user (OpenID Connect Core, section 5.7), but a user ID has only the
 // claim. So the server lists the providers that own the accounts of each namespace, oldest first, and accepts no token of
-// a provider before it has checked that list. journal/account-owners.md has the design.
+// a provider before it has checked that list. journal/decisions/interfaces/account-owners.md has the design.
 
 const (
 	// unknownIssuer owns the accounts of a restored database that does not state their provider.

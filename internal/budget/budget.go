@@ -5,7 +5,7 @@
 // otherwise (feedback.go). While tokens last, nothing waits. When they run out, work queues by Class, and the time
 // that writes wait is called the pace. A queued write sends whatever its device lacks when it finally runs, so a
 // longer queue means fewer writes and not a growing backlog. New work also needs spare CPU time (reserve.go). See
-// journal/packet-budget.md.
+// journal/decisions/failures/packet-budget.md.
 package budget
 
 import (

@@ -8,7 +8,7 @@ import (
 
 // A backlog reveals a lack of CPU time only when none is left, which is too late, because a member that has joined
 // cannot be shed. So handshakes and joins stop earlier: when the process has used more than maxCPUShare of its
-// capacity, and input has begun to wait. See journal/cpu-reserve.md.
+// capacity, and input has begun to wait. See journal/decisions/failures/cpu-reserve.md.
 const (
 	// maxCPUShare leaves the rest to rotations, garbage collections and the joiners that wait.
 	maxCPUShare = 0.7

@@ -45,7 +45,7 @@ func (b *Budget) estimateResumeDuration(resumeCount int) time.Duration {
 }
 
 // areResumesAhead reports whether Resume outranks Key. Delayed keys merge into fewer writes, while a delayed resume saves
-// nothing, so late resumes take the slack of the keys (P8). See journal/lease-handover.md.
+// nothing, so late resumes take the slack of the keys (P8). See journal/decisions/failures/lease-handover.md.
 func (b *Budget) areResumesAhead(now clock.Time) bool {
 	return b.getWait(Resume, now) > lateResumeWait && b.getWait(Key, now) < MaxPace
 }

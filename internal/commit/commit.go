@@ -22,7 +22,7 @@ import (
 
 const (
 	// OverloadSyncInterval is the least time between two syncs while an edge is overloaded, which saves packets
-	// and CPU time. Otherwise a sync waits only for the previous one; see journal/join-latency.md.
+	// and CPU time. Otherwise a sync waits only for the previous one; see journal/decisions/speed/join-latency.md.
 	OverloadSyncInterval = 25 * time.Millisecond
 	// maxLogRecordSize starts another mirror record, so that each fits in one link message.
 	maxLogRecordSize = 1 << 20

@@ -59,7 +59,7 @@ type Devices struct {
 	IsBehindProxy   bool   `toml:"is_behind_proxy" comment:"Set only if a reverse proxy terminates TLS and nothing else can reach listen_address."`
 	// HasWildcardDomain gives reconnecting browsers priority over new joiners on a busy server that terminates TLS
 	// itself. It is off by default because it needs a DNS record and a certificate from the operator. See
-	// journal/resume-mark.md.
+	// journal/decisions/failures/resume-mark.md.
 	HasWildcardDomain bool `toml:"has_wildcard_domain" comment:"Set if DNS and the certificate cover *.HOST, where HOST is the name that devices dial.\nBrowsers that reconnect then pass new joiners on a busy server."`
 }
 

@@ -156,7 +156,7 @@ func (e *Engine) submit(t *task) error {
 }
 
 // submitGroup calls change with the first indexes below count in one task, each in an iteration of its own, since in a busy
-// process each task costs its submitter a pass of the scheduler; see journal/lock-convoys.md. It stops at the first error.
+// process each task costs its submitter a pass of the scheduler; see journal/decisions/failures/lock-convoys.md. It stops at the first error.
 func (e *Engine) submitGroup(group task, count int, change func(index int) error) (runCount int, duration time.Duration, err error) {
 	group.change = func() (err error) {
 		for startedAt := e.loop.Now; runCount < count && err == nil && duration < maxTaskDuration; runCount++ {

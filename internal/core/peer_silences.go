@@ -9,7 +9,7 @@ import (
 	"github.com/rollcall/rollcall/internal/store"
 )
 
-// The store has the peers' silences, so that the next run continues their timeouts. See journal/room-sync.md.
+// The store has the peers' silences, so that the next run continues their timeouts. See journal/decisions/roster/room-sync.md.
 
 const (
 	// silenceResolution bounds the writes while a silence grows.

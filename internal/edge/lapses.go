@@ -11,7 +11,7 @@ import (
 )
 
 // A lease has lapsed if no node has had a keep-alive for limits.LapseDelay, and no leader has committed its leave. The edge omits
-// such a member from its rosters (P2), until a core states a running lease. See journal/lapsed-leases.md.
+// such a member from its rosters (P2), until a core states a running lease. See journal/decisions/failures/lapsed-leases.md.
 
 var errLeaseLapsed = apierror.NewRetryable(pb.ErrorCode_ERROR_CODE_UNAVAILABLE, 0, "the device has sent no keep-alive for longer than its lease")
 

@@ -15,7 +15,7 @@ import (
 )
 
 // A lobby is a series of requests, each of which the core authorises by itself. It has no outbox and no handle, so no key can be
-// routed to it (P9). See journal/lobby.md.
+// routed to it (P9). See journal/decisions/interfaces/lobby.md.
 
 const (
 	// maxLobbyPace is the wait of writes from which lobbies are shed. Joins are admitted up to five times that.

@@ -13,7 +13,7 @@ import (
 )
 
 // This file routes the members' sealed messages and their receipts, and message_inbox.go delivers them. Whatever cannot go on at
-// once is dropped, and the sender repeats it. See journal/sealed-messages.md.
+// once is dropped, and the sender repeats it. See journal/decisions/keys/sealed-messages.md.
 
 const (
 	kindSealed   = pb.KeyRouteKind_KEY_ROUTE_KIND_SEALED

@@ -16,7 +16,7 @@ import (
 // A delivery report tells a sender which recipients have acknowledged a bundle. The sender then switches keys, so
 // the report waits for every recipient that is only slow or reconnecting (P5). A room numbers its bundles, and
 // each outbox knows its oldest unacknowledged one. A report is due when no awaited outbox is that far behind, so a
-// bundle needs no state for each recipient. journal/key-repair.md has the cost in lockout time.
+// bundle needs no state for each recipient. journal/decisions/keys/key-repair.md has the cost in lockout time.
 const (
 	// silenceTimeout is how long after its last message a device counts as vanished.
 	silenceTimeout = 2*limits.KeepAliveInterval + time.Second

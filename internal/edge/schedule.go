@@ -28,7 +28,7 @@ const (
 	maxRoundInterval       = 32 * time.Millisecond
 	// A new member's entry starts a round trip to every sender, so its round waits only for an interval by this edge's own
 	// devices. That holds for up to promptJoinsPerRound joins in each round interval, after a burst of promptJoinBurst. A
-	// faster series shares rounds. See journal/cold-join.md.
+	// faster series shares rounds. See journal/decisions/speed/cold-join.md.
 	promptJoinsPerRound, promptJoinBurst = 2, 16
 	// A join waits for the last write of a round, and each takes 25 to 50 µs. So several goroutines share a large round.
 	minWriterShare, maxWriterCount = 64, 4

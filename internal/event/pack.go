@@ -23,7 +23,7 @@ import (
 //	    each reference its offset in the body and its distance in the list
 //	for each event: its signature as a string
 //
-// See journal/attendees.md.
+// See journal/decisions/roster/attendees.md.
 
 // The bounds of a packed list fit a history page, and keep a small message from unpacking to a large one.
 const (

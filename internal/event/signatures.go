@@ -10,7 +10,7 @@ import (
 const cacheGenerationSize = 8192
 
 // validSignatures saves most of a catch-up's CPU time, since every server of a room answers with the same events and
-// forwards the same renewals. See journal/catch-up.md.
+// forwards the same renewals. See journal/decisions/failures/catch-up.md.
 var validSignatures signatureCache
 
 // signatureCache has the digests of valid combinations of a key, a signature and a statement.

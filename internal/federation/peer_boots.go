@@ -8,7 +8,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// A server that has rebooted counts its downtime from its peers' measurements. See journal/reboot-downtime.md.
+// A server that has rebooted counts its downtime from its peers' measurements. See journal/decisions/roster/reboot-downtime.md.
 
 // MeasurePeerBoots updates Options.PeerBoots from the latest link with each peer.
 func (n *Network) MeasurePeerBoots() {

@@ -18,7 +18,7 @@ const (
 	secondWindowSize     = 256 << 10
 	secondWindowLifetime = 2 * time.Second
 	// The same burst on LaneKeys means that the link carries a large call, whose replies to each joiner are such a burst.
-	// That lane then keeps keyWindowSize, also while the link is quiet, until a probe shows delay. See journal/key-replies.md.
+	// That lane then keeps keyWindowSize, also while the link is quiet, until a probe shows delay. See journal/decisions/keys/key-replies.md.
 	keyWindowSize     = 128 << 10
 	keyWindowLifetime = 3 * time.Minute
 	minWindowSize     = 8 << 10

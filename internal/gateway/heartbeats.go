@@ -13,7 +13,7 @@ import (
 
 // Each frame of a node of several states when the next one follows at the latest, so that a device notices the node's
 // loss without sending anything. A heartbeat is the frame that is written if no other was. It has no stamp, so it dates and
-// confirms nothing. See journal/node-loss-detection.md.
+// confirms nothing. See journal/decisions/failures/node-loss-detection.md.
 
 const (
 	// heartbeatTick is how late a heartbeat may be. A longer one makes bursts that overflow a limit on packets.

@@ -51,7 +51,7 @@ type budgetKey struct {
 // markAuthority issues and checks resume marks, which give a connection priority before its TLS handshake. A mark is
 // markPrefix and one block of AES Key Wrap with Padding (RFC 5649) in hexadecimal, which fits a DNS label. Its
 // key survives a restart. Marks travel in clear and can be replayed, so each account has a budget of marked
-// connections. See journal/resume-mark.md. It is safe for concurrent use.
+// connections. See journal/decisions/failures/resume-mark.md. It is safe for concurrent use.
 type markAuthority struct {
 	cipher         cipher.Block
 	accountKey     kdf.Key

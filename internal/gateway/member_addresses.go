@@ -14,7 +14,7 @@ import (
 const addressConnectionCost = limits.RedialInterval / 2
 
 // memberAddressTable has the source addresses of the connections that were sent a resume mark. A browser can often not show its
-// mark before the TLS handshake, so a new connection from such an address counts as having it (P6). See journal/unmarked-device-in-overload.md.
+// mark before the TLS handshake, so a new connection from such an address counts as having it (P6). See journal/bugs/overload/unmarked-device-in-overload.md.
 // It is safe for concurrent use.
 type memberAddressTable struct {
 	mutex     sync.Mutex // guards byAddress

@@ -11,7 +11,7 @@ import (
 
 // A tls.Conn keeps its input buffers at their greatest size: 3.5 KB after a ClientHello, and 20 KB or more after a key
 // bundle. It has no method that frees them, so tlsInput reaches three of its fields by reflection. With a Go release that
-// changes them, it does nothing, and TestTLSInputIsReleasedBetweenFrames fails. See journal/device-memory.md.
+// changes them, it does nothing, and TestTLSInputIsReleasedBetweenFrames fails. See journal/decisions/speed/device-memory.md.
 
 // tlsInputBuffer holds all but a large call's bundles. The connection replaces it with a larger one for those.
 type tlsInputBuffer [4 << 10]byte

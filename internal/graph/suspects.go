@@ -9,7 +9,7 @@ import (
 
 // An unattached exclusion that no proof authorises is either forged, or valid under events that another server withholds. It is
 // plausible if its sender has ever been a moderator, or has a plausible promotion. Its targets are then suspects, who are sent no
-// keys (P4). Nothing else changes, so nothing has to be undone if the exclusion is rejected. See journal/unproved-bans.md.
+// keys (P4). Nothing else changes, so nothing has to be undone if the exclusion is rejected. See journal/decisions/roster/unproved-bans.md.
 
 // suspectIndex has the targets of the plausible exclusions of one proofSet.
 type suspectIndex struct {

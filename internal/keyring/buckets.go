@@ -12,7 +12,7 @@ import (
 )
 
 // A bucket is a few members of one origin that share a key for this sender's rotations, which then need one
-// ciphertext for all of them. See journal/bucket-keys.md.
+// ciphertext for all of them. See journal/decisions/keys/bucket-keys.md.
 //
 // A bucket key is random, and its holders are fixed when it is drawn: it is never ratcheted or sent again. It is used
 // only when a generation is drawn, and only if each holder is a recipient of that generation anyway and has confirmed

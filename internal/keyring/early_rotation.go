@@ -7,7 +7,7 @@ import (
 )
 
 // A large call collects leaves until 5 s before valid_until, so its lockout is up to 14 s. Where a rotation is cheap, it
-// starts at the first leave instead. See journal/key-rotation.md.
+// starts at the first leave instead. See journal/decisions/keys/key-rotation.md.
 const (
 	// maxCheapPairCount bounds members × senders. senders counts as at least minCheapSenderCount, which protects a
 	// sender's uplink.

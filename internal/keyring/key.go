@@ -155,7 +155,7 @@ func (m *member) newKeyCipher(use keyUse) cipher.AEAD {
 }
 
 // getKeyCipher returns the cipher for keys to or from peer. It is cached only in a large call, which rotates
-// every few seconds, because AES key expansion costs more than one encryption; see journal/sdk-memory.md.
+// every few seconds, because AES key expansion costs more than one encryption; see journal/decisions/keys/sdk-memory.md.
 func (r *roster) getKeyCipher(peer *member, use keyUse) cipher.AEAD {
 	if r.GetMemberCount() <= maxSmallCallSize {
 		r.keyCiphers = nil

@@ -7,7 +7,7 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-// This file has the work that a device can do before its membership's first snapshot. See journal/lobby.md.
+// This file has the work that a device can do before its membership's first snapshot. See journal/decisions/interfaces/lobby.md.
 
 // SharedSecrets has results of ComputeSharedSecret for one private key, by the peer's public key.
 type SharedSecrets map[[32]byte]kdf.Key

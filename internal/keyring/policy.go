@@ -9,7 +9,7 @@ import (
 )
 
 // The rotation policy decides cost and availability. No value here affects valid_until.
-// journal/key-rotation.md has the measurements behind them.
+// journal/decisions/keys/key-rotation.md has the measurements behind them.
 const (
 	// rotationLead is the least time from a planned rotation to the valid_until that forces it.
 	// P5: less switchMargin, it covers a link that takes 4.5 s to fail over to a relay.
@@ -19,7 +19,7 @@ const (
 	// deliveryTimeout is the time that a pending key gets to reach all members.
 	deliveryTimeout = rotationLead - switchMargin
 	// A rotation that starts earlier than rotationLead lets the server use up to maxSlack of the difference, in which
-	// the bundles of many senders share one write to each peer. See journal/delivery-cost.md.
+	// the bundles of many senders share one write to each peer. See journal/decisions/speed/delivery-cost.md.
 	maxSlack = 500 * time.Millisecond
 
 	// staleJitter spreads the rotations that a silent origin forces. They start when its confirmation

@@ -8,7 +8,7 @@ import (
 )
 
 // A missing key is more often late than lost, and a request for a late key adds to the load that
-// delays it. See journal/key-repair.md.
+// delays it. See journal/decisions/keys/key-repair.md.
 const (
 	// requestSpacing is the time between the first two requests to one sender. It doubles up to
 	// maxBackoffExponent times, until a new generation arrives.

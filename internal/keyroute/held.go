@@ -7,7 +7,7 @@ import (
 )
 
 // A bundle is held and released in one piece for all of its members that lack a node. After the loss of one those are many, and
-// a part for each made a million messages and as many reports out of one rotation of a large call. See journal/failover-time.md.
+// a part for each made a million messages and as many reports out of one rotation of a large call. See journal/decisions/failures/failover-time.md.
 
 const (
 	// maxPromptTargetCount is the most held targets of a room that each claim routes again. More are released together, by

@@ -11,7 +11,7 @@ import (
 
 // Every sender of a large call answers a join with its keys, each in a bundle of its own, most of which is a header.
 // Such a reply needs only the prefix of its sender's ID. A Queue merges those for one recipient into a message of the kind
-// REPLIES, and DecodePayload splits that again, so that no other code sees the kind. See journal/key-replies.md.
+// REPLIES, and DecodePayload splits that again, so that no other code sees the kind. See journal/decisions/keys/key-replies.md.
 
 const (
 	prefixSize = 8

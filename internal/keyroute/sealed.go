@@ -9,7 +9,7 @@ import (
 )
 
 // The members' sealed messages and their receipts take the routes of keys, and share no queue or bound of a link with them. They have
-// a lane of lower priority, and are never held, retained or retransmitted: their senders repeat them. See journal/sealed-messages.md.
+// a lane of lower priority, and are never held, retained or retransmitted: their senders repeat them. See journal/decisions/keys/sealed-messages.md.
 
 // IsSealed reports whether message is a sealed message or has receipts.
 func IsSealed(message *pb.KeyRouteMessage) bool {

@@ -10,11 +10,11 @@ import (
 
 // A follower suspects a leader that has sent neither a Raft message nor a disk notice for suspicionTimeout. It then grants votes, and
 // says so in its reports. Once every reachable voter does, the first candidate campaigns. Nothing else depends on a suspicion, so
-// one follower's lost packets cost nothing. Otherwise Raft elects after electionTimeout. See journal/takeover.md.
+// one follower's lost packets cost nothing. Otherwise Raft elects after electionTimeout. See journal/decisions/failures/takeover.md.
 //
 // A failover ends the links to the other servers, and the next leader needs several round trips for new ones. If each leader
 // pauses soon after its election, no link ever carries its backlog. A leader that keeps its term keeps its links too, so the
-// followers wait longer while such pauses recur (P1, P8). See journal/repeated-leader-pauses.md.
+// followers wait longer while such pauses recur (P1, P8). See journal/bugs/nodes/repeated-leader-pauses.md.
 const (
 	// suspicionTimeout is five heartbeats. It exceeds a heartbeat and the delay of the first disk notice.
 	suspicionTimeout = 500 * time.Millisecond

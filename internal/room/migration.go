@@ -16,7 +16,7 @@ import (
 //
 // Invariant: a ban, kick, lock or demotion that wins under any one cutover has its effect until a moderator sets that value again.
 // If the resolved state lacks it, it is retained. That depends only on the graph, so nothing is stored.
-// See journal/room-version-2-migration.md.
+// See journal/decisions/roster/room-version-2-migration.md.
 
 // migration is the input and the result of ReviewMigration.
 type migration struct {

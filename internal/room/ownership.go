@@ -19,7 +19,7 @@ import (
 // lock, or a ban whose revocation is undone, could otherwise exclude an owner whom nobody may unban. A pin changes no event's status.
 //
 // Invariant: some user has a level above maxLevel, and no event of a user below that drops a transfer or excludes its target.
-// See journal/room-transfer.md.
+// See journal/decisions/roster/room-transfer.md.
 
 // transferStep keeps every level exact in a float64.
 const transferStep = 2

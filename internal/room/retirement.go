@@ -16,7 +16,7 @@ import (
 // at older parents. So an event counts if any retirement of the same key descends from it.
 //
 // The graph does not know which thefts were reported. The receiver of a retirement must call Directory.CheckTheftReport before it
-// stores the event. See journal/key-retirement.md.
+// stores the event. See journal/decisions/roster/key-retirement.md.
 
 // KeyOrder is the order in which servers had their signing keys. It must be a strict partial order.
 type KeyOrder interface {

@@ -10,7 +10,7 @@ import (
 )
 
 // A failover moves no expiry. A leader publishes to its edges every date from which an entry's TTL counts, and the next
-// leader continues from its own edge's copy. See journal/deadlines-across-failovers.md.
+// leader continues from its own edge's copy. See journal/decisions/failures/deadlines-across-failovers.md.
 
 // GetEntryDatesVersion returns a value that changes with the result of ListEntryDates.
 func (o *Origin) GetEntryDatesVersion() uint32 { return o.entryDatesVersion }

@@ -12,7 +12,7 @@ import (
 )
 
 // A leave needs a commit, but hiding a member does not. So while no leader lasts, each node hides the members whose leases have
-// lapsed from its own devices, and reports them to the other servers (P2). See journal/lapsed-leases.md.
+// lapsed from its own devices, and reports them to the other servers (P2). See journal/decisions/failures/lapsed-leases.md.
 
 // lapseReporter sends each server at most one report at a time.
 type lapseReporter struct {

@@ -27,7 +27,7 @@ const (
 	// memtables from the cache: the open one, and one that it keeps for reuse.
 	cacheSize = 2*memTableSize + blockCacheSize
 	// blockCacheSize is small because reads are scattered over the whole history, and the operating
-	// system caches the tables. journal/flat-memory.md has the cost of other sizes.
+	// system caches the tables. journal/decisions/roster/flat-memory.md has the cost of other sizes.
 	blockCacheSize = 2 << 20
 	// memTableSize also bounds each write-ahead log, and so the replay after a crash.
 	memTableSize     = 4 << 20

@@ -8,7 +8,7 @@ import (
 // A receiver never waits for a sender's lock. All receivers of a large call get the same keys in the
 // same order, so one preempted holder would queue them all, and each would then need a pass through
 // the scheduler for each key. A receipt that finds the lock taken is left to its holders, which apply
-// it before they read the keys and when they are done. See journal/generator-speed.md.
+// it before they read the keys and when they are done. See journal/decisions/speed/generator-speed.md.
 
 type keyReceipt struct {
 	receiver *membership

@@ -15,7 +15,7 @@ const (
 )
 
 // runBackpressure suspends the joins of all workers while one is starved. The kernel shares a saturated machine
-// unevenly among them, so the others' own limiters stay open; see journal/overload.md. It runs until the run ends.
+// unevenly among them, so the others' own limiters stay open; see journal/decisions/failures/overload.md. It runs until the run ends.
 func (r *run) runBackpressure() {
 	for wasStarved := false; runclock.Sleep(r.ctx, progressInterval) == nil; {
 		if isStarved := slices.ContainsFunc(r.children, (*child).isStarved); isStarved != wasStarved {

@@ -63,7 +63,7 @@ func readAvailableMemorySize() int64 {
 
 // reserveHeap makes size bytes of free heap resident, and returns a policy that keeps the heap within them.
 // In a virtual machine the first access to a page costs more than the work that fills it; see
-// journal/generator-speed.md.
+// journal/decisions/speed/generator-speed.md.
 func reserveHeap(size int64, threadCount int) governor.GarbagePolicy {
 	// The scavenger keeps only the memory that was in use at the last collection. With GOGC off, the runtime
 	// starts none after two idle minutes.

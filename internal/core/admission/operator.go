@@ -11,7 +11,7 @@ import (
 
 // An operator has no power level, so its removals are no control events, and a series' baseline cannot order them. Each room
 // has one row that lists them with ascending serials, and a first Join records the last serial. Invariant: a series is not
-// continued after a removal of its device with a higher serial. See journal/support.md.
+// continued after a removal of its device with a higher serial. See journal/decisions/interfaces/support.md.
 
 // maxOperatorRemovalCount bounds the row, which every join of the room decodes. A removal is dropped after that many of other
 // targets. Its device could then rejoin only if it has had no connection since.

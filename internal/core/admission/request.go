@@ -7,7 +7,7 @@
 //   - An automatic rejoin is refused if a removal is outside the baseline of its series (series.go).
 //   - Of two joins of one device, the later request wins (this file).
 //
-// All times are on the server's elapsed clock. See journal/join-order.md.
+// All times are on the server's elapsed clock. See journal/decisions/roster/join-order.md.
 package admission
 
 import (

@@ -15,7 +15,7 @@ import (
 // A series is a membership that the user requested, and its automatic rejoins. A pb.Expiry describes it. Its baseline is the
 // control events that the server had while that first membership was live. Invariant: a rejoin is refused or ended exactly if a
 // removal names a membership of its series, or if an unrevoked removal of its device is outside the baseline. No clock
-// takes part, and a series of which no copy remains has an empty baseline. See journal/rejoin-invariant.md.
+// takes part, and a series of which no copy remains has an empty baseline. See journal/bugs/memberships/rejoin-invariant.md.
 
 // The bounds of a rejoin context fit three lists of limits.MaxControlParentCount event IDs, with a margin.
 const (

@@ -13,7 +13,7 @@ import (
 // A local membership is absent while its lease is overdue and the grace period delays its leave. The server names
 // its absent memberships to the room's other servers, and while it has any, its renewals are partial: they cover
 // all memberships except those. So no renewal ever covers a membership without a running lease (P2), and a missing
-// device delays no other call. See journal/partial-renewals.md.
+// device delays no other call. See journal/decisions/failures/partial-renewals.md.
 
 // roomAbsences has the absent memberships of one room.
 type roomAbsences struct {

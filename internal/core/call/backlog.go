@@ -12,7 +12,7 @@ import (
 
 // Several edges together can admit more joins than one event loop can handle, and their keep-alives and keys then
 // wait behind those. Refusing a join is far cheaper than handling it, so the core refuses the joins that have
-// waited too long, which bounds the queue's delay. See journal/failover-time.md.
+// waited too long, which bounds the queue's delay. See journal/decisions/failures/failover-time.md.
 const (
 	// maxInputDelay is the wait for the event loop from which an input is late. It exceeds any round trip between two nodes.
 	maxInputDelay = time.Second

@@ -11,7 +11,7 @@ import (
 )
 
 // Each finalisation tells every edge which keep-alives the core has applied. An edge reports those times to its devices,
-// and the next leader continues the leases from them. See journal/lease-handover.md.
+// and the next leader continues the leases from them. See journal/decisions/failures/lease-handover.md.
 
 // edgeSettleDelay is how long a new leader waits for further keep-alives that the edges have taken without a leader.
 const edgeSettleDelay = 500 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 
 // A device is a copy of its own entry, so a membership continues on the same terms whether or not the disk has its join: its lease
 // cannot have fired, and no leave of it is known. The resume is then decided as a rejoin that continues itself, and its entry is
-// signed again. The key, and so the membership ID, are the same, and every server merges two such entries. See journal/lost-joins.md.
+// signed again. The key, and so the membership ID, are the same, and every server merges two such entries. See journal/decisions/roster/lost-joins.md.
 
 // provesLostLease reports whether j, which has just arrived, is a resume with a lease that was running at the server's start.
 func provesLostLease(m *Machine, j *Join) bool {

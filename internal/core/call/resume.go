@@ -9,7 +9,7 @@ import (
 // This file decides which memberships of earlier runs continue. The disk may have lost their leaves, so each
 // starts as unresumed: its lease is overdue, and senders give it no key. Its device's resume confirms it, unless
 // the server has evidence of a disk loss and the lease may have expired in the lost part of the log. The device
-// then rejoins as a new membership (P4). See journal/lost-leaves.md.
+// then rejoins as a new membership (P4). See journal/decisions/failures/lost-leaves.md.
 
 // isAdmitted reports whether the membership's device may be sent its roster.
 func (member *membership) isAdmitted() bool {

@@ -45,7 +45,7 @@ type Options struct {
 }
 
 // receiver handles the frames that a lane had waiting. Their inputs share calls of Apply, since in a busy process each
-// call costs a pass of the scheduler; see journal/lock-convoys.md.
+// call costs a pass of the scheduler; see journal/decisions/failures/lock-convoys.md.
 type receiver struct {
 	Options
 	// current is the message that is being verified.

@@ -12,7 +12,7 @@ import (
 // Invariant: no deletion revives a member. The events of a stay are deleted together, and their sequence numbers
 // become ranges of a stream.Deletion, in which no event is accepted again. Only a stay that has ended gets a final
 // range. One that may still be live gets a provisional range, which lasts until its origin sends a summary again.
-// See journal/retention.md.
+// See journal/decisions/roster/retention.md.
 
 // DeletionChange is a position to store with its Deletion.
 type DeletionChange struct {

@@ -10,7 +10,7 @@ import (
 
 // A server without a copy of a room can ask only the creator's server, and learns of the others from its answer. That server
 // therefore introduces it to them, and they send their entries half a round trip before its own request arrives. Servers that
-// enter at the same time also find each other this way. An introduction may be lost or ignored. See journal/cold-join.md.
+// enter at the same time also find each other this way. An introduction may be lost or ignored. See journal/decisions/speed/cold-join.md.
 
 // maxIntroducedEntryCount is the most entries that a server sends after an introduction. The newcomer's own request crosses them,
 // and has them sent again.

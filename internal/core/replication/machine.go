@@ -17,7 +17,7 @@ type Options struct {
 	StartedAt   clock.Time
 	// ServerStartedAt precedes StartedAt after a failover. The store may lack events that arrived before it.
 	ServerStartedAt clock.Time
-	// CreatedAt is the time of the call of New. It precedes both start times after an early election (journal/early-vote.md).
+	// CreatedAt is the time of the call of New. It precedes both start times after an early election (journal/decisions/failures/early-vote.md).
 	CreatedAt clock.Time
 	// TickInterval is the time between two calls of Tick.
 	TickInterval  time.Duration

@@ -10,7 +10,7 @@ import (
 
 // A server cannot tell its own disk from a snapshot of it, so it may have lost any leave that it showed before its start.
 // A forwarded renewal from before that start could return such a member (P3), and is refused. The connected servers must
-// still agree, so the forwarder then hides those members too. See journal/lost-leave-of-a-peer.md.
+// still agree, so the forwarder then hides those members too. See journal/bugs/memberships/lost-leave-of-a-peer.md.
 
 // refusalDelay is how long after its start a server tells no forwarder of a refusal, since the origin may be starting too.
 // P3: an early election + 6 s + two round trips < limits.ConvergenceTimeout.

@@ -17,7 +17,7 @@ import (
 //
 // The user's home server stores an admission until it expires, and copies it into each entry of that user. Every server judges an
 // entry by the resolved state and by the admission that it carries (room.Attendance.IsEligibleWith). So the order of arrival does not
-// matter, and a user who has left costs the other servers nothing. See journal/guests.md.
+// matter, and a user who has left costs the other servers nothing. See journal/decisions/roster/guests.md.
 type Admissions struct {
 	room *Room
 	// verified caches the checks of other servers' signatures. It may have memberships that have left.

@@ -17,7 +17,7 @@ import (
 const allRooms = ""
 
 // DeferredRooms has the rooms that were active when the previous run ended, and that this run has yet to adopt. Nothing writes
-// to their rows. After a failover the server serves meanwhile, so that a takeover costs only what it touches; see journal/takeover.md.
+// to their rows. After a failover the server serves meanwhile, so that a takeover costs only what it touches; see journal/decisions/failures/takeover.md.
 type DeferredRooms struct {
 	table        *Table
 	rooms        preload.Rooms

@@ -2,7 +2,7 @@
 //
 // Goroutines have no priorities, and a busy Go process polls its sockets only about 100 times a second,
 // for at most 128 of them each time. New work that keeps the threads busy therefore starves every
-// connection. See journal/overload.md.
+// connection. See journal/decisions/failures/overload.md.
 package admission
 
 import (

@@ -17,7 +17,7 @@ const (
 )
 
 // UseHugePages gives the heap huge pages on a system that has them only on request. A server touches each connection
-// seconds apart, so most accesses miss the TLB; see journal/idle-connections.md.
+// seconds apart, so most accesses miss the TLB; see journal/decisions/speed/idle-connections.md.
 //
 // It allocates untouched memory, advises the kernel and frees it. The runtime then reuses those addresses first.
 func UseHugePages() {

@@ -9,7 +9,7 @@ import (
 )
 
 // Poller reads idle connections on one goroutine, called a worker, and on more under a backlog. One for each connection would
-// cost a stack, and 0.5 ms in each garbage collection as soon as it allocates; see journal/idle-connections.md.
+// cost a stack, and 0.5 ms in each garbage collection as soon as it allocates; see journal/decisions/speed/idle-connections.md.
 //
 // A connection's reader is ordinary blocking code. It returns when Registration.Park succeeds, and a worker calls
 // it again when there is input. Before it blocks, it takes over that goroutine with Registration.Detach.

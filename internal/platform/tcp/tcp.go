@@ -2,7 +2,7 @@
 //
 // On Linux their reads and writes bypass the Go runtime's handling of blocking system calls, which
 // wakes its monitor thread each time that an idle process gets a message. The sockets never block, so
-// that handling has nothing to do; see journal/thread-wake-ups.md. TCP keep-alives are off, because
+// that handling has nothing to do; see journal/decisions/speed/thread-wake-ups.md. TCP keep-alives are off, because
 // every protocol here has its own liveness check.
 package tcp
 

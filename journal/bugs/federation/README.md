@@ -1,0 +1,23 @@
+# Bugs: replication and room exchange between servers
+
+- [A server with an unconfirmed entry did not learn of its user's ban](banned-entrant-splits-a-room.md)
+- [One entry into a room with a long history stopped every other call on the link](bootstrap-blocks-events-lane.md)
+- [A bootstrap never left a source that had died](bootstrap-stuck-on-dead-source.md)
+- [Members from a checkpoint could not be passed on](checkpoint-entries-not-forwarded.md)
+- [A checkpoint without its history split two rosters, and made one flap](checkpoint-leave-splits-rosters.md)
+- [`CompareRosters` called healthy servers silent](core-compare-idle-room.md)
+- [A lost join split an empty room](core-empty-room-lost-join.md)
+- [A room that everyone had left split in two](core-empty-room-split.md)
+- [A removed server never learnt of its removal from a third server](core-removed-server-not-told.md)
+- [A server that had left a room never answered one whose first join it found revoked](emptied-room-tells-no-revoked-joiner.md)
+- [What a hostile server can still do to a room](hostile-servers.md)
+- [A late, empty history page left a returning server without a peer's call events](late-empty-page-cancels-offers.md)
+- [A server that entered a room after a ban did not pass it on](later-entrant-tells-no-banned-server.md)
+- [Servers fell behind in a busy room with a long history](long-history-delays-agreement.md)
+- [A recovered server fetched only 256 streams of a room](offer-limit-leaves-history-missing.md)
+- [A returning server never accepted a newcomer's events](outsider-quota-splits-room.md)
+- [After a pause, a new stream adds the leavers of a starting peer](pause-ends-before-a-peer-recovers.md)
+- [A restart ended the search for servers that had entered a room meanwhile](restart-forgets-an-unconfirmed-entry.md)
+- [A server that returned to a room during its user's ban was never told](returning-server-not-told-of-a-ban.md)
+- [A server that had fetched an empty room without joining started a second call in it](stale-empty-copy-splits-room.md)
+- [Restarts enlarged every summary until summaries filled a link](summaries-grow-with-restarts.md)

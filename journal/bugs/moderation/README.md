@@ -1,0 +1,41 @@
+# Bugs: bans, kicks, locks, roles and the end of a call
+
+- [A restart during an interrupted fetch made a new invite ineffective](adopted-marker-refuses-a-new-invite.md)
+- [After a short pause, `EndCall` never returned](call-end-hangs-after-a-pause.md)
+- [After a failover or a short pause, the end of a call missed an earlier joiner](call-end-misses-a-join-of-an-outage.md)
+- [An acknowledged ban or demotion was dropped because somebody else joined](core-ban-dropped-by-join.md)
+- [An invite could not be declined](core-decline-invite.md)
+- [`EndCall` just after an entry ended only some memberships](core-end-call-after-entry.md)
+- [A ban in an idle room never reached the banned user's server](core-idle-ban-not-sent.md)
+- [An acknowledged lock or end of a call lost to the event that it replaced](core-lock-reverted.md)
+- [A kicked moderator's acts outlived its revoked return](dropped-join-keeps-moderation.md)
+- [A former server's first decline was refused in a room of version 2](former-server-cannot-decline.md)
+- [A lock, an unlock or the end of a call was undone in a busy room](history-setting-reverted.md)
+- [A kick and its target's join in one batch ended no membership](kick-and-join-in-one-batch.md)
+- [A kick that is revoked during a catch-up hides nobody for good](kick-revoked-during-a-catch-up.md)
+- [A kick undoes its target's earlier invite in a fork](kick-undoes-an-earlier-invite.md)
+- [A device that a lifted ban had removed was told of a kick](lifted-ban-reported-as-a-kick.md)
+- [A ban was lost if one cut spanned its sender's promotion and demotion](lost-ban-of-a-temporary-moderator.md)
+- [A lost kick was not repeated if an invite had followed it](lost-kick-not-repeated-before-invite.md)
+- [An update that returned after a disk loss undid a later one](lost-update-undoes-a-later-one.md)
+- [A restart repeated an old kick, and ejected a member who had been invited back](old-kick-repeated-after-invite.md)
+- [An interrupted fetch admitted another server's banned user](partial-fetch-admits-a-banned-guest.md)
+- [A concurrent promotion undoes a ban from before the fork](promotion-undoes-an-old-ban.md)
+- [A removal after a revoked one missed an expired device](removal-reuses-a-revoked-marker.md)
+- [An acknowledged level lost to a concurrent promotion if it equalled the local value](repeated-demotion-loses.md)
+- [The repetition of an end of a call refused a later join](repeated-end-call-refuses-a-pending-join.md)
+- [Servers repeated revoked events, and forgot to repeat a lock](repetition-from-transient-state.md)
+- [A repetition overrode a later acknowledged decision](repetition-overrides-later-decision.md)
+- [Two servers' repetitions undid each other without end](repetitions-undo-each-other.md)
+- [A fork undoes the ban of a moderator who then resigned](resignation-undoes-a-ban.md)
+- [A lock that was already reversed ended a joiner's membership during a heal](reversed-lock-ejects-during-heal.md)
+- [A part of a fetched backlog admitted a banned user](reversed-unban-admits-during-a-fetch.md)
+- [A user whose ban awaited its repetition was served as a member](reverted-ban-target-moderates.md)
+- [A lock had no effect during a join storm, or while its server was down](reverted-lock-admits-users.md)
+- [An unban that a merge had undone was not repeated](reverted-unban-is-not-repeated.md)
+- [A lock dropped an invited user's join, and two promotions a valid ban](revocation-ignores-concurrent-grants.md)
+- [A second end of the call returned a member to a third server's roster](second-end-call-returns-a-member.md)
+- [Two restarts made an earlier end of the call refuse a rejoin](two-restarts-revive-an-earlier-call-end.md)
+- [The server believed what a Join claimed](unverified-join-claims.md)
+- [A device that was updated after its server's lock ended at the next start](update-after-a-lock-ends-at-a-restart.md)
+- [An update failed for good during a removal that was then undone](update-fails-during-a-provisional-removal.md)

@@ -1,0 +1,19 @@
+# Bugs: overload and admission
+
+- [An account's dead connections blocked the keys of its healthy device](account-frame-memory-blocks-keepalives.md)
+- [A burst of device removals timed out in a room of version 2](device-removals-stall-the-server.md)
+- [A joiner's first retry hint took 13 s (K28)](first-retry-hint-is-late.md)
+- [A flood of joiners mutes the members](flood-of-joiners.md)
+- [A joiner of a paused server took its two pending dials for an overload](joiner-backs-off-after-a-pause.md)
+- [A joiner waited for a minute after an overload (K28)](joiner-waits-after-an-overload.md)
+- [A member within the key rate limit muted another sender](key-flood.md)
+- [The last joiners of a burst had no answer after 10 s](late-retry-hint-after-a-burst.md)
+- [An account's `Leave` messages had no rate limit](leave-flood.md)
+- [Three nodes accepted three times an account's connections](nodes-connection-limit-per-node.md)
+- [A TypeScript device with several URLs could not rejoin at its account's limit of connections](rejoin-at-the-connection-limit.md)
+- [A resume mark can be replayed (K20)](replayed-resume-mark.md)
+- [A pipelined `is_resume` skipped the connection count of the other nodes](resume-skips-connection-count.md)
+- [A server that took resumes slowly evicted the devices that waited](slow-resumes.md)
+- [A suspended user's refused writes grew the mirror log](suspended-writes-grow-the-log.md)
+- [A device without a resume mark lost its membership in an overload](unmarked-device-in-overload.md)
+- [Reconnections that no fault explains](unplanned-reconnections.md)

@@ -1,0 +1,40 @@
+# Bugs: the Go and TypeScript SDKs
+
+- [A browser executed one write twice](browser-executes-a-write-twice.md)
+- [After its server's power loss, a browser reconnected too late](browser-misses-grace-after-power-loss.md)
+- [Chromium redialled too rarely when refusals followed a power loss](chromium-redials-rarely-after-refusals.md)
+- [A closing error made a paused device add a member that had left](closing-error-releases-an-addition.md)
+- [A distant browser lost its membership in a restart](distant-browser.md)
+- [Firefox with a long round trip left a hung node too late](distant-firefox-fails-over-late.md)
+- [The call page's redials of a dead forwarder blocked its resume](firefox-forwarder-dial-blocks-resume.md)
+- [Firefox over HTTP/1.1 waited for a hung dial beyond the grace period](firefox-waits-for-a-hung-dial.md)
+- [The Go example of the manual never hung up](gosdk-example-never-leaves.md)
+- [A join with the wrong user ID failed, and left a member](gosdk-failed-join-leaves-member.md)
+- [`rollcall join` stalled for 1 s for each active sender](gosdk-join-command-stalls.md)
+- [`rollcall join` omitted the leaves during its own rejoin](gosdk-join-misses-leaves.md)
+- [The Go SDK did not tell a media engine that its membership had ended](gosdk-no-key-event-at-the-end.md)
+- [A slow token function or DNS lookup kept a Go device on a hung node for 15 s](gosdk-redial-counts-token-and-lookup.md)
+- [The SDKs dialled a hung node again](gosdk-redial-paused-node.md)
+- [Overlapping requests kept the Go SDK on a cut-off node](gosdk-services-stay-on-busy-connection.md)
+- [Behind a load balancer, a Go watch needed 18 s to leave a hung node](gosdk-watch-waits-for-a-handshake.md)
+- [A response that a failover interrupted was not `UNAVAILABLE`](interrupted-response-is-not-unavailable.md)
+- [The Go SDK's requests never left a node that answers 503](nodes-go-services-no-failover.md)
+- [The Go SDK aborts a slow upload behind nginx](ping-aborts-an-upload-behind-nginx.md)
+- [The Go SDK aborted a response that was still arriving](probe-aborts-a-slow-download.md)
+- [The SDKs aborted a request that was still being sent](probe-aborts-a-slow-upload.md)
+- [After a reset, a Go device waited 11 s for two hung nodes](redial-waits-for-two-hung-nodes.md)
+- [Smaller leads in the SDKs](sdk-leads.md)
+- [Each SDK stayed on a hung node in a case that the other handled](sdks-differ-in-failover.md)
+- [Devices kept a stale list of nodes](stale-node-urls.md)
+- [In Node, a garbage collection disabled the timeout of `watchRosters`](ts-watch-hangs-after-gc.md)
+- [Behind one DNS name, browsers never left a lost node](web-dns-name-no-failover.md)
+- [The TypeScript SDK waited 15 s on a first dial](web-known-K32.md)
+- [Browsers lost their memberships when their server returned to release 0.2](web-probe-fails-after-rollback.md)
+- [Behind a load balancer, a browser's probes waited on a connection to the lost node](web-probe-reuses-hung-connection.md)
+- [Behind a proxy, Firefox reconnected too late after a restart](web-proxy-502-delays-reconnect.md)
+- [A browser with a long round trip cancelled each redial just before it opened](web-redial-cancels-slow-handshake.md)
+- [A frame could decrypt once in the WebRTC worker and once in `call.decrypt`](web-separate-replay-windows.md)
+- [The TypeScript SDK's requests and roster streams stayed on a silent node](web-services-stay-on-silent-node.md)
+- [Behind a load balancer, API clients stayed on a cut-off node](web-services-stay-on-unready-node.md)
+- [One slow snapshot disabled the TypeScript SDK's failover](web-slow-snapshot-delays-failover.md)
+- [The WebRTC worker kept its keys after a hang-up and close](worker-keys-after-close.md)

@@ -1,0 +1,10 @@
+# Bugs: tests and the checker
+
+- [The test of a throttled tab failed now and then](background-tab-test.md)
+- [What the checker excused, and what the schedules never drew](checker-excuses.md)
+- [`rollcall cluster` could pick a port that browsers refuse](cluster-picks-a-blocked-port.md)
+- [Alerts of a tester's history checker](history-checker-alerts.md)
+- [Two expected-failure tests could bind the same socket](known-issue-tests-share-a-socket.md)
+- [The race detector crashed in tests on virtual time](race-detector-crashes.md)
+- [The simulation's disk faults missed recycled write-ahead logs](simulated-faults-missed-recycled-logs.md)
+- [Review of the tests that changed since version 0.2](test-review.md)

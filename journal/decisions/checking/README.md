@@ -1,0 +1,21 @@
+# Decisions: the checker, the simulation and reviews
+
+| Entry | Decision |
+| --- | --- |
+| [checker](checker.md) | Promises judged from what clients observe |
+| [simulation](simulation.md) | The real server on virtual time |
+| [protocol-model](protocol-model.md) | Leases and key validity in Spin |
+| [mutation-checks](mutation-checks.md) | Rules broken on purpose |
+| [stream-reuse](stream-reuse.md), [graph-bounds](graph-bounds.md), [awaited-events](awaited-events.md) | Stream digests, and the bounds on one server's streams, heads and control events |
+| [security-review](security-review.md), [promise-audit](promise-audit.md) | Reviews by models that wrote none of the code |
+| [limit-review](limit-review.md) | Review of the limits |
+| [takeover-review](takeover-review.md) | Review of the takeover and of nodes that only serve devices |
+| [upgrade-rehearsal](upgrade-rehearsal.md) | The upgrade from release 0.3 on real processes |
+| [deleted-code](deleted-code.md) | Deleted and shared code |
+| [independent-check](independent-check.md) | The independent check |
+| [seed-campaign](seed-campaign.md) | New seeds of every simulation schedule |
+| [key-review](key-review.md) | Review of buckets, unmuting, summaries and lobbies |
+| [review-of-room-version-4](review-of-room-version-4.md) | Review of room version 4, attendees and key retirement |
+| [speed-and-sfu-review](speed-and-sfu-review.md) | Review of the speed work, the SFU gateway and sealed messages |
+| [town-hall-review](town-hall-review.md) | A review of the stage, guests and transfers |
+| [town-hall-trial](town-hall-trial.md) | A town hall from the manual alone |

@@ -1,0 +1,21 @@
+# Decisions: optimisations and records of measurements
+
+| Entry | Decision |
+| --- | --- |
+| [baseline](baseline.md) | The commit that speed work is compared with |
+| [earlier-measurements](earlier-measurements.md) | Figures of version 0.1 and before |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The correctness fixes against release 0.2 |
+| [runs-of-the-fixes](runs-of-the-fixes.md) | Scenarios and seeds on the fixed code |
+| [server-speed](server-speed.md) | Queues, timers and wake-ups in the server |
+| [thread-wake-ups](thread-wake-ups.md) | Threads that follow the load, and cheaper messages |
+| [idle-connections](idle-connections.md) | A few workers read all idle connections |
+| [hand-written-code](hand-written-code.md) | Which fast paths save 3% |
+| [join-latency](join-latency.md) | Windows, fsyncs and rounds on the path of a join |
+| [generator-speed](generator-speed.md), [load-generator](load-generator.md) | The SDK's cost, and the generator's layout |
+| [cold-join](cold-join.md) | The round trips of a cold join |
+| [delivery-cost](delivery-cost.md) | The server's cost for each delivered key |
+| [device-memory](device-memory.md) | Resident memory and keep-alives for each device |
+| [join-rate](join-rate.md) | Signing and reading beside the event loop |
+| [packet-budget-causes](packet-budget-causes.md) | The packet budget throttled for causes that it cannot relieve |
+| [runs-on-many-machines](runs-on-many-machines.md) | Runs of the large server and large calls on many machines |
+| [cost-of-the-invariants](cost-of-the-invariants.md) | What the new invariants cost in the storms |

@@ -1,27 +1,0 @@
-# A receiver gets an erased key 11 s after the start of its sender's server
-
-This is open.
-
-**Found by** a model developer, in a tester's random schedule on real servers.
-
-**How it showed.** After a server's plain restart, with an outage of 21 s, devices of other servers could not decrypt its senders until 11.4 s after the start (P5). Revision 5710495 does the same.
-
-**Cause.** Two waits add up.
-
-1. After so long an outage, a resume proves no lease, and [waits up to 8 s](lost-leaves.md#the-design) for a mirror with a complete copy. Here no mirror had one.
-2. The receiver's server had restarted meanwhile, and so [hid the sender early](lost-leave-of-a-peer.md). The receiver erased its keys 10 s later. The sender expects that only after an outage of 35 s, so it
-   [repeated no confirmed key](key-repair.md#confirmed-keys-are-not-repeated). The receiver requested the key after its timeout of 3 s.
-
-On real servers, the reduced schedule fails with both mirrors down or wiped. It passes if the mirrors keep running, or if the receiver's server does not restart.
-
-**No fix was built,** for lack of time to measure one in large calls.
-
-| Option | Risk |
-| --- | --- |
-| A receiver requests at once a returning sender whose keys it has erased | After every long cut, each receiver would request each sender, although those repeat their keys anyway. |
-| A sender clears its confirmations after an outage of 10 s | Every such restart would repeat all keys, while the devices resume. |
-| A resume waits under 7 s | A distant mirror's evidence of a rollback could come too late (P4). |
-
-The first two change the key ring of both SDKs.
-
-**Test.** `test/known-issues/erased-key-after-a-held-resume`. It passes without the restart of the receiver's server.

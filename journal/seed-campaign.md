@@ -1,112 +1,0 @@
-# New seeds of every simulation schedule
-
-[1,000 new seeds of the town halls](#town-halls) pass. For the older schedules, the aim was 1,000 passing seeds of each. **It is not met:** the kinds of failure in the last table remain. A model ran and traced all of this. Campaigns 2 to 5 were stopped early, the first three of them to include fixes.
-
-| Campaign | Commit | Schedules | Seeds | Runs passed | Runs failed |
-| --- | --- | --- | --- | --- | --- |
-| 1 | 58a28940 | 6, with nodes or disks | 200000 to 200299 | 1,789 | 11 |
-| 2 | 33e2b7be, with the first change of the checker | 14 | 201000 to about 201270 | 5,267 | 23 |
-| 3 | The early vote, before it was rebased | 12 | 202000 to about 202530 | 9,489 | 11 |
-| 4 | 19729d9d | 8 | 203000 to about 203640 | 5,067 | 13 |
-| 5 | c4b01c2e | All 17 | 204000 to about 204590 | 14,582 | 18 |
-
-The 270 scripted tests ran 10 times each at idle priority, on the commit of campaign 2. One could not open its scenario from the runner's directory, and no other failed or hung.
-
-## Faults of the product
-
-| Seeds | Symptom | Cause and fix |
-| --- | --- | --- |
-| Snapshot 202270 | A ghost that was sent keys (P3, P4) | A server refused the resume of a join that it had lost, and a late mirror returned that join. The refusal now leaves a tombstone. |
-| Random 201090, crash loop 201043 and others | Rosters differed for up to 17 s | The wait for a throttled browser took the last full renewal for the last one. It now needs proof that no peer shows the entry. |
-| Snapshot 201019 | The same, for just over 10 s | A start of 9 s asked for forwarded renewals only afterwards. Its peers now send them unasked. |
-| Crash loop 203603 | The same | A lost link made a server forget that it hides an absent entry, so it stopped asking for it. |
-| Random 204430, multi-disk 204548 | A `ghost` in the first snapshot of a new membership | A cut-off server fired a lease, lost its disk, and showed that member as unresumed. After a known loss, a new membership now waits for its call's unresumed members, which costs a join up to 10 s. A grace period of over 10 s still shows them. Hiding them instead passed the tests, but devices then removed a live member that resumed 3 s late. |
-| Overlapping 200038, 201153, 202017, 202516 and others | A bare majority served late | [The early vote](early-vote.md) |
-| Nodes 200043, multi-disk 200266 and others | A join ended as `REPLACED` after a reboot | [The downtime is now measured](reboot-downtime.md). |
-
-## Faults of the simulation and the checker
-
-| Seeds | Fault | Change |
-| --- | --- | --- |
-| Overlapping 200006, 200045, 201114 | An upper bound of the time without a majority served as a lower bound | `cut_off_member_kept` and `falsely_mirrored` need faults in effect on a majority. The latter lost its excuse. My first version missed that a fault may find no follower. |
-| Overlapping 201060 | `join_late` counted a peer whose server waited for its mirrors | A pair is late only once its servers are settled. |
-| Crash loop 203077 | A rollback soon after a reboot counted as unknown, although the marker showed it | Both cases are allowed for. |
-| Short pauses 203009 | An isolation that ran into a wipe was no part of its outage | It is, like one that follows a wipe. |
-| Overlapping 204239, 204357 | A wiped node counted as a voter although no leader had existed since | Its 10 s count from the return of a majority. |
-| Long backlog 202349 | The link's queue drained at the old rate for longer than the test waited | The test waits for an event behind the queue, and then for 10 s instead of 20 s. |
-| None | A purge could stop virtual time on a mutex of Pebble | A purge ends the delay of the fsync in progress. Six tests no longer disable that delay. |
-
-## What remains
-
-Partly superseded by [lost joins](lost-joins.md) and [the remaining answers](remaining-answers.md), which fix 510713, 530063, 203271 and the unmirrored joins.
-
-At ef4acf39, `TestNodeSchedules` passed **995 of the seeds 510000 to 510999**. It then drew nodes that only serve devices, key links, lobbies, speakers, summary rosters and room version 4.
-
-| Seeds | Violation | Cause |
-| --- | --- | --- |
-| Nodes 510832 | `key_missing` | A fault of the checker, since fixed. It forgot the holders of a muted speaker's generation as soon as the next one was created, and the speaker used it 3.8 s later. The 20 s of retention now count from that creation, and the seed passes. |
-| Nodes 510713 | `roster_unavailable` for 10.8 s, in 2 of 3 runs | The leader was wiped while both device-only nodes were paused. Its successor was ready after 0.5 s, but the benchmark's roster stream reached a running node only after 10.8 s. That fits one timeout for each paused node, which was not confirmed. |
-| Nodes 510406, 510606, 510675 | `blocked_device_removed` | [A stated limit](../test/known-issues/blocked-device-loses-its-node) |
-
-Overlapping 9027 had [a late refusal of a forwarded renewal](lost-leave-of-a-peer.md), which e34d2195 fixes. With a draft of that fix, 100 runs of seven other schedules passed (seeds 520000 to 520019).
-`TestOverlappingNodeSchedules` draws no device-only nodes, lobbies or speakers.
-
-At e34d2195, five other schedules passed 327 of 330 runs (seeds 530000 to about 530069). The last two rows fail at ef4acf39 too.
-
-| Seeds | Violation | Cause |
-| --- | --- | --- |
-| Coincident 530015 | `blocked_device_removed` | The same limit |
-| Overlapping 530063 | `roster_unavailable` for 63 s | By its log, a fault of the checker: one of three nodes was wiped and had no leader to copy from, and a second was paused. The server was ready 0.8 s after that pause. |
-| Snapshot 530059 | `roster_unavailable` for 89 s | A fault of the product, since fixed, which 157a156a has too. Rebooted server 2 needed two of the mirrors 3, 4 and 5. It heard 3 at 46 s, and 3 rebooted at 67 s. At 92 s it heard 5, but 3's new inventory (`may_be_old`) replaced the first, so it waited for 4 until 120 s. An answer now counts for the whole start, as it already did if the mirror stayed down. The seed passes 3 of 3 runs. |
-
-### From campaigns 1 to 5
-
-These seeds were not played again. The generator has changed since, so they name other scenarios now.
-
-| Seeds | Violation | Cause |
-| --- | --- | --- |
-| Random 201078, 204027; short pauses 203056, 203077 | `rejoin_after_short_outage` | Three lose the only copy of an unmirrored join, and in 204027 a wipe follows a long pause by 0.8 s. [P4 wins](memberships-that-cannot-be-kept.md), and the promises excuse neither. |
-| Random 204391 | The same | The device was [offline](../test/known-issues/offline-device-and-a-short-disk-loss) from 7.7 s before a rollback with an outage of 9.9 s. Its resume stated a lease age of 27 s. |
-| Low thresholds 203271 | The same, for an online device, in 2 of 25 runs | An answer states the keep-alive before the one that it answers, so the proof of a lease is up to 8 s old at a crash. With an outage of 12 s that is the whole lease of 20 s, and nothing is left for network delay. Here the outage was 11.98 s. A fix needs a fresher proof or a longer lease, and neither was built. |
-| Coincident 200039, 200082, 203161, 203452, 204376; nodes 201189, 202251; overlapping 204535 | `blocked_device_removed` | [No fix over connections is complete](memberships-that-cannot-be-kept.md#a-device-that-does-not-read-loses-its-node), and P8 has no exception for it. |
-| Overlapping 203013 | No leader for 73 s (P8) | A rolled-back node was elected while the only other holder of its lost entries was isolated, and was itself cut off before that one returned. The other two are then on [different branches](two-branches-without-a-majority.md), and serve 1.4 s after the heal. It fails 3 of 3 runs without the early vote too, because the timeout was 5 s: a node that has only ever led reports that it has heard no leader. With 8 s forced, it passes 3 of 3 without the early vote and fails 3 of 3 with it. So the early vote widens the trigger, from an absence of 5 or 8 s to one of 2.5 s. |
-| Coincident 202411 | A join reached a peer after 5.17 s | The link that followed that peer's failover passed through a follower, which died 0.4 s later. The link's timeout is 3 s. |
-| Crash loop 202414 | `ghost` | A server was cut off 3 s after its start, between a remote join and its hang-up. It served its first snapshot 9 s after that start: 5.8 s after the leave, 0.8 s after the heal, and 0.6 s before its first link was up. The member left 1.5 s later. The checker dates the addition by the snapshot and the connection by the heal, of which the server could not know. |
-| Multi-disk 204548 | `rejoin_after_short_outage` | A wipe loses the only copy of an unmirrored join, as in the first row. |
-| Low thresholds 204272 | A member was missing 10 s after a restart | Two servers started together, and each waited 8 s for a mirror and 2 s for its peers. It passed 10 repetitions. |
-| Overlapping 204313 | `wrongful_leave` | By its timeline, a fault of the checker: it took the server for down, and so protected devices that were isolated from it for 17 s. |
-| Snapshot 203170 | A join ended as `REPLACED` | Every peer restarted during the outage of 94 s, so [none measured it](../test/known-issues/reboot-refuses-a-waiting-join). The device had hung up, and its wall clock had stepped back, so both clocks dated the new join before the old one. |
-
-With the marker's count of acknowledgements, seeds 800000 to 800059 of five schedules had 298 passes and two failures of the first two kinds above: snapshot 800024 and nodes 800004.
-
-## Town halls
-
-Each feature had a schedule, but none combined them, and none drew `guest_rule`, an account's knock or the removal of a guest. The town halls now draw these, guests on the stage, sealed messages, tickets, names and transfers.
-Counting outcomes showed that my first version never made an account knock, because a lock keeps those who are in the call. New accounts now arrive under the lock.
-
-| Commit | Schedules | Seeds | Passed | Failed |
-| --- | --- | --- | --- | --- |
-| df85db45 | The three town halls before these additions; guests, room lists, SFU; messages | 700000 to 700069 | 210; 210; 21 | 0 |
-| Two drafts of b487652a | Town halls | From 701000 and 702000 | 214 | 6, in which my checker expected a kicked guest to return |
-| A draft of ade08e74 | Random, multi-disk, nodes, node disks | From 700000 | 130 | 0 |
-| b487652a and 2d9db21d, before their rebases | Town halls: 400 plain, 350 outages, 250 nodes | From 703000, 704000 and 705000 | 999 | 703164 |
-| ade08e74, and 21c2645f for the last 310 | Guests, messages, room lists and SFU, 200 each; random, multi-disk, nodes and node disks, 150 each | From 710000 | 1,400 | 0 |
-| 21c2645f | Town halls, divided as above | From 706000, 707000 and 708000 | 997 | 706220, 707205, 707236 |
-| aca14110, with all fixes below | Town halls: 300 nodes, 350 outages, 350 plain | 709000 to 709999 | **1,000** | 0 |
-
-No run had `blocked_device_removed`. Each seed below passes with its fix.
-
-| Seeds | Symptom | Cause and fix |
-| --- | --- | --- |
-| Guests 5022 | `frame_undecryptable` | Both SDKs held an early frame for 5 s on a clock that may run 0.1% fast. They now hold it for 5,005 ms. |
-| Plain 703164 | `AdmitKnocks` failed without a fault | A server's last knock ended while its admission was in transit. 564d4f23 had just fixed that. |
-| Nodes 7002 | A summary still reported a sender as `cut-off` after the heal | Only listeners returned, and a summary lists none. A server's first member after the expiry of a sender now counts as a former sender. Clearing the cause when the count grows would hide a lasting cut in any large hall. |
-| Plain 706220; outages 707205, 707236 | A refused guest could not knock for 6 or 61 minutes | A fast clock had dated the refusal, and then stepped back. A refusal with more than its minute left is now dated again. |
-
-The resident who ignores the stage gets no ticket, because its proxy serves only WebSockets, and no ticket is requested from a server with a clock skew.
-
-## Injected load delays
-
-Seed 8 of `TestLowThresholdSchedules` failed about one run in ten with `P3.member_missing`, once schedules drew past members. That schedule delays each step of a load by up to 100 ms, and a room with
-80 more members has that many more steps. Of 66 runs, all 9 failures had 7.5 to 8.8 s of injected delay in one load, and none of the 48 with under 7 s failed. The delays of a room's loads now add up to at most 6 s in one run of a core. Before past members were drawn, they reached 1.7 s in 16 seeds.
-A real load of over 7 s would break P3 after a restart in the same way.

@@ -1,59 +1,0 @@
-# The stage: grants as call events
-
-The [review](town-hall-review.md) changed how grants supersede each other, and how a reboot dates a floor.
-
-## Problem
-
-Any resident could make itself a sender, and only a ban lasted. A power level is a permanent control event under a quota, so it cannot pass the floor thousands of times.
-P9 must hold while the speaker's own server is paused or cut off.
-
-## Who writes a revocation
-
-| Option | Result |
-| --- | --- |
-| The speaker's server writes the right into the entry | A paused server revokes nothing. Not built |
-| A proof that the entry carries | The same. It suits admissions, which a ban ends, so the waiting room uses it |
-| A lease that the moderator's server renews | The floor would end 10 s after that server's loss. Not built |
-| A table outside the streams | It needs its own push, catch-up, mirroring and purge. Not built |
-| A call event of the moderator's server | Chosen. Pushes, checkpoints, gap filling, mirrors and retention exist for it |
-
-Every server derives each entry's role from the settings and the grants (`internal/grant`). The edge is told `is_sender` only for a role that may distribute keys, so
-key routing and summaries needed no change.
-
-## Decisions
-
-- **One user in each event, by its plain ID.** My first design had batches of hashes, for admissions too. 100,000 past guests would have put 800 KB into each checkpoint, and an
-  erasure could not have removed one hash. Now a grant is indexed under its user, and an erasure deletes it on every server. A revocation for all users names nobody, so it outlasts that.
-- **A moderator designates the next speaker.** If the first hand were next by itself, a resident could raise and lower its hand in an empty queue, and send a key to 2,000 devices each time. The cost is that the
-  first speaker of a queue starts cold.
-- **A former moderator's revocations go on counting.** Otherwise its demotion would return the floor to whoever it had taken it from.
-- **Hybrid logical stamps.** With wall clocks alone, a server that is an hour behind jumps the queue, and its revocations lose. Expiry uses the elapsed clock, as removals do. A reboot can lose a part of a grant's age, and so lengthen a timed floor there.
-- **Hands are not in rosters.** At about 100 bytes for each member, 2,000 hands would be 400 MB for 2,000 whole rosters. A hand now causes a write to its owner and to the moderators. The others get 15 bytes with their next write.
-- **A frame without the right is dropped, not held.** Holding would play the last 5 s of a prepared speaker once it has the floor. So a frame that overtakes the grant is lost; the change of a right is an urgent write.
-
-## Measurements
-
-`go test ./internal/core -run '^$' -bench Stage -benchtime 20x -count 3`, on three cores of a busy machine, without HTTP or peers:
-
-| Hands | `ListHands` of all, with encoding and decoding | `GiveFloor` for the next, with its fsync |
-| --- | --- | --- |
-| 2,000 | 2.0 to 2.2 ms | 1.1 to 1.3 ms |
-| 20,000 | 41 to 46 ms | 22 to 23 ms |
-
-The factor of 20 is spread over the sort, the entries, the encoding and the collector, so I take it for the processor's cache. Sorting copies of the stamps gave 40 to 43 ms, and was dropped.
-
-Each batch with a grant derives all roles again, which is the linear part of `GiveFloor`.
-
-## What failed
-
-- A grant's date follows the signature in its row, so the deferred signing of call events failed the store at the first `GiveFloor`. I had landed it without a test on a store.
-- The rows of the current grants had an upper-case prefix, which a node's transfer omits. Seed 129 of `TestTownHallNodeSchedules` wiped a follower, made it the leader, and heard a silenced resident.
-
-## Seeds
-
-Seeds 100 to 199 of the single-disk and the node schedules had only that failure. With the other features' actions, seeds 1000 to 1149 of the single-disk and the outage schedules, and 1000 to 1089 with nodes,
-broke no rule of the stage. Seed 1033 failed the check of the room list in both of the former.
-
-## Listing hands
-
-On 32 idle cores, 2,000 hands took 2.5, 2.9 and 3.2 ms, and 20,000 took 36, 43 and 45. Sorting copies of the times in place of the entries gave 3.3, 2.8 and 3.4 ms, and 35, 34 and 29.

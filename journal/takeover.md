@@ -1,105 +1,0 @@
-# A takeover that costs what changed
-
-## Problem
-
-A new leader loaded every room, sent every roster to every edge, and decided a resume for every session before its first confirmation.
-With 100,000 devices that took 7 s on 3 cores. The target is a gap in confirmations of 1 s, and joins within 3 s at p99 and 5 s in all.
-
-## Design
-
-- **Deferred rooms** (`core/rooms/deferred.go`). The core starts without its rooms. It adopts one when a request, an event, a lease or an edge needs it, and the others in the background, in a lane of their own.
-  Followers apply each committed write to their preloaded rooms, so an adoption rarely reads the store.
-- **Edges keep their replicas** (`edge/takeover.go`). An edge states the batch position of its replicas. A room without a later write is unchanged, and the core confirms it unread. The others are stale until their first update, and are adopted first.
-- **Dormant sessions** (`edge/dormant_sessions.go`). A session stays attached without a resume, and its keep-alives name its membership. A request or a removal resumes it, and the background resumes 2,000 a second.
-- **Early answers** (`core/call/early_resumes.go`). The lost node's devices are in nearly every room. For 2.5 s, their resumes in unchanged rooms are answered from the stored entry and the inherited lease, and decided in full after the adoption.
-- **Overlapping commits** (`commit/overlap.go`). Up to four batches are in flight, 4 ms apart, so a commit waits for one round trip and not for the previous batch too. Slow disks get one batch at a time.
-
-## Elections
-
-A follower suspects a leader after 0.5 s without a Raft message or a disk notice, and reports that. The first candidate campaigns once every reachable voter agrees, so one follower's stall elects nobody.
-Raft's timeout of 1 s remains for the other cases. A leader that returns between the pre-vote and the vote costs about 1 s.
-
-Two branches of the log without a majority used to elect nobody. After 3 s the outranked nodes now yield, and the leader replays their records before it serves (`node/branches.go`).
-
-## Measurements
-
-`BenchmarkTakeover` runs three nodes 10 ms apart and a peer in one process, with 100,000 devices in 14,285 rooms and 800 joins a second. Times are in milliseconds. Each row but the last is one run on a shared machine.
-
-| Build | Cores | Elected | Gap | Join p99 | Slowest join |
-| --- | --- | --- | --- | --- | --- |
-| Before | 3 | 1,192 | 7,231 | 11,360 | 14,703 |
-| Deferred rooms | 3 | 1,216 | 1,638 | 8,248 | 8,346 |
-| Election after 0.5 s, dormant sessions | 3 | 659 | 1,077 | 3,403 | 3,475 |
-| Overlapping commits | 11 | 552 | 701 | 1,042 | 1,339 |
-| Early answers, and a third of the devices resume | 11 | 523 | 713 | 2,683 | 2,772 |
-| The same with the release's other changes, three runs | 11 | 576 to 586 | 668 to 797 | 989 to 1,093 | 1,205 to 1,327 |
-
-With 20,000 devices and `-large-room-count 20`, one run had a gap of 606 ms, and its slowest join took 851 ms.
-
-Only the last two rows have devices on the lost leader. Their absence hid a fault that `site-loss` then showed on separate machines: their resumes had every room adopted ahead of the stale rooms and the joins,
-for gaps of up to 6.4 s. With early answers its gaps were 0.9 to 2.3 s, on hosts that took 40 to 70% of the CPU time. That run still failed, by joins that the core refused and that were retried.
-
-### Work on the event loop that followed the server's size
-
-A CPU profile of a new leader with 100,000 devices in 18,000 rooms and 1,100 joins a second had 5.55 s on the event loop, from 5 to 14 s after the failover.
-The second column is the removed code's share of it; the profile was not repeated. The last is `BenchmarkRequestsOnALargeServer`, with 18,000 empty rooms on three shared cores, in three alternating runs.
-
-| Change | Share of the profile | Benchmark |
-| --- | --- | --- |
-| The rosters count the calls (`roster.CallCounter`), so a scrape scans no rooms | 0.44 s, 8% | 1.0 to 2.2 ms, then 1.6 to 1.7 µs |
-| A watch looks up its rooms (`rooms.ListSelected`), and does not scan all | 0.29 s, 5% | 1.4 to 3.4 ms, then 12 to 14 µs |
-| Watchers are indexed by room | 0.15 s, 3%, less one lookup for each changed room | |
-| A flag says that a membership has ended, in place of a lookup for each keep-alive | 0.19 s, 3% | |
-
-The store reads remain: 0.25 s to load rooms, 0.22 s to answer peers' summaries, and 0.06 s for read limits.
-`JoinRecords.Take` had 0.42 s in a profile of the first 7 s. That was no store read, as first guessed: 0.28 s of it decodes the records of adopted rooms.
-
-### Joins behind the adoption
-
-On separate machines the leader still completed almost no join until its adoption had ended, and the slowest took 14 s. The event loop was saturated: a resume after the early answers adopted its room
-in the edge's queue, each join waited behind 30,000 of those, and was then shed with a hint of 2 to 3 s, often twice. To reproduce that, the loop of `BenchmarkTakeover` was made to spin for 0.4 times each task's duration,
-with 110,000 devices and 1,100 joins a second. Each row is one run on eight cores that others used too, so a second is within the noise. Times are in seconds.
-
-| Variant | Join p99 | Slowest | Adoption ends |
-| --- | --- | --- | --- |
-| Before | 6.3 | 7.4 | 5.8 |
-| The adoption yields for 1.5 s, and then keeps to a schedule; hints grow with a join's age; 500 background resumes a second for each edge | 6.3 to 6.5 | 6.5 to 7.1 | 6.2 to 6.8 |
-| In a late queue, a resume leaves its room to the background | 6.2 to 6.5 | 6.3 to 8.0 | 7.1 to 7.6 |
-| No shedding during the adoption (chosen, until 5 s) | **3.3** | **4.8** | 8.2 |
-| The same with a share that grows with time; with half of the loop from 1 s on | 7.9; 6.8 | 9.0; 7.5 | 7.4; 8.2 |
-
-I first took the order of the lanes for the cause, and the schedule alone gained nothing. The loop has no spare capacity, so each admitted join delays the adoption's end, which P3 bounds at 10 s. That is why shedding
-returns after 5 s. The adoption costs about 20 µs for each member, in a flat profile of cache misses. The last row's tail includes joins that the benchmark's devices let grow too old, by sending no keep-alive.
-
-### Less work on the loop
-
-The times are seconds in CPU profiles of the loops of `BenchmarkTakeover`, the peer's included, for 10 s after the fault. It had 110,000 devices and 1,100 joins a second, and the loop spun for 0.2 times each task's duration.
-Each column is one run. Some unchanged functions also took a third less in the second, so the changes explain only about 1.2 s of the difference, or 15%.
-
-| Change | Before | After |
-| --- | --- | --- |
-| A join's prefetch reads the user index for the limit of devices | 0.43 | Under 0.02 |
-| A graph is swept only in a tick in which one of its pages is due (`graph/sweep_queue.go`) | 0.45 | 0.16 |
-| The commit inserts a batch's rows; see [the join rate](join-rate.md) | 0.17 | 0.01 |
-| Urgent leases are found outside the loop | 0.14 | 0 |
-| Followers preload the open read limits | 0.13 | Under 0.02 |
-| Followers decode the join records | 0.41 | 0.30 |
-| A lease is inside its membership, and its deadline in the heap | 0.19 | 0.14 |
-| The registration of the rooms, which includes the join records | 1.78 | 1.71 |
-| The whole loop | 8.0 | 5.8 |
-| Join p99; slowest | 5.5; 5.6 | 4.2; 4.4 |
-
-With a spin of 0.4 on a busier machine, the adoption ended after 13.6 and 10.2 s, and p99 was 24 and 13 s. Without a spin, a build with part of the changes had a p99 of 2.0 s against 1.0 before, while the machine's load doubled.
-
-I expected to halve the cost, and did not. **The registration still takes about 15 µs for each member.** Decoding the join records earlier gained little, because the decoded record is as cold as its bytes were.
-What remains is a cache miss in each of five tables and in each object that a follower allocated long ago. Only a follower that builds the rosters and memberships itself would remove that.
-A peer's room list now uses one iterator, with no gain beyond the noise.
-
-## Not built
-
-- The background adoption and the summaries for peers still visit every room: 2.5 to 5 s in the benchmark, and 8 s in that run. Until then, the limit of devices for each user counts only adopted rooms.
-- A `WatchRosters` stream ends at a failover, and one for all rooms waits for the adoption.
-- A follower dials its peers in advance, but the TLS handshake and the hello follow the election. A deferred room's summary costs one more round trip. So [the distant peer](../test/known-issues/distant-peer-in-a-slow-failover) remains an issue.
-  The peer could push its unacknowledged events without waiting for a summary.
-
-Seed 9027 of `TestOverlappingNodeSchedules` fails, as it did before this work (P3). A server returns from a lost majority, and lacks a member who joined meanwhile on a server that is now down. The cause is untraced.
