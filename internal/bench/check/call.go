@@ -29,6 +29,8 @@ type CallOptions struct {
 	HasMediaDelay bool
 	// HasSummaries is set if a device may call RecordSummaryCount.
 	HasSummaries bool
+	// ObserveJoin, unless nil, gets each complete join that the figures include. It must not call the checker.
+	ObserveJoin func(JoinTrace)
 }
 
 // Call checks one call.

@@ -40,6 +40,8 @@ func joinWithoutCarol(h *history) *participant {
 
 func TestJoinStages(t *testing.T) {
 	h := newMeasuredHistory(t)
+	var traces []JoinTrace
+	h.options.ObserveJoin = func(trace JoinTrace) { traces = append(traces, trace) }
 	dave := joinWithoutCarol(h)
 	h.shareKey(dave, newKeyIndex(1, 0), h.carol)
 	h.shareKey(h.carol, newKeyIndex(2, 0), dave) // A pending key decrypts nothing yet.
@@ -54,6 +56,13 @@ func TestJoinStages(t *testing.T) {
 	expectSamples(t, "JoinToKeysReceived", report.JoinToKeysReceived, 1, 0.7)
 	expectSamples(t, "JoinToDecrypt", report.JoinToDecrypt, 1, 0.7)
 	expectSamples(t, "JoinToDecryptByMinute[0]", *report.JoinToDecryptByMinute[0], 4, 0.7)
+	if len(traces) != 1 {
+		t.Fatalf("ObserveJoin got %d joins, expected 1", len(traces))
+	}
+	received := traces[0].KeysReceived
+	if received.P50.Round(time.Millisecond) != 300*time.Millisecond || received.Max.Round(time.Millisecond) != 700*time.Millisecond || received.LastServer != h.carol.home {
+		t.Errorf("KeysReceived is %+v, expected 300 ms at p50, and 700 ms for server %d", received, h.carol.home)
+	}
 	if report.KeyDeliveryCount != 7 {
 		t.Errorf("KeyDeliveryCount is %d, expected 7", report.KeyDeliveryCount)
 	}

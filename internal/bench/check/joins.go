@@ -32,6 +32,7 @@ type joinDirection struct {
 	// closed holds the peers whose pair is complete or excluded.
 	closed      bitset
 	completedAt time.Duration
+	serverTimes serverTimes
 	// isFailing is set from a decryption that failed with its key at hand until one succeeds.
 	isFailing bool
 }
@@ -43,6 +44,7 @@ func newJoinProgress(scheduledAt time.Duration, peers []*membership) *joinProgre
 // completePair needs p.mutex.
 func (p *joinProgress) completePair(direction *joinDirection, joiner, peer *membership, at time.Duration) {
 	direction.completedAt = max(direction.completedAt, at)
+	direction.serverTimes.addCompletion(peer.home, at)
 	// A pair is late only if its servers were settled at some time since its deadline.
 	settled := &joiner.device.call.timeline.getPath(joiner.home, peer.home).settled
 	if _, isOwed := settled.findFirst(joiner.device.startedAt+decryptabilityLimit, at+1); isOwed {
@@ -189,6 +191,10 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 	outbound := max(progress.selfListedAt, progress.outbound.completedAt) - start
 	inbound := max(progress.selfListedAt, progress.inbound.completedAt) - start
 	owedCompletedAt := max(progress.selfListedAt, progress.owedCompletedAt)
+	trace := JoinTrace{
+		Server: joiner.home, ScheduledAt: start, Requested: joiner.requestedAt - start, Roster: roster,
+		KeysReceived: progress.inbound.serverTimes.buildTrace(start), OwnKeyDelivered: progress.outbound.serverTimes.buildTrace(start),
+	}
 	progress.mutex.Unlock()
 
 	c.mutex.Lock()
@@ -218,6 +224,9 @@ func (c *Call) measureJoin(joiner *membership, now time.Duration) {
 		return
 	}
 	c.addLatency(selectJoinToDecrypt, start, max(outbound, inbound))
+	if c.options.ObserveJoin != nil {
+		c.options.ObserveJoin(trace)
+	}
 	c.report.JoinToRoster.Add(roster)
 	c.report.JoinToKeysReceived.Add(inbound)
 	if joiner.isSender {

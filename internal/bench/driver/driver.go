@@ -79,6 +79,8 @@ type Options struct {
 	// JoinLimiter, if set, keeps new devices from taking the CPU of running ones, which in a deployment have
 	// their own. A wait at it counts as schedule lag and as join latency.
 	JoinLimiter *limiter.Limiter
+	// ObserveJoin, if set, gets each complete join of the figures with the name of its group.
+	ObserveJoin func(group string, trace check.JoinTrace)
 	// Split, if set, applies to the only element of Calls.
 	Split *Split
 }

@@ -119,6 +119,9 @@ func newCallChecker(c *call, timeline *check.Timeline) *callChecker {
 		Servers: c.Servers, FramesEnd: c.driver.duration, HasMediaDelay: c.driver.Plan.Scenario.Network.MediaDelay > 0,
 		ListWindows: c.driver.Plan.Scenario.ListWindows, HasSummaries: c.Group.HasSummaryRoster,
 	}
+	if observeJoin := c.driver.ObserveJoin; observeJoin != nil {
+		options.ObserveJoin = func(trace check.JoinTrace) { observeJoin(c.Group.Name, trace) }
+	}
 	return &callChecker{Call: check.NewCall(options), call: c, devices: make([]*check.Device, len(c.script.Steps)), users: map[int]userState{}}
 }
 

@@ -44,6 +44,8 @@ type assignment struct {
 	HeapSize int64
 	// BusyThreadCount is the number of threads that the worker's largest call keeps busy.
 	BusyThreadCount int
+	// JoinLogPath, unless empty, is where a worker writes the stages of its joins.
+	JoinLogPath string
 	// ProfilePrefix begins the paths of the child's profiles. Empty means none.
 	ProfilePrefix         string
 	ProfileAt, ProfileFor time.Duration
@@ -205,6 +207,9 @@ func (r *run) startChild(name string, environment []string, task assignment) (*c
 	})
 
 	task.Scenario, task.ExternalFaults, task.Federation = r.plan.Scenario, r.externalFaults, r.federationOptions
+	if r.OutputDirectory != "" {
+		task.JoinLogPath = r.getOutputPath(name + ".joins.csv")
+	}
 	if r.ProfileFor > 0 {
 		task.ProfilePrefix, task.ProfileAt, task.ProfileFor = r.getOutputPath(name), r.ProfileAt, r.ProfileFor
 	}

@@ -39,6 +39,10 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 		Schedule: parent.schedule, ExternalSchedule: parent.externalSchedule,
 		PreviousSDK: PreviousSDK, PreviousFraction: task.Previous.DeviceFraction, PreviousServers: task.Previous.Servers,
 	}
+	var joins joinLog
+	if task.JoinLogPath != "" {
+		options.ObserveJoin = joins.addJoin
+	}
 	parent.joinLimiter.Store(options.JoinLimiter)
 	if task.isChecker() {
 		listenerFile := os.NewFile(listenerDescriptor, "listener")
@@ -86,6 +90,11 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 	result, err := callDriver.Run(ctx)
 	if err != nil {
 		return err
+	}
+	if task.JoinLogPath != "" {
+		if err := writeFile(task.JoinLogPath, joins.writeCSV); err != nil {
+			return err
+		}
 	}
 	parent.sendMessage(childMessage{IsDone: true, Load: result})
 	return nil
