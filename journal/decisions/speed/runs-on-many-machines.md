@@ -111,3 +111,7 @@ The slowed benchmark of the takeover has no watchers and no sockets, and no sing
 
 Both violations are `P8.key_unusable` for one pair, 1.8 and 2.8 s after the fault, as once before. The receiver held the key, so its roster must have lacked the sender, a new member of another server. My guess, untested: the renewal
 that showed that sender was in the lost leader's last batch, which has no write and reached only a lost node. The device then resumed on an edge whose replica counted as unchanged.
+
+## Where does a join of `peak` spend its time, and does `national` hold on enough machines?
+
+One machine cannot run either, and the last runs left open whether `peak`'s tail is the release's or a starved machine's. Each join now names its last server, and each machine's stolen time is sampled each second.
