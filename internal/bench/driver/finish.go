@@ -26,11 +26,16 @@ const (
 	// extraComparisonCount is how often a call with a lease that may still fire is read again after
 	// SettleTimeout, because that leave can fall between the reads of two servers.
 	extraComparisonCount = 4
+	// comparisonTimeout ends all reads, so that a server that answers none cannot cost one apiTimeout for each of
+	// thousands of calls. A state that was not read is a violation.
+	comparisonTimeout = 2 * time.Minute
 )
 
 // finishCalls compares each call's servers until they agree or SettleTimeout has passed, and then
 // has the checker judge the last answers.
 func (d *Driver) finishCalls(ctx context.Context) error {
+	readContext, cancel := context.WithTimeout(ctx, comparisonTimeout)
+	defer cancel()
 	lateRoundCount := 0
 	for unfinished := d.calls; ; {
 		now := d.Clock.GetElapsed()
@@ -46,8 +51,8 @@ func (d *Driver) finishCalls(ctx context.Context) error {
 		silentSince := findEarliestRunningSilence(now, slices.Concat(d.Schedule.ListOutages(), d.ExternalSchedule.ListOutages()))
 		var mutex sync.Mutex
 		var unsettled []*call
-		err := forEachCall(ctx, unfinished, func(c *call, ctx context.Context) error {
-			states, err := c.readFinalStates(ctx)
+		err := forEachCall(ctx, unfinished, func(c *call, _ context.Context) error {
+			states, err := c.readFinalStates(readContext)
 			mayRetry := lateRoundCount == 0 || lateRoundCount <= extraComparisonCount && c.hasSilentDevice(silentSince)
 			if mayRetry && (err != nil || !areEqual(states) || c.checker.IsFinalReadOutdated()) {
 				mutex.Lock()
