@@ -50,6 +50,11 @@ func (t *Timeline) listDiskLosses(server int, writtenAt, now time.Duration) (los
 	return losses
 }
 
+// HasDiskLoss reports whether a wipe or rollback, begun by now, may have taken from the server's disk what it had at writtenAt.
+func (t *Timeline) HasDiskLoss(server int, writtenAt, now time.Duration) bool {
+	return len(t.listDiskLosses(server, writtenAt, now)) > 0
+}
+
 // hasCaughtUp reports whether the mirror must have, when the server's downtime ends, what the server
 // had at writtenAt.
 func (t *Timeline) hasCaughtUp(server, mirror int, writtenAt time.Duration, downtime interval) bool {

@@ -18,7 +18,7 @@ const (
 	RuleSpeakerRefused        Rule = "P9.speaker_refused"
 )
 
-// StageFact is one condition of a user's right to send.
+// StageFact is one condition of a user's right to send, or of a guest's right to enter.
 type StageFact int
 
 // A user may send if it HasFloor, or if it HasLevel and not IsSilenced. Each fact is false at first.
@@ -26,6 +26,8 @@ const (
 	HasLevel StageFact = iota
 	HasFloor
 	IsSilenced
+	// AdmitsDirectly is true while the guest_rule is "direct".
+	AdmitsDirectly
 )
 
 // StageWrite is one effect of a moderator's request.
@@ -76,6 +78,14 @@ func (s *Stage) RecordFrame(frame StageFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.frames = append(s.frames, frame)
+}
+
+// MayAdmitDirectly reports whether server may have had the guest_rule "direct" during a join of guestID, from requestedAt to
+// servedAt. Every request that began by servedAt must be recorded.
+func (s *Stage) MayAdmitDirectly(guestID string, server int, requestedAt, servedAt time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isCertain(AdmitsDirectly, false, StageFrame{SenderUserID: guestID, ReceiverServer: server, SentAt: requestedAt, ReceivedAt: servedAt})
 }
 
 // Finish judges the frames. A check is a frame whose sender's right was certain.

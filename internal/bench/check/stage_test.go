@@ -62,3 +62,37 @@ func TestStageRules(t *testing.T) {
 		})
 	}
 }
+
+func TestDirectAdmissionEndsTenSecondsAfterTheRuleDoes(t *testing.T) {
+	setRule := func(server int, at time.Duration, isDirect bool) StageRequest {
+		return StageRequest{Server: server, RequestedAt: at - time.Millisecond, FinishedAt: at, Receipt: &pb.Receipt{IsMirrored: true}, Writes: []StageWrite{{Fact: AdmitsDirectly, Value: isDirect}}}
+	}
+	direct, knock := setRule(0, 20*time.Second, true), setRule(0, 40*time.Second, false)
+	failedKnock := knock
+	failedKnock.Receipt = nil
+	for name, test := range map[string]struct {
+		requests    []StageRequest
+		faults      []Fault
+		requestedAt time.Duration
+		expected    bool
+	}{
+		"before the rule":       {requests: []StageRequest{direct, knock}, requestedAt: 18 * time.Second},
+		"within the limit":      {requests: []StageRequest{direct, knock}, requestedAt: 49 * time.Second, expected: true},
+		"after the limit":       {requests: []StageRequest{direct, knock}, requestedAt: 50 * time.Second},
+		"the return failed":     {requests: []StageRequest{direct, failedKnock}, requestedAt: time.Minute, expected: true},
+		"a concurrent rule":     {requests: []StageRequest{setRule(1, 38*time.Second, true), knock}, requestedAt: time.Minute, expected: true},
+		"the server is cut off": {requests: []StageRequest{direct, knock}, faults: []Fault{{Kind: Partition, Servers: []int{1}, Start: 35 * time.Second, End: 100 * time.Second}}, requestedAt: time.Minute, expected: true},
+	} {
+		timeline, err := NewTimeline(TimelineOptions{ServerCount: 3, Faults: test.faults})
+		if err != nil {
+			t.Fatal(err)
+		}
+		stage := NewStage(timeline)
+		for _, recorded := range test.requests {
+			stage.RecordRequest(recorded)
+		}
+		if actual := stage.MayAdmitDirectly("@=guest-1:b", 1, test.requestedAt, test.requestedAt+time.Second); actual != test.expected {
+			t.Errorf("%s: MayAdmitDirectly returned %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/client"
+	"github.com/rollcall/rollcall/internal/bench/check"
 	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
@@ -32,8 +34,13 @@ type hallGuests struct {
 	guests []*hallGuest
 	// lateResidents arrived during the scenario, and take no random action.
 	lateResidents []*hallUser
-	// mayAdmitDirectly is set once the guest_rule "direct" has been requested.
-	mayAdmitDirectly bool
+	directEntries []directEntry
+}
+
+// directEntry is a join that was served although no moderator had admitted its guest.
+type directEntry struct {
+	guest                 *hallGuest
+	requestedAt, servedAt time.Duration
 }
 
 type hallLink struct {
@@ -120,13 +127,14 @@ func (h *townHall) visitCall(guest *hallGuest) {
 		ctx, cancel := context.WithTimeout(h.ctx, time.Duration(1+count%3*30)*time.Second)
 		refusal := guest.services.WaitForAdmission(ctx, h.roomID, nil)
 		cancel()
+		requestedAt := h.Clock.GetElapsed()
 		d := h.startDevice(deviceOptions{server: guest.server, id: guest.name, user: guest.user, hostName: fmt.Sprint(guest.name, "-", count), isListener: true, onMessage: h.newMessageHandler(guest.id)})
 		h.guests.update(func() { guest.device, guest.refusal = d, refusal })
 		_, err := d.WaitJoined(h.ctx)
 		observed := d.getObservations()
 		h.guests.update(func() {
-			if !guest.mayBeAdmitted && !h.guests.mayAdmitDirectly && (err == nil || len(observed.keys)+len(observed.changes) > 0) {
-				h.Errorf("P9: nobody has admitted %s, whose device has observed %+v", guest.id, observed)
+			if !guest.mayBeAdmitted && (err == nil || len(observed.keys)+len(observed.changes) > 0) {
+				h.guests.directEntries = append(h.guests.directEntries, directEntry{guest, requestedAt, h.Clock.GetElapsed()})
 			}
 		})
 		if err == nil {
@@ -221,22 +229,50 @@ func lockAndUnlockRoom(h *townHall, random *rand.Rand) {
 
 func changeAndRestoreGuestRule(h *townHall, random *rand.Rand) {
 	for _, rule := range []string{selectRandom(random, []string{"direct", "refused", "refused"}), "knock"} {
-		h.guests.update(func() { h.guests.mayAdmitDirectly = h.guests.mayAdmitDirectly || rule == "direct" })
-		ctx, cancel := h.newRequestContext()
-		_, _ = selectRandom(random, h.moderators).services.Rooms.SetRoomSetting(ctx, &pb.SetRoomSettingRequest{RoomId: h.roomID, Name: "guest_rule", Value: rule})
-		cancel()
+		h.moderate(random, func(ctx context.Context, services *client.Services) (*pb.Receipt, []check.StageWrite) {
+			response, _ := services.Rooms.SetRoomSetting(ctx, &pb.SetRoomSettingRequest{RoomId: h.roomID, Name: "guest_rule", Value: rule})
+			return response.GetReceipt(), []check.StageWrite{{Fact: check.AdmitsDirectly, Value: rule == "direct"}}
+		})
 		time.Sleep(time.Duration(random.IntN(10_000)) * time.Millisecond)
 	}
 }
 
-// verifyFinalGuests admits every guest whom nothing excludes, and then closes the room to guests.
+// verifyDirectEntries checks P9 for each join that was served without a moderator's admission. It needs h.guests.mutex.
+func (h *townHall) verifyDirectEntries() {
+	for _, entry := range h.guests.directEntries {
+		if !h.stage.MayAdmitDirectly(entry.guest.id, entry.guest.server, entry.requestedAt, entry.servedAt) {
+			h.Errorf("P9: nobody has admitted %s, whose join of %v got a roster or a key at %v", entry.guest.id, entry.requestedAt, entry.servedAt)
+		}
+	}
+}
+
+// verifyNewGuestsWait redeems a new link of each moderator.
+func (h *townHall) verifyNewGuestsWait(chair guestFixture) {
+	for _, moderator := range h.moderators {
+		guest := chair.redeem(chair.createLink(moderator.server, moderator.services, &pb.CreateGuestLinkRequest{}), fmt.Sprint("new-guest", moderator.server))
+		ctx, cancel := context.WithCancel(h.ctx)
+		guest.knockUntil(ctx).requireRefusedJoin(pb.DenialCause_DENIAL_CAUSE_MUST_KNOCK)
+		if err := guest.waitForAnswer(time.Second); !errors.Is(err, errStillWaiting) {
+			h.Errorf("P9: the knock of %s has returned %v, expected it to wait", guest.id, err)
+		}
+		cancel()
+	}
+}
+
+// verifyFinalGuests checks that guests wait, admits every guest whom nothing excludes, and then closes the room to guests.
 func verifyFinalGuests(h *townHall) {
 	chair := guestFixture{h.fixture, h.moderators[0].services}
 	chair.changeJoinRule(pb.JoinRule_JOIN_RULE_PUBLIC)
 	h.setSetting("join_call_level", "")
 	h.setSetting("guest_rule", "knock")
+	time.Sleep(limits.ConvergenceTimeout)
+	h.verifyNewGuestsWait(chair)
 	h.guests.update(func() {
+		h.verifyDirectEntries()
 		for _, guest := range h.guests.guests {
+			if !guest.mayBeAdmitted && guest.device != nil && guest.device.GetState().Phase == client.Joined {
+				h.Errorf("P9: nobody has admitted %s, who is in the call with the guest_rule knock", guest.id)
+			}
 			guest.mayBeAdmitted = true
 		}
 	})

@@ -32,25 +32,35 @@ func (f *fixture) newAdminClient(server int) *client.Services {
 	return services
 }
 
-// removeRandomLocalMembers removes a device, a user, or all users of a server. One in three times, the target's lease has fired.
+// removeRandomLocalMembers removes a device, a user, or all users of a server. In one case of three the target's lease has fired,
+// and in another its first join cannot reach the server.
 func removeRandomLocalMembers(h *townHall, random *rand.Rand) {
 	target, scope := selectRandom(random, h.residents), random.IntN(4)
-	if d := target.getDevice(); random.IntN(3) == 0 && d.filterFrame == nil && d.GetState().Phase == client.Joined {
-		d.disconnectFromNodes()
-		defer func() {
-			for _, node := range h.Servers[d.server].Nodes {
-				h.Network.Heal(d.hostName, node.Name)
-			}
-		}()
-		time.Sleep(limits.LeaseDelay + limits.KeepAliveInterval)
-	}
-	var selected []*device
-	for _, user := range h.listUsers() {
-		// The time of a pending first join is not mirrored.
-		if d := user.getDevice(); (user == target || scope == 0 && user.server == target.server) && (d.GetState().Phase != client.Joining || d.GetState().Reason != 0) {
-			selected = append(selected, d)
+	if d := target.getDevice(); d.filterFrame == nil && d.GetState().Phase == client.Joined {
+		switch random.IntN(3) {
+		case 0:
+			d.host.Crash()
+			defer h.cutHost(d.hostName, d.server)()
+			time.Sleep(limits.LeaseDelay + limits.KeepAliveInterval)
+		case 1:
+			defer h.cutHost(target.formatNextHostName(), d.server)()
+			ctx, cancel := h.newRequestContext()
+			_, _ = d.Leave(ctx) // The next device of target starts whatever the result is.
+			cancel()
+			time.Sleep(2 * hallRejoinDelay)
 		}
 	}
+	var selected, pending []*device
+	for _, user := range h.listUsers() {
+		if d := user.getDevice(); user == target || scope == 0 && user.server == target.server {
+			if state := d.GetState(); state.Phase == client.Joining && state.Reason == 0 {
+				pending = append(pending, d)
+			} else {
+				selected = append(selected, d)
+			}
+		}
+	}
+	requestedAt := h.Clock.GetElapsed()
 	ctx, cancel := context.WithTimeout(h.ctx, hallRequestTimeout)
 	defer cancel()
 	var receipt *pb.Receipt
@@ -61,9 +71,33 @@ func removeRandomLocalMembers(h *townHall, random *rand.Rand) {
 		response, _ := admin.RemoveLocalMember(ctx, &pb.RemoveLocalMemberRequest{RoomId: h.roomID, UserId: target.userID, DeviceId: []string{"", target.id}[scope%2]})
 		receipt = response.GetReceipt()
 	}
+	if !receipt.GetIsMirrored() {
+		return
+	}
 	for _, d := range selected {
-		if receipt.GetIsMirrored() {
-			appendLocked(&h.removals.mutex, &h.removals.devices, d)
+		appendLocked(&h.removals.mutex, &h.removals.devices, d)
+	}
+	for _, d := range pending {
+		h.guests.visits.Go(func() { h.recordRemovedFirstJoin(d, requestedAt) })
+	}
+}
+
+// recordRemovedFirstJoin waits for the result of the first join of d, which was pending at removedAt. The time of a removal is
+// not mirrored, so the join may stay if the server has lost its disk by then.
+func (h *townHall) recordRemovedFirstJoin(d *device, removedAt time.Duration) {
+	if _, err := d.WaitJoined(h.ctx); err == nil && !h.timeline.HasDiskLoss(d.server, removedAt, h.Clock.GetElapsed()) {
+		appendLocked(&h.removals.mutex, &h.removals.devices, d)
+	}
+}
+
+// cutHost cuts hostName off from the nodes of server until heal is called.
+func (h *townHall) cutHost(hostName string, server int) (heal func()) {
+	for _, node := range h.Servers[server].Nodes {
+		h.Network.Cut(hostName, node.Name)
+	}
+	return func() {
+		for _, node := range h.Servers[server].Nodes {
+			h.Network.Heal(hostName, node.Name)
 		}
 	}
 }
@@ -82,7 +116,10 @@ func diagnoseRandomServer(h *townHall, random *rand.Rand) {
 
 // verifyFinalRemovals checks that no removed device has stayed or rejoined, and that the healed call has no finding and no cause.
 func verifyFinalRemovals(h *townHall) {
-	for _, d := range h.removals.devices {
+	h.removals.mutex.Lock()
+	removed := h.removals.devices
+	h.removals.mutex.Unlock()
+	for _, d := range removed {
 		if state := d.GetState(); state.Phase != client.Ended {
 			h.Errorf("device %s has the state %+v after its operator removed it", d.hostName, state)
 		}

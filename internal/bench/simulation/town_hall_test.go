@@ -22,6 +22,8 @@ import (
 
 const (
 	hallActionInterval, hallFrameInterval, hallRequestTimeout = 2 * time.Second, 500 * time.Millisecond, 5 * time.Second
+	// hallRejoinDelay is the time from the end of a user's call to its next join.
+	hallRejoinDelay = 2 * time.Second
 	// hallSettleTimeout is the catch-up allowance and P3's limit.
 	hallSettleTimeout = 20 * time.Second
 )
@@ -80,6 +82,7 @@ type townHall struct {
 	*fixture
 	// moderators begins with the creator. The first of residents ignores the stage.
 	moderators, residents []*hallUser
+	timeline              *check.Timeline
 	stage                 *check.Stage
 	guests                hallGuests
 	removals              hallRemovals
@@ -109,6 +112,14 @@ func (u *hallUser) getDevice() *device {
 	return u.current
 }
 
+func (u *hallUser) formatHostName(joinCount int) string { return fmt.Sprint(u.id, "-", joinCount) }
+
+func (u *hallUser) formatNextHostName() string {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.formatHostName(u.joinCount + 1)
+}
+
 // simulateTownHall calls verify once the faults of s are over. filterFrame is nil, or applies to every honest device.
 func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.ServerFrame) bool, verify func(*townHall, *check.Report)) {
 	s.CallGroups = s.CallGroups[len(s.CallGroups)-1:]
@@ -133,7 +144,7 @@ func simulateTownHall(t *testing.T, s *scenario.Scenario, filterFrame func(*pb.S
 
 		var script sync.WaitGroup
 		f.OnStart = func(timeline *check.Timeline) {
-			h.stage = check.NewStage(timeline)
+			h.timeline, h.stage = timeline, check.NewStage(timeline)
 			script.Go(func() { h.playActions(s.Duration.ToDuration(), random) })
 			script.Go(func() { h.sendFrames(s.Duration.ToDuration() + hallSettleTimeout) })
 		}
@@ -203,7 +214,7 @@ func (h *townHall) attendCall(user *hallUser) {
 		user.mutex.Lock()
 		options := user.deviceOptions
 		user.joinCount++
-		options.hostName = fmt.Sprint(user.id, "-", user.joinCount)
+		options.hostName = user.formatHostName(user.joinCount)
 		d := h.startDevice(options)
 		user.current = d
 		user.mutex.Unlock()
@@ -213,7 +224,7 @@ func (h *townHall) attendCall(user *hallUser) {
 			_ = user.services.WaitForAdmission(h.ctx, h.roomID, nil) // The next join has the result.
 		}
 		d.Close()
-		time.Sleep(2 * time.Second)
+		time.Sleep(hallRejoinDelay)
 	}
 }
 
