@@ -19,7 +19,7 @@ const (
 	maxCutOffCount  = 256
 )
 
-// Cause says why media does not pass. It is empty if it does. docs/troubleshooting.md has the action for each.
+// Cause says why media does not pass. It is empty if it does. docs/developer-guide.md has the action for each.
 type Cause string
 
 const (

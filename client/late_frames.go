@@ -30,7 +30,7 @@ type heldMember struct {
 }
 
 // heldMembers has, by handle, the members that the server has added and that may have left over limits.RosterFreshness ago (P3).
-// They are not in the roster until a confirmation rules that out. See "Dating" in docs/protocol.md.
+// They are not in the roster until a confirmation rules that out. See "Dating" in proto/README.md.
 type heldMembers map[uint32]heldMember
 
 // selectMembers returns the members to apply now, and the key records of those that were held. It holds the others of listed.

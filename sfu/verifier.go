@@ -1,4 +1,4 @@
-// Package sfu lets an SFU admit the members of Rollcall's calls, and evict those who leave. docs/sfu.md has the protocol.
+// Package sfu lets an SFU admit the members of Rollcall's calls, and evict those who leave. docs/api.md has the protocol.
 //
 // A Verifier checks tickets with the federation's directory alone. A Monitor also follows the rosters of one server.
 package sfu

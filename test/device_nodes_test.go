@@ -8,7 +8,7 @@ import (
 	"github.com/rollcall/rollcall/internal/config"
 )
 
-// addDeviceNode follows docs/nodes.md, with the present release.
+// addDeviceNode follows docs/operator-guide.md, with the present release.
 func addDeviceNode(t *testing.T, voter *operator) *operator {
 	added := copyOperator(voter)
 	added.installCurrentRelease()

@@ -15,7 +15,7 @@ import (
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
-// copyOperator follows step 1 of docs/nodes.md. The copy has its own ports, because it shares the machine.
+// copyOperator follows step 1 of docs/operator-guide.md. The copy has its own ports, because it shares the machine.
 func copyOperator(o *operator) *operator {
 	copied := *o
 	copied.shell = shell{t: o.t, directory: o.t.TempDir(), executable: o.executable}

@@ -17,7 +17,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// operator sets up and runs one server with only the commands of docs/operations.md.
+// operator sets up and runs one server with only the commands of docs/operator-guide.md.
 type operator struct {
 	shell
 	authority shell

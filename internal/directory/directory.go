@@ -2,7 +2,7 @@
 //
 // A Directory is immutable, and exists only with a valid signature of its authority. Only the
 // current key of an unrevoked server authenticates a link. Every key that a server ever had stays
-// listed, so that its old events stay verifiable. docs/federation.md describes the file.
+// listed, so that its old events stay verifiable. internal/federation/README.md describes the file.
 package directory
 
 import (

@@ -1,5 +1,5 @@
 // Package keyrecord has the encodings of encrypted media keys that servers and devices share: the records that a
-// device reads, and the layout of a bundle's ciphertexts. It treats ciphertexts as bytes. docs/protocol.md specifies both.
+// device reads, and the layout of a bundle's ciphertexts. It treats ciphertexts as bytes. proto/README.md specifies both.
 package keyrecord
 
 import (

@@ -27,7 +27,7 @@ type nonceUse struct {
 	nonce keyNonce
 }
 
-// openCiphertext fails the test if key and nonce have encrypted another plaintext. It follows docs/protocol.md.
+// openCiphertext fails the test if key and nonce have encrypted another plaintext. It follows proto/README.md.
 func (a *bucketAudit) openCiphertext(t reporter, key aesKey, kind keyrecord.Kind, index Index, ciphertext []byte) []byte {
 	use := nonceUse{key: key}
 	binary.BigEndian.PutUint64(use.nonce[4:], uint64(index))

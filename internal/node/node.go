@@ -5,7 +5,7 @@
 // and Confirm return only when a quorum has confirmed this node in this same term (leadership.go). The database of
 // every node holds only committed entries (apply.go). A node takes part only once enough others have reported what
 // its disk may have forgotten (guard.go). The first node with a database creates the group, and the leader adds
-// every node that reports to it (join.go, members.go). upgrade.go has the rules beside an earlier release. docs/nodes.md has the operator's view.
+// every node that reports to it (join.go, members.go). upgrade.go has the rules beside an earlier release. docs/operator-guide.md has the operator's view.
 //
 // One goroutine, Run, owns all state. Other goroutines pass it functions, and act for it while it waits for the disk
 // (watchdog.go). A leader that cannot do its work hands over to another node (resign.go).

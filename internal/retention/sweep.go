@@ -3,7 +3,7 @@
 //
 // A Worker runs cycles of three steps. The sweep scans the store, or for an erasure its index by user, outside the core's event loop, and asks the core
 // to delete the membership records that it finds. The compaction removes them from the mirrored log, and the purge from the
-// store's files. docs/retention.md has the operator's view, and journal/decisions/roster/retention.md the design.
+// store's files. docs/operator-guide.md has the operator's view, and journal/decisions/roster/retention.md the design.
 package retention
 
 import (

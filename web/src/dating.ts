@@ -1,5 +1,5 @@
 // Computes when a message was written, from timestamps that each side echoes, so that the two clocks are never
-// compared. See "Dating" in docs/protocol.md.
+// compared. See "Dating" in proto/README.md.
 
 import type { Clock } from "./clock.js";
 

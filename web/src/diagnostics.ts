@@ -1,4 +1,4 @@
-// The causes of missing media. docs/troubleshooting.md has the action for each, and the Go SDK has the same rules.
+// The causes of missing media. docs/developer-guide.md has the action for each, and the Go SDK has the same rules.
 
 import { millisecond, second } from "./clock.js";
 import type { FrameErrorCode } from "./errors.js";

@@ -1,4 +1,4 @@
-// Guest links and the waiting room. See docs/guests.md.
+// Guest links and the waiting room. See docs/rooms.md.
 
 import { timestampDate } from "@bufbuild/protobuf/wkt";
 import { Code, ConnectError } from "@connectrpc/connect";

@@ -1,4 +1,4 @@
-// Keeps a delayed frame from adding a member that has left since. See "Dating" in docs/protocol.md.
+// Keeps a delayed frame from adding a member that has left since. See "Dating" in proto/README.md.
 
 import { second } from "./clock.js";
 import type { FrameDates } from "./dating.js";

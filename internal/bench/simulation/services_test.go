@@ -31,7 +31,7 @@ func (f *nodeFixture) newFollowerServices(token string) *client.Services {
 	return services
 }
 
-// waitForWatchedDevice follows docs/sfu.md until the stream adds deviceID, and returns how many streams that took.
+// waitForWatchedDevice follows docs/api.md until the stream adds deviceID, and returns how many streams that took.
 func waitForWatchedDevice(ctx context.Context, services *client.Services, deviceID string) (streamCount int, _ error) {
 	readStream := func() error {
 		stream, err := services.Admin.WatchRosters(ctx, &pb.WatchRostersRequest{})

@@ -24,7 +24,7 @@ const (
 	evictionLimit = time.Second
 )
 
-// simulatedSFU follows docs/sfu.md with the rosters of serverA. It never forgets a participant, so that it also sees a
+// simulatedSFU follows docs/api.md with the rosters of serverA. It never forgets a participant, so that it also sees a
 // membership return after its eviction.
 type simulatedSFU struct {
 	fixture *fixture

@@ -1,6 +1,6 @@
 # `WatchRosters` hung for ever on a silent node
 
-**Found by** a model tester, with the example of `docs/sfu.md` against three real nodes.
+**Found by** a model tester, with the example of `docs/api.md#connecting-an-sfu` against three real nodes.
 
 **Symptom.** After its follower was stopped, an SFU went on forwarding for a banned user, and never learnt of a new one.
 

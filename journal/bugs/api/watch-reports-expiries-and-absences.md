@@ -4,7 +4,7 @@
 
 **Live members expired,** in two runs. In the one whose record was kept, a ban of the watching server's user was acknowledged at 48.795 s, and that server reported the call's four other members as `ENTRY_EXPIRED` at 48.80 s.
 The room had no moderator of that server. A repetition of the other run had one such report, at the kick of the watching server's user. A server whose last user leaves a room stops following it,
-and [the manual](../../../docs/sfu.md) states this report. The checker took a server to stay in a room for good.
+and [the manual](../../../docs/api.md#connecting-an-sfu) states this report. The checker took a server to stay in a room for good.
 
 **A member stayed in `absent_members`.** Its last keep-alive was at 65 s, and its server crashed at 79 s, before the lease fired. Seven more crashes followed until 109 s, and the server was never ready for 5 s between them.
 It was ready again at 114 s, and reported the leave at 120 s. P6 keeps a membership whose device can reach the server within 5 s of its return, so the server could not end it in those runs.

@@ -1,6 +1,6 @@
 # After two machines were replaced, a brief disk error removed the third node for good
 
-**Found by** a model tester, who followed docs/nodes.md and then filled a disk for 3 s.
+**Found by** a model tester, who followed docs/operator-guide.md#several-nodes and then filled a disk for 3 s.
 
 **Symptom.** The node waited for the two removed nodes, and `status` said "3 nodes vote".
 

@@ -1,6 +1,6 @@
 # After the removal of one of three nodes, neither other node could start
 
-**Found by** a model tester, who followed docs/nodes.md.
+**Found by** a model tester, who followed docs/operator-guide.md#several-nodes.
 
 **How it showed.** `node remove` said to delete the address from `nodes.addresses`. At its next start a node exited with "expected 3 to 7 addresses", which left the other without a majority (O22).
 

@@ -1,6 +1,6 @@
 # The Go example of the manual never hung up
 
-**Found by** a model tester, who ran the example of `docs/sdk-go.md` with a context from `signal.NotifyContext`.
+**Found by** a model tester, who ran the example of `docs/developer-guide.md` with a context from `signal.NotifyContext`.
 
 **Symptom.** `Leave` returned the context's error, and the device stayed in every roster until its lease fired.
 

@@ -9,6 +9,6 @@
 **Cost.** A watch whose handshake takes over 5 s fails as `UNAVAILABLE`. A script cannot see a handshake, so TypeScript still waits 15 s, and so does Go without TLS.
 
 **Not changed.** No promise bounds that wait: P8's 10 s are for devices, and the lockout depends on keys, not on the SFU. The 15 s let a watch outlast a server's start. With three real
-nodes behind a load balancer, a watch in Node had its next first response 13 s after its node was paused. `docs/sfu.md` now states the wait.
+nodes behind a load balancer, a watch in Node had its next first response 13 s after its node was paused. `docs/api.md#connecting-an-sfu` now states the wait.
 
 **Test.** `TestWatchOfTheOnlyURLGivesUpAHungHandshakeEarly`.

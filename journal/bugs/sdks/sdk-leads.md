@@ -22,6 +22,6 @@ These were judged from the code, and not run.
 - **`omitLeavers` would hide a member after a false leave.** It records only the reasons that prove a committed leave, and such a membership never
   returns. Hiding is also the safe direction.
 - **A pause of a follower for 4 s can end a call whose static token has expired.** The SDK replaces the silent connection, and the new one is refused.
-  `docs/identity.md` requires a valid token for each reconnection.
+  `docs/operator-guide.md#let-users-in` requires a valid token for each reconnection.
 - **An `Error` can overtake a buffered first snapshot.** Before it applies a snapshot, a device sends no key or identity message that could be refused. Every other `Error`
   behind a snapshot is `UNAVAILABLE` without a delay, and closes the connection. The device then repeats its `Join`, as after a lost snapshot.

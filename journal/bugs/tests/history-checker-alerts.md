@@ -4,7 +4,7 @@
 
 | Alert | Cause | Verdict |
 | --- | --- | --- |
-| A live member expires (P6) | The observing server's last user had just been kicked from the room. All members then [leave with `ENTRY_EXPIRED`](../../../docs/sfu.md) there. It recurred in one of its three schedules, and each listed original is in a room where servers have no permanent moderator | The checker records a server's entry, but not its exit |
+| A live member expires (P6) | The observing server's last user had just been kicked from the room. All members then [leave with `ENTRY_EXPIRED`](../../../docs/api.md#connecting-an-sfu) there. It recurred in one of its three schedules, and each listed original is in a room where servers have no permanent moderator | The checker records a server's entry, but not its exit |
 | A member of an unreachable server stays for 60 s (P2) | The origin was back for 17 s while the observer was paused. The observer then got that renewal forwarded, as P3 requires | The checker ignores a path whose two hops exist at different times |
 | A device lists a silent member after 60 s (P2) | Their common server was back from a long outage, and [keeps absent members for 9 s](../nodes/bare-majority-keeps-a-silent-device.md) on its own devices. Its API named the member only as absent | The checker allows 5 s where the promises allow 10 s |
 | A server serves no rosters, with missing members, late joins and muted senders | It had started from a copy of its disk, and waited for mirrors that were down | An excused case. The checker excuses only an empty database |

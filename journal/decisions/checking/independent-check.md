@@ -150,7 +150,7 @@ An SDK without the receiver's check of the role gave 1,893 violations of P9 in o
 | dd1990e6 | Seed 6 of mixed, node-disks, failovers, links, restarts | 83 ms | Pass |
 | dd1990e6 | disks3 6 | 87 ms | Finding 4, and [the limit of snapshots](../../../test/known-issues/snapshot-revives-a-membership), twice. While the only mirror with them was away, a removal was undone for 0.4 s, a link of 3 uses was redeemed 5 times, and a leave and an unanswered ban were missing |
 | 4af1d4b1 | Seed 7 of mixed, node-disks, disks3, failovers, restarts | 82 ms | Pass |
-| 4af1d4b1 | links 7 | 32 ms | The checker's: it took a `RemoveFromCall` for a ban. The moderator's server was cut off and had not seen the guest's join, so the removal [named no membership](../../../docs/protocol.md#the-order-of-joins-and-removals). The guest stayed, and its next join had to knock |
+| 4af1d4b1 | links 7 | 32 ms | The checker's: it took a `RemoveFromCall` for a ban. The moderator's server was cut off and had not seen the guest's join, so the removal [named no membership](../../../proto/README.md#the-order-of-joins-and-removals). The guest stayed, and its next join had to knock |
 
 8. **Open: [an earlier kick that returns late hides a restored join](../../../test/known-issues/late-kick-hides-a-restored-join)** on a third server.
 

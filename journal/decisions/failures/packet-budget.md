@@ -19,7 +19,7 @@ The 570,000 writes are 238,000 deltas, 191,000 with keys, 116,000 answers to kee
 
 ## Design
 
-One token bucket pays for writes and handshakes, in [strict priority with a minimum share](../../../docs/edge.md) for each class. It replaces four gates, the flush grid and the tracking of arriving
+One token bucket pays for writes and handshakes, in [strict priority with a minimum share](../../../internal/edge/README.md) for each class. It replaces four gates, the flush grid and the tracking of arriving
 connections. Since an [outbox](../interfaces/edge.md) holds state, a write that waits absorbs the later ones, so a low rate sheds work by itself.
 
 ## Goodput
@@ -124,13 +124,13 @@ confirmations or resumes are waiting. A single shortage of up to 0.5 s after 5 s
 `limits.max_packets_per_second` if that is set. Feedback never lowers it below 200 packets a second, or below one for each device.
 
 A join is priced by the packets that it adds for its whole call. It is admitted if the pace, plus the time for the resumes that are still expected,
-would stay under 0.5 s. Otherwise it is [shed](../../../docs/failures.md#a-server-is-overloaded) after 1 s. An overloaded server also tells its peers, and each then
+would stay under 0.5 s. Otherwise it is [shed](../../../docs/monitoring.md#overload) after 1 s. An overloaded server also tells its peers, and each then
 admits 50 joins a second to the calls that they share. Resumes and automatic rejoins are never shed.
 
 Joins also stop while the process uses over 70% of its CPU capacity and its input or writes mostly wait over 10 ms. A burst may use all of it for 10 s.
 The capacity is `GOMAXPROCS`, or the control group's quota if that is less. Unmarked handshakes then get 8% of it, and a shed join's connection is closed.
 
-An unmarked connection has 7 s to get its turn, before any TLS work, and then gets an [overload notice](../../../docs/protocol.md#staying-connected). A marked one
+An unmarked connection has 7 s to get its turn, before any TLS work, and then gets an [overload notice](../../../proto/README.md#staying-connected). A marked one
 has 10 s. When file descriptors run out, the listener closes connections that are not
 authenticated WebSockets or the admin's. It closes unmarked ones that are waiting at once, and the others after 0.5 to 13 s.
 

@@ -92,5 +92,5 @@ Between incarnations, the credited time now decides.
 | The home server's API | The same | The same, if another server of the room returns that renewal, shows that membership and has no lost event to return. Otherwise a read of the roster waits until 3 s after the start, and then omits it |
 | The home server's devices | Keep it as long as other servers do, and for at least 9 s | The same |
 
-A device that has had no answer for 16 s rejoins if the server has [evidence of a disk loss](../../../docs/failures.md#a-leave-or-a-ban-is-lost-with-a-disk).
+A device that has had no answer for 16 s rejoins if the server has [evidence of a disk loss](../../../internal/core/README.md#after-a-disk-loss).
 The resume of a membership that the disk lacks waits for a late mirror until 8 s after the start.

@@ -81,7 +81,7 @@ Every extension has a price: while one device is gone for good, the server is un
 | Wait while any connection has not joined | New joiners never stop arriving. |
 | Wait for every connection that was accepted in time | One device that vanishes in its handshake holds the server for the 10 s of the handshake timeout. |
 | Be ready, and go on waiting | A renewal would cover the missing devices: 20 s of lease, the outage, the wait and 35 s of TTL exceed P2's 60 s. It needs renewals that exclude entries. |
-| **Wait for those, but only 1.5 s for each input of theirs** | Chosen; see [the rules](../../../docs/architecture.md#the-grace-period). |
+| **Wait for those, but only 1.5 s for each input of theirs** | Chosen; see [the rules](../../../internal/core/README.md#the-grace-period). |
 
 With one device gone, the simulated server is ready within 6.7 s under health checks on new connections, and within 9.2 s under a flood of incomplete requests. In the engine's
 test, 2,000 devices resume over 12 s, the last one 3 s after the others, and none is evicted.

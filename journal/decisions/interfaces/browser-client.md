@@ -15,7 +15,7 @@ shared 32-core machine, whose load average moved between 20 and 150, so they are
 | A synchronous ring whose secrets are promises | Chosen. |
 
 A poll marks holders and returns a plan, and the ciphertexts follow. A ratchet step is a new promise. The only checks
-that repeat after an `await` are `valid_until` and the replay window. The ring was written from `docs/protocol.md`
+that repeat after an `await` are `valid_until` and the replay window. The ring was written from `proto/README.md`
 and the transcripts' format, and reproduced all 20 transcripts on its first run. The Go source was read only
 afterwards, to settle what to add to the document:
 

@@ -41,7 +41,7 @@ eviction by identity misses.
 
 ## Figures
 
-The method is in [docs/sfu.md](../../../docs/sfu.md#livekit). A ban evicts in 6.4 ms and a hang-up in 5.6 ms. A hall of 2,000 real peer connections took 65 and 69 s to connect, eight at a time.
+The method is [below](#times-of-an-eviction). A ban evicts in 6.4 ms and a hang-up in 5.6 ms. A hall of 2,000 real peer connections took 65 and 69 s to connect, eight at a time.
 
 | Simultaneous leaves | First run: median, maximum | Second run |
 | --- | --- | --- |
@@ -56,3 +56,15 @@ connections that carry the leave message; it was not profiled. No member was evi
 
 LiveKit's `protocol` module brings gRPC, Pion and CEL, and makes the gateway 42 MB before stripping. So it is a module and an executable of its own. Its flags are in the
 main module, because `rollcall livekit --help` failed without that executable.
+
+## Times of an eviction
+
+| From | To the participant's eviction, median and maximum |
+| --- | --- |
+| The request for a ban | 6 ms, 14 ms |
+| A connection with an old token at LiveKit's own port | 0.47 s, 0.50 s |
+| 500 of 2,000 members' simultaneous leaves, also during a failover | 0.17 s, 0.30 s |
+| The last 1,000 members' leaves | 0.31 s, 0.42 s; 1.1 s, 1.6 s just after the other 1,000 |
+
+These are from LiveKit 1.13.11 on loopback, without tracks, by `go -C livekit test ./test -run '^$' -bench Eviction -benchtime 40x` on 3 cores of an AMD EPYC, and
+the worse of two runs of `-run Hall -v -hall-size 2000` on 11.

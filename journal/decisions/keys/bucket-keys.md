@@ -10,7 +10,7 @@ A sender in a call of 20,000 would need 131 KB/s. Each sender must still draw it
 ## Decision
 
 A sender groups the members of each origin into buckets with a key of their own, and encrypts a 16-byte seed once for each. A leave costs one bucket's members a pairwise enrolment.
-Rules 5 to 7 of the [protocol](../../../docs/protocol.md#rules-for-a-sender) give a generation the same holders as before, so the arguments for P4 and P7 are unchanged.
+Rules 5 to 7 of the [protocol](../../../proto/README.md#rules-for-a-sender) give a generation the same holders as before, so the arguments for P4 and P7 are unchanged.
 
 - **Support travels in the call entry**, where release 0.3 ignores it. Learning it from delivery reports would cost one more pairwise record for each stay. Trying a new record first and
   repeating it after a refusal would spend part of the 4.75 s that a key has to arrive.

@@ -23,6 +23,6 @@ The refresh run failed in the final comparison, which reads every room's history
 and leases fired. Part of that failure belongs to the test network's packet rate; see [resume-storm](../failures/resume-storm.md).
 
 **Chosen: renewals.** The price is protocol complexity. A renewal is not in the graph, so it needs its own rules for
-which events it covers, for second-hand copies, and for freshness ([docs/replication.md](../../../docs/replication.md)), and
+which events it covers, for second-hand copies, and for freshness ([internal/core/README.md](../../../internal/core/README.md)), and
 a history cannot prove that a member was still present at a given second. The storms were not run with refresh events:
 2,000 entries make only 100 a second.

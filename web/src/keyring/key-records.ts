@@ -1,4 +1,4 @@
-// The two encodings of `ServerFrame.keys`. See "Key records" in docs/protocol.md.
+// The two encodings of `ServerFrame.keys`. See "Key records" in proto/README.md.
 
 import type { Bytes } from "../bytes.js";
 import type { KeyIndex } from "./media-key.js";

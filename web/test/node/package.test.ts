@@ -24,7 +24,7 @@ test("the packed SDK type-checks and runs the documented example", async (contex
     { cwd },
   );
 
-  const manual = await readFile(join(repositoryRoot, "docs/sdk-typescript.md"), "utf8");
+  const manual = await readFile(join(repositoryRoot, "docs/developer-guide.md"), "utf8");
   const [, example = "", expectedOutput] = /```js\n(.*?)```.*?```text\n(.*?)```/s.exec(manual) ?? [];
   await writeFile(join(cwd, "example.mjs"), example);
   await writeFile(join(cwd, "cluster.json"), JSON.stringify(cluster.description));

@@ -39,7 +39,7 @@ const (
 
 // SfuServiceClient is a client for the rollcall.v1.SfuService service.
 type SfuServiceClient interface {
-	// GetSfuTicket proves to an SFU that the caller has a membership in a call. See docs/sfu.md.
+	// GetSfuTicket proves to an SFU that the caller has a membership in a call. See docs/api.md.
 	GetSfuTicket(context.Context, *v1.GetSfuTicketRequest) (*v1.GetSfuTicketResponse, error)
 }
 
@@ -79,7 +79,7 @@ func (c *sfuServiceClient) GetSfuTicket(ctx context.Context, req *v1.GetSfuTicke
 
 // SfuServiceHandler is an implementation of the rollcall.v1.SfuService service.
 type SfuServiceHandler interface {
-	// GetSfuTicket proves to an SFU that the caller has a membership in a call. See docs/sfu.md.
+	// GetSfuTicket proves to an SFU that the caller has a membership in a call. See docs/api.md.
 	GetSfuTicket(context.Context, *v1.GetSfuTicketRequest) (*v1.GetSfuTicketResponse, error)
 }
 

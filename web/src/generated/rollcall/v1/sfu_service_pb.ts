@@ -83,7 +83,7 @@ export const GetSfuTicketResponseSchema: GenMessage<GetSfuTicketResponse> = /*@_
  */
 export const SfuService: GenService<{
   /**
-   * GetSfuTicket proves to an SFU that the caller has a membership in a call. See docs/sfu.md.
+   * GetSfuTicket proves to an SFU that the caller has a membership in a call. See docs/api.md.
    *
    * @generated from rpc rollcall.v1.SfuService.GetSfuTicket
    */
