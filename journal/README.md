@@ -1,7 +1,7 @@
 # Journal
 
 The journal records why Rollcall is built as it is. Its figures date from each entry; [docs/performance.md](../docs/performance.md) has the current ones.
-An entry whose mechanism no longer exists says "Superseded by" in its first line. Each directory has an index, to which a new entry is added.
+An entry whose mechanism no longer exists says so in its first line, with "Superseded by" or "Superseded in part by". Each directory has an index, to which a new entry is added.
 
 ## Decisions
 

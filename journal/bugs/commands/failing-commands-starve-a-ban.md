@@ -1,6 +1,6 @@
-# Failing commands kept a concurrent ban from executing
+Superseded in part by [pending-writes](../../decisions/interfaces/pending-writes.md): the limit without `flock`.
 
-The limit without `flock` is superseded by [listing pending writes](../../decisions/interfaces/pending-writes.md).
+# Failing commands kept a concurrent ban from executing
 
 **Found by** a model developer, as the remainder of [an earlier fix](parallel-commands-starve-a-ban.md).
 

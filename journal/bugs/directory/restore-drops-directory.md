@@ -1,6 +1,6 @@
-# A restore went back to an old directory
-
 Superseded in part by [mirror-quorums](../../decisions/failures/mirror-quorums.md).
+
+# A restore went back to an old directory
 
 **Found by** a model tester, on three real servers.
 

@@ -1,6 +1,6 @@
-# A stolen key signs room events after its rotation
+Superseded by [key-retirement](../../decisions/roster/key-retirement.md).
 
-[The retirement of stolen keys](../../decisions/roster/key-retirement.md) supersedes this entry.
+# A stolen key signs room events after its rotation
 
 **Found** in a review of the threat model, and shown by a test of three engines. A thief has a moderator's server's retired key, and a listed server passes on an unban under it. Every server lifts the ban.
 

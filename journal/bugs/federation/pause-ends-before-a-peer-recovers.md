@@ -1,6 +1,6 @@
-# After a pause, a new stream adds the leavers of a starting peer
-
 Superseded by [the state machine of a room's completeness](../../decisions/roster/room-sync.md).
+
+# After a pause, a new stream adds the leavers of a starting peer
 
 **Found by** a model acting as tester, with a history checker on real processes.
 

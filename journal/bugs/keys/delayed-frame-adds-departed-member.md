@@ -1,6 +1,6 @@
-# A device added a departed member from a delayed frame
+Superseded in part by [held-additions](../../decisions/interfaces/held-additions.md): the SDKs' part.
 
-The SDKs' part is superseded by [holding only additions](../../decisions/interfaces/held-additions.md).
+# A device added a departed member from a delayed frame
 
 **Found by** the developers, when `TestBusyHourAboveThePacketLimitKeepsEveryPromise` failed once. Its crash case then failed for 2 of 30 seeds.
 

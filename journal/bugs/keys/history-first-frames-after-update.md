@@ -1,6 +1,6 @@
-# A listener that became a sender encrypted before anyone had its key
+Superseded in part by [unmuting](../../decisions/keys/unmuting.md): `StartSpeaking` encrypts at once, and receivers hold its first frames.
 
-Partly superseded by [unmuting](../../decisions/keys/unmuting.md): `StartSpeaking` encrypts at once, and receivers hold its first frames.
+# A listener that became a sender encrypted before anyone had its key
 
 **Found by** a model tester, whose own checker saw frames fail after each such `Update`.
 

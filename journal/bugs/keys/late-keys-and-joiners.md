@@ -1,6 +1,6 @@
-# Two attempts at late keys and late joiners
+Superseded in part by [key-rotation](../../decisions/keys/key-rotation.md#sooner-where-it-is-cheap), which keeps a rule like the second attempt at late keys.
 
-Its second attempt at late keys is superseded by [key-rotation](../../decisions/keys/key-rotation.md#sooner-where-it-is-cheap), which keeps such a rule.
+# Two attempts at late keys and late joiners
 
 The developers had listed both as known limits. A model developer tried a fix for each, in the simulation, and kept neither.
 

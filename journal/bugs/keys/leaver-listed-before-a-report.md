@@ -1,6 +1,6 @@
-# A server lists a departed member until a device reports its lost leave
-
 Superseded in part by [mirror-quorums](../../decisions/failures/mirror-quorums.md).
+
+# A server lists a departed member until a device reports its lost leave
 
 This is open.
 

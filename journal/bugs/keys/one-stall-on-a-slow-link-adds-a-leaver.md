@@ -1,6 +1,6 @@
-# One stall on a slow link adds a member that has left
+Superseded in part by [held-additions](../../decisions/interfaces/held-additions.md): the SDKs' part.
 
-The SDKs' part is superseded by [holding only additions](../../decisions/interfaces/held-additions.md).
+# One stall on a slow link adds a member that has left
 
 **Found by** a model tester, on real processes, with both SDKs. It is a regression of 1885cc0: d57b2b7 passes.
 

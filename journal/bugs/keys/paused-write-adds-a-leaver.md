@@ -1,6 +1,6 @@
-# After a server's pause, devices and streams added members that had left
+Superseded in part by [held-additions](../../decisions/interfaces/held-additions.md): the SDKs' part.
 
-The SDKs' part is superseded by [holding only additions](../../decisions/interfaces/held-additions.md).
+# After a server's pause, devices and streams added members that had left
 
 **Found by** a model developer, on real servers at 8b06ebb, in one of two runs with five pauses of 14 s each.
 

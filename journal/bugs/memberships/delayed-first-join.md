@@ -1,6 +1,6 @@
-# A delayed first join undid a kick, and restarted an ended call
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# A delayed first join undid a kick, and restarted an ended call
 
 **Found by** a model tester, on real servers.
 

@@ -1,6 +1,6 @@
-# A delayed join undid the hang-up of a later one
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# A delayed join undid the hang-up of a later one
 
 **Found by** two model testers.
 

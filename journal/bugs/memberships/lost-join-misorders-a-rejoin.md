@@ -1,6 +1,6 @@
-# After the loss of a join, its rejoin was wrongly admitted or refused
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# After the loss of a join, its rejoin was wrongly admitted or refused
 
 **Found by** model developers and testers, as limits of [earlier](rejoin-after-a-lost-expiry.md) [fixes](late-kick-spares-a-rejoin.md).
 

@@ -1,6 +1,6 @@
-# Two lost memberships, and one return, that stay
+Superseded in part by [lost joins](../../decisions/roster/lost-joins.md): a rollback past a join now keeps the membership.
 
-Partly superseded by [lost joins](../../decisions/roster/lost-joins.md): a rollback past a join now keeps the membership.
+# Two lost memberships, and one return, that stay
 
 Model testers showed the first two on real servers. Both stay open. A model reviewer who had not written the arguments tried to refute them.
 

@@ -1,6 +1,6 @@
-# A restart with a wrong clock misdated an earlier removal
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# A restart with a wrong clock misdated an earlier removal
 
 **Found by** a model acting as tester, on real servers. It is a cost of [the correction of a peer's dates](wrong-clock-misorders-a-delayed-join.md).
 

@@ -1,6 +1,6 @@
-# A corrected clock misordered a delayed join for 30 s
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# A corrected clock misordered a delayed join for 30 s
 
 **Found by** a model acting as tester, on real servers. It was a regression of [the correction of a peer's dates](wrong-clock-misorders-a-delayed-join.md).
 

@@ -1,6 +1,6 @@
-# A clock error of 4 s let a delayed join undo the end of a call
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# A clock error of 4 s let a delayed join undo the end of a call
 
 **Found by** a model acting as tester, on real servers.
 

@@ -1,6 +1,7 @@
 # Bugs: bans, kicks, locks, roles and the end of a call
 
 - [A restart during an interrupted fetch made a new invite ineffective](adopted-marker-refuses-a-new-invite.md)
+- [A concurrently banned moderator's promotion stays](banned-moderators-promotion-stays.md)
 - [After a short pause, `EndCall` never returned](call-end-hangs-after-a-pause.md)
 - [After a failover or a short pause, the end of a call missed an earlier joiner](call-end-misses-a-join-of-an-outage.md)
 - [An acknowledged ban or demotion was dropped because somebody else joined](core-ban-dropped-by-join.md)

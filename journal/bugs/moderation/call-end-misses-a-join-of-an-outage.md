@@ -1,6 +1,6 @@
-# After a failover or a short pause, the end of a call missed an earlier joiner
-
 Superseded by [the state machine of a room's completeness](../../decisions/roster/room-sync.md).
+
+# After a failover or a short pause, the end of a call missed an earlier joiner
 
 **Found by** a model acting as tester, on three real servers.
 

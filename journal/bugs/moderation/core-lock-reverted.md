@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md): servers no longer repeat events.
+
 # An acknowledged lock or end of a call lost to the event that it replaced
 
 **Found by** a model tester, on two real servers without a fault. A moderator had unlocked a room. The creator locked it while an invited user joined on the other server, and

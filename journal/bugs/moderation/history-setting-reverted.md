@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md): servers no longer repeat events.
+
 # A lock, an unlock or the end of a call was undone in a busy room
 
 **Found by** a model tester's history checker, on three real servers without a fault, in 10 of 10 rooms. The request returned a receipt while a new user joined on another server, and

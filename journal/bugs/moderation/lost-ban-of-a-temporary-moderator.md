@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md).
+
 # A ban was lost if one cut spanned its sender's promotion and demotion
 
 **Found by** a model tester, on real servers, in a room of version 2. The banned device decrypted a frame 32 s after the ban (P4). A ban was also lost if its sender was then kicked and invited, or banned and unbanned.

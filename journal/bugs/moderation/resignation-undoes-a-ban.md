@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md).
+
 # A fork undoes the ban of a moderator who then resigned
 
 **Found by** a model acting as tester, on real servers of this release. The directory listed one server that had not started, so new rooms had version 2.

@@ -1,6 +1,6 @@
-# A lock that was already reversed ended a joiner's membership during a heal
-
 Superseded by [the state machine of a room's completeness](../../decisions/roster/room-sync.md).
+
+# A lock that was already reversed ended a joiner's membership during a heal
 
 **Found by** a model tester, on real servers. While b was cut off, the owner locked the room, sent 300 invites and unlocked it. A guest then joined on b, and at the heal its device ended for good with `REMOVED_FROM_ROOM`.
 

@@ -1,6 +1,6 @@
-# The server believed what a Join claimed
-
 Superseded in part by [mirror-quorums](../../decisions/failures/mirror-quorums.md).
+
+# The server believed what a Join claimed
 
 **Found by** the developers, who listed both cases in the threat model. Each needs only an ordinary account.
 

@@ -1,3 +1,5 @@
+Superseded by [the quarantine](../../decisions/failures/quarantine.md).
+
 # After an earlier rollback, `node detach` discarded an acknowledged write
 
 **Found by** a model acting as tester, on real nodes, while testing [a change to `node detach`](detach-applies-an-uncommitted-ban.md).

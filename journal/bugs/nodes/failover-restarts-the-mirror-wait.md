@@ -1,6 +1,6 @@
-# A failover restarted a join's wait for a mirror
-
 Superseded in part by [mirror-quorums](../../decisions/failures/mirror-quorums.md).
+
+# A failover restarted a join's wait for a mirror
 
 **Found by** a model tester's checker, on real processes.
 

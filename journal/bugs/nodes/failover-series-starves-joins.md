@@ -1,6 +1,6 @@
-# A series of failovers starved joins while a peer was down
-
 Superseded by [the state machine of a room's completeness](../../decisions/roster/room-sync.md).
+
+# A series of failovers starved joins while a peer was down
 
 **Found by** a model acting as tester, with a history checker on real processes.
 

@@ -1,6 +1,6 @@
-# Failovers postpone a join's receipt while no mirror is reachable
-
 Superseded in part by [mirror-quorums](../../decisions/failures/mirror-quorums.md).
+
+# Failovers postpone a join's receipt while no mirror is reachable
 
 **Found by** a model acting as tester, on real processes.
 

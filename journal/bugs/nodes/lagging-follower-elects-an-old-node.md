@@ -1,6 +1,6 @@
-# A follower without the first room of version 3 elected a node of release 0.2
-
 Superseded by [the upgrade to store format 6](../../decisions/failures/node-upgrade.md).
+
+# A follower without the first room of version 3 elected a node of release 0.2
 
 **Found by** a model developer, as a lead, and then shown on real processes.
 

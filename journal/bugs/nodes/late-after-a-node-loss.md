@@ -1,6 +1,6 @@
-# Times that a node loss can still miss
+Superseded in part by [early-vote](../../decisions/failures/early-vote.md): the section on a bare majority.
 
-The section on a bare majority is superseded by [the early vote](../../decisions/failures/early-vote.md).
+# Times that a node loss can still miss
 
 The developers had listed these as known limits. The first is fixed in part.
 

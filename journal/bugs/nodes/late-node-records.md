@@ -1,6 +1,6 @@
-# A node that returned late discarded an acknowledged write
+Superseded in part by [one replay](../../decisions/failures/one-replay.md) and [the quarantine](../../decisions/failures/quarantine.md).
 
-Partly superseded by [one replay](../../decisions/failures/one-replay.md) and [the quarantine](../../decisions/failures/quarantine.md).
+# A node that returned late discarded an acknowledged write
 
 **Found by** a model tester, from a limit that the journal already described.
 

@@ -1,6 +1,6 @@
-# A late node with a higher term stopped the server for good
+Superseded in part by [node-upgrade](../../decisions/failures/node-upgrade.md): its rules for release 0.2.
 
-Its rules for release 0.2 are superseded by [the upgrade to store format 6](../../decisions/failures/node-upgrade.md).
+# A late node with a higher term stopped the server for good
 
 **Found by** a model tester, on three real nodes. While one node was down, a second was restarted a few times. Then the third crashed, the second was rolled back, and
 the first returned. Those two served. When the third returned, both left the group, and no restart brought a leader back.

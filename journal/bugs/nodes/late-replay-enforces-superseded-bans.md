@@ -1,6 +1,6 @@
-# A late replay enforced bans and unbans that the same log reversed
-
 Superseded by [one replay](../../decisions/failures/one-replay.md).
+
+# A late replay enforced bans and unbans that the same log reversed
 
 **Found by** a model tester, on real processes. A model developer showed the same for the records of a node that returns late, in the simulation.
 

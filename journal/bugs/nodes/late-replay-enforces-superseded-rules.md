@@ -1,6 +1,6 @@
-# A late replay enforced access rules that the same log superseded
-
 Superseded by [one replay](../../decisions/failures/one-replay.md).
+
+# A late replay enforced access rules that the same log superseded
 
 **Found by** a model tester, on real processes. The case of a user whom the operator had reinstated again is a regression of [an unreleased fix](late-replay-undoes-a-suspension.md).
 

@@ -1,6 +1,6 @@
-# A late replay undid a suspension if the lost rule's clock was ahead
+Superseded in part by [the end of support for release 0.2](../../decisions/roster/room-version-2-migration.md). The third fix is superseded: a rule of release 0.2 now lifts a suspension that has an ID only from after a restore. The cost is that a true reinstatement, written during a rollback to that release, must be repeated after a replay.
 
-The third fix is superseded: a rule of release 0.2 now lifts a suspension that has an ID only from after a restore. The cost is that a true reinstatement, written during a rollback to that release, must be repeated after a replay.
+# A late replay undid a suspension if the lost rule's clock was ahead
 
 **Found by** a model tester, as a lead from the code. It was reproduced on three real servers, of which one lost its disk twice.
 

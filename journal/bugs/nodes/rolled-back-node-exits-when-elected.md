@@ -1,6 +1,6 @@
-# A node that was rolled back to release 0.2 exited when it was elected
-
 Superseded by [the upgrade to store format 6](../../decisions/failures/node-upgrade.md).
+
+# A node that was rolled back to release 0.2 exited when it was elected
 
 **Found by** a model tester, on real processes.
 

@@ -1,6 +1,6 @@
-# A slow replay enforced a lifted ban after a concurrent or remote join
-
 Superseded by [one replay](../../decisions/failures/one-replay.md).
+
+# A slow replay enforced a lifted ban after a concurrent or remote join
 
 **Found by** a model developer, as the rest of [an earlier fix](late-replay-enforces-superseded-bans.md).
 

@@ -1,6 +1,6 @@
-# Two nodes on different branches of the log gave a false reason for their wait
+Superseded by [takeover](../../decisions/failures/takeover.md#elections). The outranked nodes now yield.
 
-Superseded: the outranked nodes [now yield](../../decisions/failures/takeover.md#elections).
+# Two nodes on different branches of the log gave a false reason for their wait
 
 **Found by** a model tester, on three real nodes. After a rollback had [split the log](late-node-with-a-higher-term.md), one node of the serving branch crashed before the late node returned.
 The two that ran elected nobody, and said that a majority of the nodes must be up.

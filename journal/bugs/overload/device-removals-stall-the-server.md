@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md).
+
 # A burst of device removals timed out in a room of version 2
 
 **Found by** a model acting as tester, as a regression of [naming a device's ended memberships](../memberships/removal-misses-an-expired-device.md).

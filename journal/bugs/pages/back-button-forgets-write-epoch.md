@@ -1,6 +1,6 @@
-# In Firefox, a tab that left the page and went back forgot its write epoch
-
 Superseded by [listing pending writes](../../decisions/interfaces/pending-writes.md).
+
+# In Firefox, a tab that left the page and went back forgot its write epoch
 
 **Found by** a model acting as tester, with Firefox and a real server. It was a regression of [the fix for copied tabs](copied-tab-joins-an-ended-call.md).
 

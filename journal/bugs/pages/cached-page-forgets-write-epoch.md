@@ -1,6 +1,6 @@
-# A page from the back-forward cache forgets a later page's write epoch
-
 Superseded by [listing pending writes](../../decisions/interfaces/pending-writes.md).
+
+# A page from the back-forward cache forgets a later page's write epoch
 
 **Found by** a model acting as tester, with Chromium, Firefox and a real server. It is a gap in [keeping the write epoch across a reload](page-reload-forgets-write-epoch.md), and is still open.
 

@@ -1,6 +1,6 @@
-# A duplicated tab's delayed join undid the end of the call
-
 Superseded by [listing pending writes](../../decisions/interfaces/pending-writes.md).
+
+# A duplicated tab's delayed join undid the end of the call
 
 **Found by** a model acting as tester, with Chromium and a real server. It was a regression of [keeping the write epoch across a reload](page-reload-forgets-write-epoch.md).
 

@@ -1,6 +1,6 @@
-# After a reload, a page's abandoned request undid a later lock
-
 Superseded by [listing pending writes](../../decisions/interfaces/pending-writes.md).
+
+# After a reload, a page's abandoned request undid a later lock
 
 **Found by** a model tester, with Chromium and a real server, in 3 of 3 runs.
 

@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md): servers no longer repeat events.
+
 # A heal dropped earlier joins and bans
 
 **Found** in earlier reviews of the threat model, and shown by a model tester on four honest servers. One server was cut off while a user joined there. On the other side users joined, a moderator banned one, and the

@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md).
+
 # Servers without a link missed a peer's rollback to release 0.2
 
 **Found by** a model tester, on 16 real servers.

@@ -1,6 +1,6 @@
-# A rolled-back server served before its slow mirrors had answered
-
 Superseded in part by [mirror-quorums](../../decisions/failures/mirror-quorums.md).
+
+# A rolled-back server served before its slow mirrors had answered
 
 **Found by** the simulation (seed 11100013), and shown on real processes by a model tester.
 

@@ -1,6 +1,6 @@
-# A rollback that no mirror could show revived a membership
-
 Superseded in part by [mirror-quorums](../../decisions/failures/mirror-quorums.md).
+
+# A rollback that no mirror could show revived a membership
 
 **Found by** the developers, who [argued](../../decisions/failures/lost-leaves.md#what-no-design-can-do) that it cannot be detected, and by simulation seed 7520409. A model tester showed it on real servers.
 

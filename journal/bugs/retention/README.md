@@ -4,7 +4,6 @@
 - [A history just after an entry omitted stays](api-history-after-entry.md)
 - [An arrival kept the time of a clock that had been corrected](arrival-keeps-a-corrected-clock.md)
 - [Attendance exports listed a user who never joined](attendance-of-a-cancelled-join.md)
-- [A concurrently banned moderator's promotion stays](banned-moderators-promotion-stays.md)
 - [A banned server fetched stays that began after its ban](banned-server-fetches-later-stays.md)
 - [Every command failed while the first node of `--server` was cut off](cli-stays-on-isolated-node.md)
 - [Wall clocks decided which stays a former server could read](clocks-bound-a-former-servers-reads.md)

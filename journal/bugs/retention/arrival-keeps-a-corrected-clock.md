@@ -1,6 +1,6 @@
-# An arrival kept the time of a clock that had been corrected
-
 Superseded by [unconfirmed dates](../../decisions/roster/unconfirmed-dates.md).
+
+# An arrival kept the time of a clock that had been corrected
 
 **Found by** a model acting as tester, on real servers. It was a regression of [the check at arrival](unconfirmed-dates-checked-at-arrival.md).
 

@@ -1,3 +1,5 @@
+Superseded by [unconfirmed dates](../../decisions/roster/unconfirmed-dates.md): read limits have replaced the comparison of dates.
+
 # A banned server fetched stays that began after its ban
 
 **Found by** a model tester, on real processes. It is a regression of [an unreleased fix](restore-omits-stays-of-left-rooms.md).

@@ -1,6 +1,6 @@
-# Wall clocks decided which stays a former server could read
+Superseded in part by [unconfirmed-dates](../../decisions/roster/unconfirmed-dates.md): the comparison of dates.
 
-The comparison of dates is superseded by [unconfirmed dates](../../decisions/roster/unconfirmed-dates.md).
+# Wall clocks decided which stays a former server could read
 
 **Found by** model testers and a model developer, as gaps in [three](restore-omits-stays-of-left-rooms.md) [earlier](banned-server-fetches-later-stays.md) [fixes](future-dated-stay-truncates-a-restore.md).
 

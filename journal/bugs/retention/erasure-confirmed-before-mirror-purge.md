@@ -1,3 +1,5 @@
+Superseded in part by [the end of support for release 0.2](../../decisions/roster/room-version-2-migration.md).
+
 # An erasure was confirmed while a mirror's files had the old log
 
 **Found by** a model developer, beside [a related bug](erasure-confirmed-before-follower-purge.md).

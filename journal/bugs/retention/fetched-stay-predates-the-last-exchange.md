@@ -1,6 +1,6 @@
-# A short outage let a reset clock of release 0.2 delete a new stay
-
 Superseded by [unconfirmed dates](../../decisions/roster/unconfirmed-dates.md).
+
+# A short outage let a reset clock of release 0.2 delete a new stay
 
 **Found by** a model developer, as the rest of [an earlier fix](unconfirmed-dates-checked-at-arrival.md).
 

@@ -1,6 +1,6 @@
-# One stay that was dated ahead kept later ones beyond the period
-
 Superseded by [unconfirmed dates](../../decisions/roster/unconfirmed-dates.md).
+
+# One stay that was dated ahead kept later ones beyond the period
 
 **Found by** a model tester.
 

@@ -1,6 +1,6 @@
-# A peerless server's arrival time lacks its downtime
-
 Superseded by [unconfirmed dates](../../decisions/roster/unconfirmed-dates.md).
+
+# A peerless server's arrival time lacks its downtime
 
 **Found by** a model acting as tester, on real processes.
 

@@ -1,6 +1,6 @@
-# A stay that no mirror had dated was deleted early or late
-
 Superseded by [unconfirmed dates](../../decisions/roster/unconfirmed-dates.md).
+
+# A stay that no mirror had dated was deleted early or late
 
 **Found by** a model developer, as the rest of [two](retention-origin-clock.md) [fixes](future-dated-stay-blocks-retention.md).
 

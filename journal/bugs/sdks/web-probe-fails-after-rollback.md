@@ -1,3 +1,5 @@
+Superseded by [the end of support for releases 0.1 and 0.2](../../decisions/roster/room-version-2-migration.md).
+
 # Browsers lost their memberships when their server returned to release 0.2
 
 **Found by** a model tester, with a page on another origin than the server, in Chromium and Firefox.

@@ -1,3 +1,5 @@
+Superseded by [the end of support for releases 0.1 and 0.2](../../decisions/roster/room-version-2-migration.md).
+
 # After a restore, a current peer counted as release 0.2
 
 **Found by** a model tester.

@@ -1,3 +1,5 @@
+Superseded by [the end of support for releases 0.1 and 0.2](../../decisions/roster/room-version-2-migration.md).
+
 # A distant device lost its membership beside a server of release 0.1
 
 **Found by** the developers, as a [known limit](../../decisions/failures/partial-renewals.md#not-solved).

@@ -1,3 +1,5 @@
+Superseded by [the end of support for releases 0.1 and 0.2](../../decisions/roster/room-version-2-migration.md).
+
 # An export omitted the stays that a peer of release 0.2 refused
 
 **Found by** a model developer, as a gap in [an earlier fix](../retention/restore-omits-stays-of-left-rooms.md).

@@ -1,6 +1,6 @@
-# A node of release 0.2 joined a server with rooms of version 3
-
 Superseded by [the upgrade to store format 6](../../decisions/failures/node-upgrade.md).
+
+# A node of release 0.2 joined a server with rooms of version 3
 
 **Found by** a model tester, in 3 of 3 runs. The node was added as a voter, and exited when it was elected, because it could not decode the rooms.
 

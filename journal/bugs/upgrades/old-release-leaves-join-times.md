@@ -1,6 +1,6 @@
-# An erasure during a rollback left the user's join times
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# An erasure during a rollback left the user's join times
 
 **Found by** a model acting as tester, on real servers.
 

@@ -1,3 +1,5 @@
+Superseded by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md).
+
 # A room was upgraded while one of its servers was stopped for a rollback
 
 **Found by** a model tester, on two real servers, in 2 of 2 runs. One stopped to go back to release 0.2, and an invite on the other upgraded their room meanwhile. The call split, and a ban did not cross.

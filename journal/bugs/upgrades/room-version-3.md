@@ -1,3 +1,5 @@
+Superseded in part by [the migration of room version 2](../../decisions/roster/room-version-2-migration.md): servers no longer repeat events.
+
 # Room version 3
 
 Four bugs had one cause, the replay of state resolution v2.1: [the reverted lock](../moderation/core-lock-reverted.md), [its busy variant](../moderation/history-setting-reverted.md),

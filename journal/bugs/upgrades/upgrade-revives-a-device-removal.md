@@ -1,6 +1,6 @@
-# An upgrade made an earlier removal of a device refuse its rejoin
-
 Superseded by [the order of joins on the elapsed clock](../../decisions/roster/join-order.md).
+
+# An upgrade made an earlier removal of a device refuse its rejoin
 
 **Found by** a model tester, as a regression of [the rejoin invariant](../memberships/rejoin-invariant.md).
 

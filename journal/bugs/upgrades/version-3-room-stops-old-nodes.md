@@ -1,6 +1,6 @@
-# A partly upgraded server entered a room of version 3, and its old nodes exited
-
 Superseded by [the upgrade to store format 6](../../decisions/failures/node-upgrade.md).
+
+# A partly upgraded server entered a room of version 3, and its old nodes exited
 
 **Found by** a model tester, on real servers. During a rolling upgrade of three nodes, the new leader let a user enter a room of version 3. After that leader's crash, each node of release 0.2 exited when it was elected,
 because it could not decode the room.

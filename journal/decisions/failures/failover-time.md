@@ -1,8 +1,7 @@
-# The failover of a large server
-
-The takeover described here was [replaced](takeover.md).
-
+Superseded by [takeover](takeover.md).
 Keys no longer pass the leader: [keys without a leader](../keys/leaderless-keys.md) supersedes what this entry says of the relay.
+
+# The failover of a large server
 
 ## Problem
 

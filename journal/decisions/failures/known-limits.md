@@ -1,3 +1,5 @@
+Superseded in part by [the review of the limits](../checking/limit-review.md).
+
 # Why the known limits remain
 
 The README's [known issues](../../../docs/known-issues.md) list the situations that break the text of a promise. The checker

@@ -1,6 +1,6 @@
-# Devices share a hold of the engine's mutex
+Superseded by [event-loop](../roster/event-loop.md). An event loop has since replaced the mutex.
 
-An [event loop](../roster/event-loop.md) has since replaced the mutex.
+# Devices share a hold of the engine's mutex
 
 ## Problem
 

@@ -1,6 +1,6 @@
-# When a restore from mirrors may end
+Superseded by [stale-mirror-restore](../../bugs/recovery/stale-mirror-restore.md). The rule chosen here was wrong, and a restore now waits for both mirrors.
 
-The rule chosen here was [wrong](../../bugs/recovery/stale-mirror-restore.md), and a restore now waits for both mirrors.
+# When a restore from mirrors may end
 
 **Problem.** A wiped server cannot tell an empty answer from a whole one. Its mirror may have been
 wiped or rolled back too, may be half refilled, or may be waiting for this very server.

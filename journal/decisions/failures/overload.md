@@ -1,6 +1,6 @@
-# New work waits behind open connections
+Superseded by [packet-budget](packet-budget.md). The packet budget has replaced the gates of this entry.
 
-The [packet budget](packet-budget.md) has replaced the gates of this entry.
+# New work waits behind open connections
 
 ## Problem
 

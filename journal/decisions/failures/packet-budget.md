@@ -1,6 +1,6 @@
-# One packet budget under feedback
+Superseded in part by [packet-budget-causes](../speed/packet-budget-causes.md): the start, the loss estimate and the answer to a backlog of the core.
 
-[A later entry](../speed/packet-budget-causes.md) supersedes the start, the loss estimate and the answer to a backlog of the core.
+# One packet budget under feedback
 
 ## Problem
 

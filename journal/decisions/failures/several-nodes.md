@@ -1,6 +1,6 @@
-# A server of several nodes
+Superseded in part by [leaderless-keys](../keys/leaderless-keys.md). Keys no longer pass the leader, so the relay described here is gone.
 
-Keys no longer pass the leader: [keys without a leader](../keys/leaderless-keys.md) supersedes what this entry says of the relay.
+# A server of several nodes
 
 ## Problem
 

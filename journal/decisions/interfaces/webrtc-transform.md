@@ -1,6 +1,6 @@
-# The WebRTC transform
+Superseded in part by [unmuting](../keys/unmuting.md): a frame without a key waits 5 s.
 
-Partly superseded by [unmuting](../keys/unmuting.md): a frame without a key waits 5 s.
+# The WebRTC transform
 
 ## Problem
 

@@ -1,6 +1,6 @@
-# Bucket keys
-
 Superseded in part by [the review](../checking/key-review.md): a receiver keeps two bucket keys, and an enrolment is also cleared with the deliveries.
+
+# Bucket keys
 
 ## Problem
 

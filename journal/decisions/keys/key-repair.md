@@ -1,6 +1,6 @@
-# Repairing lost keys, and waiting for slow devices
+Superseded in part by [summary rosters](../roster/summary-rosters.md): a large call's deferred report waits at most 6 s.
 
-Partly superseded by [summary rosters](../roster/summary-rosters.md): a large call's deferred report waits at most 6 s.
+# Repairing lost keys, and waiting for slow devices
 
 ## Problem
 

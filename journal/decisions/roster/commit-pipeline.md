@@ -1,3 +1,5 @@
+Superseded in part by [the event loop](event-loop.md), which has replaced the mutex.
+
 # One mutex and a batch of effects
 
 ## The problem

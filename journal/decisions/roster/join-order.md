@@ -1,7 +1,7 @@
-# The order of joins and removals on the elapsed clock
-
-[A removal and a join in transit](joins-in-transit.md) supersedes the dating of a request by its upper bound.
+Superseded in part by [joins-in-transit](joins-in-transit.md): the dating of a request by its upper bound.
 [The downtime of a reboot](reboot-downtime.md) supersedes the costs below that concern reboots, failovers, write epochs and entering through release 0.3.
+
+# The order of joins and removals on the elapsed clock
 
 **Problem.** A first join can be delayed, and a removal cannot name a membership that does not exist yet. Release 0.3 dated each removal by its signer's wall clock, corrected by an offset from the link's hello.
 Four known issues admitted a removed device under a wrong or stepping clock, and each earlier correction had caused another. On that release, `TestJoinOrderSchedules` admits the overtaken join in 12 of 64 runs, and refuses a later one in 1.

@@ -1,3 +1,5 @@
+Superseded in part by [the order of joins on the elapsed clock](join-order.md).
+
 # An old request never overrides a later decision
 
 ## Problem

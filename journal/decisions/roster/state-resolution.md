@@ -1,3 +1,5 @@
+Superseded in part by [room version 3](../../bugs/upgrades/room-version-3.md), which resolves every new room.
+
 # State resolution in proportion to the fork
 
 ## Problem

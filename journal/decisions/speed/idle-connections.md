@@ -1,6 +1,6 @@
-# Idle connections without goroutines
+Superseded in part by [device-memory](device-memory.md): the number of workers and the garbage allowance.
 
-[Device memory](device-memory.md) supersedes the number of workers and the garbage allowance.
+# Idle connections without goroutines
 
 ## Problem
 

@@ -1,6 +1,6 @@
-# Threads that follow the load, and cheaper messages
+Superseded in part by [edge](../interfaces/edge.md#threads). Threads no longer follow the load: on separate machines that cost most of the latency.
 
-Threads no longer follow the load: on separate machines that [cost most of the latency](../interfaces/edge.md#threads).
+# Threads that follow the load, and cheaper messages
 
 ## Problem
 
