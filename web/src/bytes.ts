@@ -67,6 +67,25 @@ export function areBytesEqual(left: Uint8Array, right: Uint8Array): boolean {
   return left.length === right.length && left.every((value, index) => value === right[index]);
 }
 
+const poolBufferSize = 2_048;
+
+/** Copies small arrays into shared buffers. `postMessage` costs about 7 µs for each buffer, and far less for a view. */
+export class BytePool {
+  #buffer = emptyBytes.buffer;
+  #offset = 0;
+
+  copyBytes(bytes: Uint8Array): Bytes {
+    if (this.#offset + bytes.length > this.#buffer.byteLength) {
+      this.#buffer = new ArrayBuffer(Math.max(poolBufferSize, bytes.length));
+      this.#offset = 0;
+    }
+    const copy = new Uint8Array(this.#buffer, this.#offset, bytes.length);
+    copy.set(bytes);
+    this.#offset += bytes.length;
+    return copy;
+  }
+}
+
 /**
  * Assembles the input of a WebCrypto call, which copies it before it returns. In a browser a new buffer for
  * each call costs as much as the call's cryptography. Nonces are copied out, so that they never depend on this.
@@ -75,6 +94,8 @@ export class ScratchBuffer {
   #bytes = new Uint8Array(256);
   #view = new DataView(this.#bytes.buffer);
   #size = 0;
+  /** The results of `takeBytes`, by size. A browser wraps each view once, at its first use in a call. */
+  #prefixes: Bytes[] = [];
 
   appendBytes(bytes: Uint8Array): this {
     const offset = this.#extendBy(bytes.length);
@@ -99,7 +120,11 @@ export class ScratchBuffer {
   appendField(value: Uint8Array | string): this {
     if (typeof value !== "string") return this.appendUint16(value.length).appendBytes(value);
     const offset = this.#extendBy(2 + 3 * value.length);
-    const { written } = textEncoder.encodeInto(value, this.#bytes.subarray(offset + 2));
+    // A call of `encodeInto` costs more than this loop over a name, which is ASCII in most cases.
+    let written = 0;
+    for (let code; written < value.length && (code = value.charCodeAt(written)) < 0x80; written++)
+      this.#bytes[offset + 2 + written] = code;
+    if (written < value.length) ({ written } = textEncoder.encodeInto(value, this.#bytes.subarray(offset + 2)));
     this.#view.setUint16(offset, written);
     this.#size = offset + 2 + written;
     return this;
@@ -107,7 +132,7 @@ export class ScratchBuffer {
 
   /** Returns what was appended since the previous call. It is valid until the next append. */
   takeBytes(): Bytes {
-    const bytes = this.#bytes.subarray(0, this.#size);
+    const bytes = (this.#prefixes[this.#size] ??= this.#bytes.subarray(0, this.#size));
     this.#size = 0;
     return bytes;
   }
@@ -118,6 +143,7 @@ export class ScratchBuffer {
     if (this.#size > this.#bytes.length) {
       this.#bytes = concatBytes(this.#bytes, new Uint8Array(this.#size));
       this.#view = new DataView(this.#bytes.buffer);
+      this.#prefixes = [];
     }
     return this.#size - size;
   }

@@ -3,7 +3,7 @@
 import { mapInBatches, yieldToEventLoop } from "../batches.js";
 import { type Bytes, concatBytes } from "../bytes.js";
 import type { KeyIndex } from "./media-key.js";
-import { runCipher } from "./pairwise-cipher.js";
+import { runBucketCipher } from "./pairwise-cipher.js";
 import { smallCallSize } from "./policy.js";
 import type { BundlePlan } from "./sender.js";
 
@@ -33,7 +33,7 @@ export async function encryptBundle({ key, recipients, bucketPlan, ...reporting 
   const [bucketSections, enrolmentSections, plainSections] = await Promise.all([
     mapInBatches(buckets, async ({ key, handles }) => ({
       recipients: handles.map((handle, index) => handle - (handles[index - 1] ?? 0)),
-      ciphertext: await runCipher(key, { ...operation, kind: "bucket", input: seed }),
+      ciphertext: await runBucketCipher(key, { ...operation, kind: "bucket", input: seed }),
     })).then(omitFailures),
     Promise.all(
       enrolments.map(async ({ key, handle, peer }) => ({

@@ -1,14 +1,14 @@
 // The cryptography between two memberships. It is a function of plain data, so any thread can run any job.
 
-import { type Bytes, concatBytes, decodeHex, encodeText, ScratchBuffer } from "../bytes.js";
-import { createHkdfParameters } from "../sframe.js";
+import { BytePool, type Bytes, decodeHex, emptyBytes, encodeText, ScratchBuffer } from "../bytes.js";
+import { createHkdfParameters, importKeyMaterial } from "../sframe.js";
 import { seedSize } from "./buckets.js";
 import type { RecordKind } from "./key-records.js";
 import { getGeneration, secretSize } from "./media-key.js";
 
 const label = encodeText("rollcall.v1 pairwise key");
 const seedLabel = encodeText("rollcall.v1 seed");
-const keySize = 16;
+const keyAlgorithm = { name: "AES-GCM", length: 128 };
 const scratch = new ScratchBuffer();
 
 /** The own membership's side of every pairwise channel. */
@@ -35,26 +35,22 @@ export interface ReceivedBucket {
   readonly previousKey?: Bytes | undefined;
 }
 
-/** The work for one peer. */
+/** The work for one peer. The first job has its public key, and the later ones the result of the key agreement. */
 export interface PairwiseJob {
-  /** Undefined in a lobby without names. The job then has no operation, and computes only `sharedSecret`. */
+  /** Undefined in a lobby without names. The job then has no operation. */
   readonly peerId: string | undefined;
-  readonly publicKey: Bytes;
-  /** From an earlier result, if any. */
-  readonly sharedSecret?: Bytes | undefined;
-  /** The pairwise keys from an earlier result, if any. They save the key agreement. */
-  readonly keys: Bytes | undefined;
+  readonly publicKey: Bytes | undefined;
+  readonly sharedSecret: Bytes | undefined;
   readonly bucket: ReceivedBucket | undefined;
   readonly operations: readonly KeyOperation[];
 }
 
+/** Its byte arrays share a buffer with the other results of the batch, so a long-lived one must be copied. */
 export interface PairwiseResult {
-  /** The key for sending and then the one for receiving. Empty if the peer's public key is unusable. */
-  readonly keys: Bytes | undefined;
-  /** The result of X25519 for a job without `peerId`, unless the public key is unusable. */
-  readonly sharedSecret?: Bytes | undefined;
+  /** The result of X25519 if the job had `publicKey`. Empty if that is unusable. */
+  readonly sharedSecret: Bytes | undefined;
   readonly bucket: ReceivedBucket | undefined;
-  /** One for each operation. Undefined without keys, or if a ciphertext does not authenticate. */
+  /** One for each operation. Undefined if the public key is unusable, or a ciphertext does not authenticate. */
   readonly outputs: readonly (Bytes | undefined)[];
 }
 
@@ -66,77 +62,77 @@ export interface PairwiseBatch {
 export function runPairwiseBatch({ local, jobs }: PairwiseBatch): Promise<PairwiseResult[]> {
   const infoPrefix = scratch.appendBytes(label).appendField(local.roomId).takeBytes().slice();
   const ownId = decodeHex(local.id);
-
+  const pool = new BytePool();
   const { subtle } = crypto;
-  // WebCrypto refuses an all-zero shared secret.
-  const createAlgorithm = async ({ publicKey }: PairwiseJob) => ({
-    name: "X25519",
-    public: await subtle.importKey("raw", publicKey, "X25519", true, []),
-  });
-  const computeSharedSecret = async (job: PairwiseJob) =>
-    new Uint8Array(await subtle.deriveBits(await createAlgorithm(job), local.privateKey, 256));
 
-  const deriveKeys = async (peerId: string, job: PairwiseJob): Promise<Bytes> => {
-    const secret = job.sharedSecret
-      ? await subtle.importKey("raw", job.sharedSecret, "HKDF", false, ["deriveBits"])
-      : await subtle.deriveKey(await createAlgorithm(job), local.privateKey, "HKDF", false, ["deriveBits"]);
-    const expandSecret = async (senderId: Bytes, recipientId: Bytes) => {
-      const info = scratch.appendBytes(infoPrefix).appendBytes(senderId).appendBytes(recipientId).takeBytes();
-      return new Uint8Array(await subtle.deriveBits(createHkdfParameters("SHA-256", info), secret, 8 * keySize));
-    };
-    const otherId = decodeHex(peerId);
-    return concatBytes(await expandSecret(ownId, otherId), await expandSecret(otherId, ownId));
+  const agreeKey = async (publicKey: Bytes): Promise<Bytes> => {
+    try {
+      const algorithm = { name: "X25519", public: await subtle.importKey("raw", publicKey, "X25519", true, []) };
+      return pool.copyBytes(new Uint8Array(await subtle.deriveBits(algorithm, local.privateKey, 256)));
+    } catch {
+      return emptyBytes; // WebCrypto refuses an all-zero shared secret.
+    }
   };
 
-  return Promise.all(
-    jobs.map(async (job) => {
-      if (job.peerId === undefined) {
-        const sharedSecret = await computeSharedSecret(job).catch(() => undefined);
-        return { keys: undefined, sharedSecret, bucket: undefined, outputs: [] };
+  const derivePairwiseKey = (material: CryptoKey, peerId: Bytes, method: KeyOperation["method"]) => {
+    const isOwn = method === "encrypt";
+    scratch
+      .appendBytes(infoPrefix)
+      .appendBytes(isOwn ? ownId : peerId)
+      .appendBytes(isOwn ? peerId : ownId);
+    return subtle.deriveKey(createHkdfParameters("SHA-256", scratch.takeBytes()), material, keyAlgorithm, false, [
+      method,
+    ]);
+  };
+
+  // The operations run in their order, since an enrolment has the key of the bucket records that follow it.
+  const runJob = async (job: PairwiseJob): Promise<PairwiseResult> => {
+    const sharedSecret = job.publicKey && (await agreeKey(job.publicKey));
+    const secret = sharedSecret ?? job.sharedSecret;
+    let { bucket } = job;
+    if (!secret?.length || job.peerId === undefined || job.operations.length === 0)
+      return { sharedSecret, bucket, outputs: job.operations.map(() => undefined) };
+    const peerId = decodeHex(job.peerId);
+    const outputs: (Bytes | undefined)[] = [];
+    let material: CryptoKey | undefined;
+    for (const operation of job.operations) {
+      const { method, kind = "plain", index } = operation;
+      let output: Bytes | undefined;
+      if (kind === "bucket") {
+        const key = bucket?.previousKey && index < bucket.index ? bucket.previousKey : bucket?.key;
+        output = key && (await runBucketCipher(key, operation));
+      } else {
+        material ??= await importKeyMaterial(secret);
+        output = await runCipher(await derivePairwiseKey(material, peerId, method), operation);
       }
-      const keys = job.keys ?? (await deriveKeys(job.peerId, job).catch(() => new Uint8Array()));
-      return runOperations(keys, job.peerId, job);
-    }),
-  );
+      if (output && method === "decrypt") {
+        if (kind === "enrolment" && index > (bucket?.index ?? 0n))
+          bucket = { key: output.slice(seedSize), index, previousKey: bucket?.key };
+        // After a plain record, the sender has dissolved the bucket, whose other holders may leave.
+        if (kind === "plain" && bucket?.key && index >= bucket.index) bucket = { key: undefined, index };
+        if (kind !== "plain") output = await deriveSeededSecret(output.slice(0, seedSize), peerId, index);
+      }
+      outputs.push(output && pool.copyBytes(output));
+    }
+    return { sharedSecret, bucket, outputs };
+  };
+
+  return Promise.all(jobs.map(runJob));
 }
 
-/** Runs the operations in their order, since an enrolment has the key of the bucket records that follow it. */
-async function runOperations(
-  keys: Bytes,
-  peerId: string,
-  { bucket, operations }: PairwiseJob,
-): Promise<PairwiseResult> {
-  const outputs: (Bytes | undefined)[] = [];
-  for (const operation of operations) {
-    const { method, kind = "plain", index } = operation;
-    const pairwiseKey = method === "encrypt" ? keys.subarray(0, keySize) : keys.subarray(keySize);
-    const bucketKey = bucket?.previousKey && index < bucket.index ? bucket.previousKey : bucket?.key;
-    const key = kind === "bucket" ? bucketKey : pairwiseKey;
-    const output = key && (await runCipher(key, operation));
-    const isOpened = output !== undefined && method === "decrypt";
-    if (isOpened && kind === "enrolment" && index > (bucket?.index ?? 0n))
-      bucket = { key: output.slice(seedSize), index, previousKey: bucket?.key };
-    // After a plain record, the sender has dissolved the bucket, whose other holders may leave.
-    if (isOpened && kind === "plain" && bucket?.key && index >= bucket.index) bucket = { key: undefined, index };
-    const hasSeed = isOpened && kind !== "plain";
-    outputs.push(hasSeed ? await deriveSeededSecret(output.slice(0, seedSize), decodeHex(peerId), index) : output);
-  }
-  return { keys, bucket, outputs };
+/** Resolves to undefined if a ciphertext does not authenticate. */
+export async function runBucketCipher(keyBytes: Bytes, operation: KeyOperation): Promise<Bytes | undefined> {
+  return runCipher(await crypto.subtle.importKey("raw", keyBytes, "AES-GCM", false, [operation.method]), operation);
 }
 
-/** Resolves to undefined if `keyBytes` is empty, or a ciphertext does not authenticate. */
-export async function runCipher(
-  keyBytes: Bytes,
-  { method, kind, index, input }: KeyOperation,
-): Promise<Bytes | undefined> {
+async function runCipher(key: CryptoKey, { method, kind, index, input }: KeyOperation): Promise<Bytes | undefined> {
+  const iv = scratch
+    .appendUint16(0)
+    .appendUint16(Number(kind === "enrolment"))
+    .appendUint64(index)
+    .takeBytes()
+    .slice();
   try {
-    const key = await crypto.subtle.importKey("raw", keyBytes, "AES-GCM", false, [method]);
-    const iv = scratch
-      .appendUint16(0)
-      .appendUint16(Number(kind === "enrolment"))
-      .appendUint64(index)
-      .takeBytes()
-      .slice();
     return new Uint8Array(
       await crypto.subtle[method]({ name: "AES-GCM", iv, tagLength: kind === "bucket" ? 96 : 128 }, key, input),
     );
@@ -147,7 +143,7 @@ export async function runCipher(
 
 /** Returns step 0 of the generation of `index`. */
 export async function deriveSeededSecret(seed: Bytes, senderId: Bytes, index: bigint): Promise<Bytes> {
-  const material = await crypto.subtle.importKey("raw", seed, "HKDF", false, ["deriveBits"]);
+  const material = await importKeyMaterial(seed);
   const info = scratch
     .appendBytes(seedLabel)
     .appendBytes(senderId)

@@ -81,11 +81,11 @@ test("a lobby without names counts the members, and its join needs no key agreem
   assert.equal(anna.getRoster().length, 2);
   await waitForMedia(anna, bert);
   await waitUntil("another request", 10_000, () => sent.filter((body) => body.case === "lobbyRequest").length > 2);
-  const deriveKey = context.mock.method(crypto.subtle, "deriveKey");
+  const mocks = (["deriveKey", "deriveBits"] as const).map((name) => context.mock.method(crypto.subtle, name));
   await waitForMedia(anna, bert, await joinCall(client, roomId));
-  const agreements = deriveKey.mock.calls.filter(
-    ({ arguments: [algorithm] }) => (algorithm as Algorithm).name === "X25519",
-  );
+  const agreements = mocks
+    .flatMap(({ mock }) => mock.calls)
+    .filter(({ arguments: [algorithm] }) => (algorithm as Algorithm).name === "X25519");
   assert.equal(agreements.length, 2, "only each member agrees a key with the joiner");
 });
 

@@ -9,7 +9,7 @@ import { KeyRing, type MemberEntry } from "../../src/keyring/key-ring.js";
 import { getGeneration, getStep } from "../../src/keyring/media-key.js";
 import { decodeHeader } from "../../src/sframe.js";
 
-const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
+const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveBits"])) as CryptoKeyPair;
 const publicKey = await exportPublicKey(keyPair);
 const plaintext = new Uint8Array(1);
 const origins = [0, 1, 2];

@@ -5,7 +5,7 @@ import { concatBytes, decodeHex, encodeHex, encodeInteger, encodeText, ScratchBu
 import { exportPublicKey } from "../../src/identity.js";
 import { PairwiseChannel, PairwiseQueue } from "../../src/keyring/pairwise.js";
 
-const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
+const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveBits"])) as CryptoKeyPair;
 const publicKey = await exportPublicKey(keyPair);
 const createId = (number: number) => number.toString(16).padStart(64, "0");
 const createQueue = (number: number) =>
@@ -26,7 +26,7 @@ test("an urgent peer is served first, also if it became urgent before its key ar
 });
 
 test("operations added during a job keep their order, and share one key agreement", async (context) => {
-  const deriveKey = context.mock.method(crypto.subtle, "deriveKey");
+  const deriveBits = context.mock.method(crypto.subtle, "deriveBits");
   const sending = new PairwiseChannel(createQueue(1), createId(2), publicKey);
   const receiving = new PairwiseChannel(createQueue(2), createId(1), publicKey);
   const secrets = [1, 2, 3].map((value) => new Uint8Array(32).fill(value));
@@ -39,13 +39,45 @@ test("operations added during a job keep their order, and share one key agreemen
     await Promise.resolve();
   }
   assert.deepEqual(await Promise.all(results), secrets);
-  assert.equal(deriveKey.mock.callCount(), 2);
+  assert.equal(deriveBits.mock.callCount(), 2);
+});
+
+test("a joiner's first decryptions precede its encryptions, and later ones do not", async () => {
+  const queue = createQueue(0);
+  const channels = Array.from({ length: 300 }, (_, index) => new PairwiseChannel(queue, createId(index), publicKey));
+  const runRound = async (index: bigint) => {
+    const order: string[] = [];
+    const start = (method: "encrypt" | "decrypt") =>
+      channels.map(async (channel) => {
+        await channel.runOperation({ method, index, input: new Uint8Array(48) });
+        order.push(method);
+      });
+    await Promise.all([...start("encrypt"), ...start("decrypt")]);
+    return order;
+  };
+  // The last batch has no other channel to yield to, and has at most 24.
+  assert.ok((await runRound(1n)).indexOf("encrypt") >= channels.length - 24);
+  assert.deepEqual((await runRound(2n)).slice(0, 2), ["encrypt", "decrypt"]);
+});
+
+test("a result keeps no other peer's key in memory", async () => {
+  const queue = createQueue(0);
+  const channels = [1, 2].map((number) => new PairwiseChannel(queue, createId(number), publicKey));
+  const operation = { method: "encrypt", index: 1n, input: new Uint8Array(32) } as const;
+  const outputs = await Promise.all(channels.map((channel) => channel.runOperation(operation)));
+  assert.deepEqual(
+    outputs.map((output) => output?.buffer.byteLength),
+    [48, 48],
+  );
 });
 
 test("a scratch buffer encodes fields as separate allocations would", () => {
   const scratch = new ScratchBuffer();
-  const property = fc.property(fc.array(fc.string({ unit: "binary", maxLength: 300, size: "max" })), (texts) => {
-    for (const text of texts) scratch.appendField(text);
+  const text = fc
+    .constantFrom("binary" as const, "binary-ascii" as const)
+    .chain((unit) => fc.string({ unit, maxLength: 300, size: "max" }));
+  const property = fc.property(fc.array(text), (texts) => {
+    for (const field of texts) scratch.appendField(field);
     const expected = texts.map(encodeText).flatMap((bytes) => [encodeInteger(bytes.length, 2), bytes]);
     assert.deepEqual(scratch.takeBytes(), concatBytes(...expected));
   });

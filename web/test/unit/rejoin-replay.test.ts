@@ -13,7 +13,7 @@ test("a rejoin keeps the replay windows", async (context) => {
   const { call, clock, socket } = await joinCall();
   context.after(() => call.close());
   const roomId = "!room:a";
-  const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
+  const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveBits"])) as CryptoKeyPair;
   const peer = { handle: 2, userId: "@peer:b", deviceId: "device", publicKey: await exportPublicKey(keyPair) };
   const sender = await computeMembershipId(roomId, peer);
   const drawRandomBytes = (size: number) => new Uint8Array(size);

@@ -137,7 +137,7 @@ async function joinWithVersion() {
   const { publicKey, rosterVersion } = await socket.open();
   assert.equal(rosterVersion?.replicaId, 0n);
   const createPeer = async (handle: number) => {
-    const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveKey"])) as CryptoKeyPair;
+    const keyPair = (await crypto.subtle.generateKey("X25519", false, ["deriveBits"])) as CryptoKeyPair;
     const entry = { handle, userId: `@peer${handle}:a`, deviceId: "device", isSender: true };
     return { ...entry, publicKey: await exportPublicKey(keyPair) };
   };

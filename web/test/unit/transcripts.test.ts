@@ -162,7 +162,7 @@ for (const fileName of fileNames) {
     const ring = new KeyRing({
       roomId: transcript.room_id,
       id: transcript.id,
-      privateKey: await crypto.subtle.importKey("pkcs8", encodedKey, "X25519", false, ["deriveKey"]),
+      privateKey: await crypto.subtle.importKey("pkcs8", encodedKey, "X25519", false, ["deriveBits"]),
       getTime: () => now,
       drawRandomBytes: (size) => {
         assert.ok(random.length >= size, `the ring draws ${size} bytes at ${now}, the step has ${random.length}`);
