@@ -66,6 +66,10 @@ func (m *Machine) IsGraceProlonged() bool {
 	return max(m.graceEndsAt, m.lastProbeDeadline).Sub(m.graceStartedAt) > limits.ConvergenceTimeout
 }
 
+// AwaitsResumes reports whether a grace period runs for any device. The credit of a failover does not count, since it
+// delays only the leaves (P6), and gives the rosters no more time to agree (P8).
+func (m *Machine) AwaitsResumes(now clock.Time) bool { return now < m.graceEndsAt || m.HasProbes(now) }
+
 // GetGraceStartTime identifies the latest grace period.
 func (m *Machine) GetGraceStartTime() clock.Time { return m.graceStartedAt }
 

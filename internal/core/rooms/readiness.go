@@ -82,15 +82,15 @@ func (t *Table) canListUnresumed(r *replication.Room) bool {
 }
 
 // RequireRoster fails while the API would omit members of r that are expected back within seconds. With needsWholeRoster, it
-// fails until each member that the API cannot list has resumed or expired. So it does after a disk loss, when no prolonged
-// grace period makes the API list them.
+// fails until each member that the API cannot list has resumed or expired. So it does in the grace period after a disk loss,
+// in which the API cannot list them.
 func (r *Room) RequireRoster(needsWholeRoster bool) error {
 	t := r.table
 	if !t.Calls.HasUnresumedMember(r.Call) {
 		return nil
 	}
 	canList := t.canListUnresumed(r.Room)
-	if (needsWholeRoster || t.GetLogStatus() == recovery.LogTruncated) && t.Recovery.OmitsUnresumed(t.Now, canList) ||
+	if (needsWholeRoster || t.GetLogStatus() == recovery.LogTruncated && t.Recovery.AwaitsResumes(t.Now)) && t.Recovery.OmitsUnresumed(t.Now, canList) ||
 		t.Recovery.IsListingIncomplete(t.Now, canList && !t.Calls.HasUnlistedMember(r.Call)) {
 		return t.newUnreadyError("the room's devices to resume")
 	}
