@@ -42,6 +42,15 @@ func TestReceiptSaysWhetherAMirrorWasReachable(t *testing.T) {
 			script: banWithMirroredReceipt, allowed: 21.999, forbidden: 22, expected: []Rule{RuleFalselyMirrored},
 		},
 		{
+			name: "true while the mirrors are paused", faults: []Fault{newFault(Pause, 21, 99, 1, 2)},
+			script: banWithMirroredReceipt, allowed: 21.999, forbidden: 22, expected: []Rule{RuleFalselyMirrored},
+		},
+		{
+			name:   "true after the mirrors have run during a pause of the server",
+			faults: []Fault{newFault(Pause, 15, 22, 1, 2), newFault(Pause, 21, 23, 0), newFault(Pause, 22.5, 99, 1, 2)},
+			script: banWithMirroredReceipt, allowed: 23, forbidden: 23.001, expected: []Rule{RuleFalselyMirrored},
+		},
+		{
 			name: "true in a cut", faults: []Fault{newFault(Partition, 21, 99, 0)},
 			script: banWithMirroredReceipt, allowed: 21.999, forbidden: 22, expected: []Rule{RuleFalselyMirrored},
 		},

@@ -190,7 +190,9 @@ type timelineBuilder struct {
 	// heardAt is, for each path, the latest time at which the source sent something that can have
 	// reached the target.
 	heardAt []time.Duration
-	epochs  []reachabilityEpoch
+	// isBuffered is set for a path while its paused target may have unread data of its source.
+	isBuffered []bool
+	epochs     []reachabilityEpoch
 }
 
 func newTimelineBuilder(timeline *Timeline) *timelineBuilder {
@@ -199,6 +201,7 @@ func newTimelineBuilder(timeline *Timeline) *timelineBuilder {
 		timeline:    timeline,
 		routes:      make([]route, count),
 		routedSince: make([]time.Duration, count),
+		isBuffered:  make([]bool, count),
 		heardAt:     slices.Repeat([]time.Duration{always}, count),
 	}
 }
@@ -239,6 +242,11 @@ func (b *timelineBuilder) addExpiries(epoch interval, network *topology) {
 	count := len(reaches)
 	for index := range b.timeline.paths {
 		source, target := index/count, index%count
+		if b.isBuffered[index] && !network.isDown[target] {
+			// The target reads that data now, even if the source is paused in turn.
+			b.timeline.paths[index].reached.add(epoch.start, epoch.start+1)
+		}
+		b.isBuffered[index] = network.isPaused[target] && (b.isBuffered[index] || !network.isProvablyDown[source] && !network.isDropped[source][target])
 		if reaches[source][target] {
 			b.heardAt[index] = epoch.end
 			b.timeline.paths[index].reached.add(epoch.start, epoch.end)

@@ -10,6 +10,8 @@ type topology struct {
 	// isDown lifts a server's obligations. isProvablyDown implies it, and obliges the others to expire that server's members.
 	// They differ while a node that has returned may or may not vote yet.
 	isDown, isProvablyDown, isIsolated []bool
+	// isPaused is set while a server's sockets take data that it does not read.
+	isPaused []bool
 	// isDropped[a][b] is set when what a sends to b is lost.
 	isDropped [][]bool
 	// roundTrip and isCapped apply to every link of a server.
@@ -22,6 +24,7 @@ func newTopology(options TimelineOptions, at time.Duration) *topology {
 	network := &topology{
 		isDown:     make([]bool, count),
 		isIsolated: make([]bool, count),
+		isPaused:   make([]bool, count),
 		isDropped:  newMatrix(count),
 		roundTrip:  slices.Repeat([]time.Duration{options.RoundTrip}, count),
 		isCapped:   make([]bool, count),
@@ -36,6 +39,7 @@ func newTopology(options TimelineOptions, at time.Duration) *topology {
 		for _, server := range fault.Servers {
 			switch {
 			case fault.stopsServer():
+				network.isPaused[server] = fault.Kind == Pause && (network.isPaused[server] || !network.isDown[server])
 				network.isDown[server] = true
 				network.isProvablyDown[server] = network.isProvablyDown[server] || !fault.isUpperBound
 			case fault.Kind == Isolate:
