@@ -19,7 +19,8 @@ type deviceRoster struct {
 	changedAt map[int]time.Duration
 	// checkedUntil is the end of the last check of the whole roster.
 	checkedUntil time.Duration
-	summary      summaryState
+	// summary has the present count. sampledSummary has an earlier one, which is judged watchDelay after it arrived.
+	summary, sampledSummary summaryState
 }
 
 // RecordRosterAddition records that a membership, possibly its own, entered the device's roster.

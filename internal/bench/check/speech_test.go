@@ -124,6 +124,14 @@ func TestSummaryBoundaries(t *testing.T) {
 			h.joinListener("dave", true).RecordSummaryCount(time.Second, int(memberCount))
 			h.advanceTo(20)
 		}, 4, 5, []Rule{RuleCountDisagrees}},
+		{"a count that changes twice a second is judged too", nil, func(h *history, memberCount float64) {
+			dave := h.joinListener("dave", true)
+			for at := 15.0; at < 18; at += 0.5 {
+				h.advanceTo(at)
+				dave.RecordSummaryCount(h.now, int(memberCount))
+			}
+			dave.RecordSummaryCount(h.now, 4)
+		}, 4, 5, []Rule{RuleCountDisagrees}},
 		{"a summary keeps a sender", nil, func(h *history, seconds float64) {
 			dave := h.joinListener("dave", true)
 			h.advanceTo(20)
@@ -155,6 +163,24 @@ func TestSummaryBoundaries(t *testing.T) {
 			h.advanceTo(seconds)
 			dave.RecordRosterPage(h.now, []MembershipID{frank.id}, true)
 		}, 30, 30.001, []Rule{RulePageDisagrees}},
+		{"a page has no member of a server that was cut off 60 s ago", []Fault{newFault(Partition, 20, 90, 2)}, func(h *history, seconds float64) {
+			dave := h.joinListener("dave", true)
+			h.advanceTo(55)
+			h.changeRosters(h.carol, entryExpired, 0, 1)
+			for _, p := range []*participant{h.alice, h.bob, dave} {
+				h.changeRosters(p, entryExpired, 2)
+			}
+			dave.RecordRosterRemoval(h.now, h.carol.id, entryExpired)
+			dave.RecordSummaryCount(h.now, 3)
+			h.advanceTo(seconds)
+			dave.RecordRosterPage(h.now, []MembershipID{h.carol.id}, false)
+			h.advanceTo(90)
+			for _, p := range h.participants {
+				h.changeRosters(p, added)
+			}
+			dave.RecordRosterAddition(h.now, h.carol.id)
+			dave.RecordSummaryCount(h.now, 4)
+		}, 80, 80.001, []Rule{RulePageDisagrees}},
 		{"a page has no ghost", nil, func(h *history, seconds float64) {
 			erin, dave := h.joinListener("erin", false), h.joinListener("dave", true)
 			h.advanceTo(20)

@@ -47,12 +47,19 @@ func (d *Device) RecordSummaryCount(now time.Duration, memberCount int) {
 		d.checkCount(d.getCheckedInterval(now))
 	}
 	d.roster.summary = summaryState{memberCount, now}
+	if sampled := &d.roster.sampledSummary; sampled.memberCount == 0 || sampled.countedAt+watchDelay <= now {
+		*sampled = d.roster.summary
+	}
 }
 
 // checkCount checks that, near the end of checked, the count follows from every change on the home server that is older than
 // agreementLimit, and from some of the later ones. The server's stream gets watchDelay to show those.
 func (d *Device) checkCount(checked interval) {
 	c, summary, at := d.call, d.roster.summary, checked.end-watchDelay
+	if sampled := d.roster.sampledSummary; at < summary.countedAt && sampled.countedAt <= at {
+		// No count of a busy call lasts for watchDelay.
+		summary, at = sampled, sampled.countedAt
+	}
 	if summary.memberCount == 0 || at < max(checked.start, summary.countedAt) || !c.timeline.servers[d.home].reachableSettled.contains(at) {
 		return
 	}
@@ -113,6 +120,13 @@ func (d *Device) RecordRosterPage(now time.Duration, ids []MembershipID, hasMore
 	server := c.getServer(d.home)
 	if !own.isSettled(c.timeline, now) || !server.isCheckable() {
 		return
+	}
+	for index := range listed.all() {
+		m := c.listMemberships()[index]
+		// checkGhost has judged the members that have left.
+		if found := c.findOverduePresence(m, d.home, interval{now - 1, now}); found.rule != "" && found.rule != RuleDepartedMemberKept {
+			c.violations.add(RulePageDisagrees, now, m, "a page of %v %s", own, found.describe(m))
+		}
 	}
 	for _, m := range c.listMembers() {
 		isInRange := compareNames(m.device, d) > 0 && (!hasMore || last == nil || compareNames(m.device, last) < 0)

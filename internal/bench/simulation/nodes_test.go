@@ -450,10 +450,9 @@ func mayAwaitWipedNodes(faults []scenario.Fault, at scenario.Seconds) bool {
 	return false
 }
 
-// isExcused reports whether violation may come from a wrong assumption of the checker about when a majority votes.
-func isExcused(faults []scenario.Fault, violation check.Example) bool {
-	at := scenario.Seconds(violation.AtS)
-	return mayLackMajority(faults, at) && !slices.Contains(timelessRules, violation.Rule) && mayAwaitWipedNodes(faults, at)
+// isMajorityUnknown reports whether the checker may be wrong at a time about whether a majority votes.
+func isMajorityUnknown(faults []scenario.Fault, at scenario.Seconds) bool {
+	return mayLackMajority(faults, at) && mayAwaitWipedNodes(faults, at)
 }
 
 func TestOverlappingNodeSchedules(t *testing.T) {
@@ -469,15 +468,15 @@ func TestOverlappingNodeSchedules(t *testing.T) {
 					f.Errorf("the run checked %v obligations, expected some of P3 or P4", report.Checks)
 				}
 				for _, example := range report.Examples {
-					if !isExcused(s.Faults, example) {
+					if slices.Contains(timelessRules, example.Rule) || !isMajorityUnknown(s.Faults, scenario.Seconds(example.AtS)) {
 						f.Fatalf("%s: violations %v\n%s%s\n%s", s.Name, report.ViolationsByRule, FormatScenario(s), example.Message, strings.Join(example.Timeline, "\n"))
 					}
 				}
 				// The examples are only the first violations of each rule.
 				for number, second := range report.Seconds {
 					start := scenario.Seconds(number)
-					if second.ViolationCount > 0 && !mayLackMajority(s.Faults, start) && !mayLackMajority(s.Faults, start+1) {
-						f.Fatalf("%s: second %d has %d violations of %v, and no overlap of faults\n%s", s.Name, number, second.ViolationCount, report.ViolationsByRule, FormatScenario(s))
+					if second.ViolationCount > 0 && !isMajorityUnknown(s.Faults, start) && !isMajorityUnknown(s.Faults, start+1) {
+						f.Fatalf("%s: second %d has %d violations of %v, and no wipe whose nodes a fault delays\n%s", s.Name, number, second.ViolationCount, report.ViolationsByRule, FormatScenario(s))
 					}
 				}
 			})
