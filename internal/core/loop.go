@@ -26,6 +26,8 @@ const (
 	laneCount
 )
 
+var laneNames = [laneCount]string{"commit", "control", "edge", "peer", "write", "read", "adoption"}
+
 const (
 	// laneCapacity only saves wake-ups: further submitters wait in order too.
 	laneCapacity = 64
@@ -57,7 +59,10 @@ func (e *Engine) startLoop() {
 func (e *Engine) runLoop() {
 	defer close(e.stopped)
 	for e.loop.Err == nil {
-		e.runTask(e.takeTask())
+		next := e.takeTask()
+		startedAt := time.Now()
+		e.runTask(next)
+		e.options.Metrics.laneDurations[next.lane].Add(int64(time.Since(startedAt)))
 	}
 }
 

@@ -1,6 +1,10 @@
 package core
 
 import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +19,17 @@ type Metrics struct {
 	rosterDisagreements prometheus.Counter
 	replicationLag      *prometheus.GaugeVec
 	commitDuration      prometheus.Histogram
+	// laneDurations has the time.Duration for which the tasks of each lane have occupied the event loop.
+	laneDurations [laneCount]atomic.Int64
+}
+
+// describeLaneDurations returns an attribute for a log record.
+func (m *Metrics) describeLaneDurations() slog.Attr {
+	attributes := make([]slog.Attr, laneCount)
+	for index, name := range laneNames {
+		attributes[index] = slog.Duration(name, time.Duration(m.laneDurations[index].Load()).Round(time.Millisecond))
+	}
+	return slog.GroupAttrs("loop_time", attributes...)
 }
 
 // NewMetrics registers the metrics with registerer, which may be nil.

@@ -139,7 +139,7 @@ func (e *Engine) completeTakeover() {
 		_ = e.waitForSignal(context.Background(), isDue) // adoptRooms reports a stop.
 	}
 	if e.adoptRooms(rooms) == nil && !e.hasStopped() {
-		e.options.Logger.Info("all rooms have been adopted", "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond))
+		e.options.Logger.Info("all rooms have been adopted", "duration", e.options.Clock.Now().Sub(e.options.StartedAt).Round(time.Millisecond), e.options.Metrics.describeLaneDurations())
 	}
 }
 

@@ -3,9 +3,11 @@ package server
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"runtime/pprof"
@@ -24,6 +26,7 @@ import (
 	"github.com/rollcall/rollcall/internal/gateway"
 	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
+	"github.com/rollcall/rollcall/internal/platform/governor"
 	"github.com/rollcall/rollcall/internal/platform/marker"
 	"github.com/rollcall/rollcall/internal/platform/tcp"
 	"github.com/rollcall/rollcall/internal/store"
@@ -33,24 +36,27 @@ import (
 var (
 	takeoverDeviceCount    = flag.Int("device-count", 50_000, "devices on the server that loses its leader")
 	takeoverLargeRoomCount = flag.Int("large-room-count", 0, "active rooms with 15,000 past members")
+	takeoverRoomSize       = flag.Int("room-size", 7, "devices of that server in each room")
+	takeoverPeerCount      = flag.Int("peer-count", 1, "other servers")
+	takeoverSharedRoomRate = flag.Float64("peers-per-room", 0.5, "mean number of other servers in a room, each with two devices")
 	takeoverJoinRate       = flag.Int("join-rate", 800, "joins a second before and after the fault")
 	takeoverNodeRoundTrip  = flag.Duration("node-round-trip", 10*time.Millisecond, "between the nodes")
 	takeoverProfilePath    = flag.String("takeover-profile", "", "file for a CPU profile of the time after the fault")
 )
 
 const (
-	devicesPerRoom    = 7
 	pastMemberCount   = 15_000
 	fillConcurrency   = 256
 	takeoverWarmUp    = 12 * time.Second
-	takeoverDuration  = 6 * time.Second
+	takeoverDuration  = 8 * time.Second
 	sampledRoomStride = 50
 )
 
-// BenchmarkTakeover cuts the power of the leader of three nodes. Every second room has two members on a second server. The devices
+// BenchmarkTakeover cuts the power of the leader of three nodes. The devices
 // have no sockets and exchange no keys. Those of the leader resume on the followers 1 to 2 s after the fault.
-// Each metric but those of the joins counts from the fault.
+// Each metric but those of the joins counts from the fault. The profile has the label host.
 func BenchmarkTakeover(b *testing.B) {
+	governor.UseHugePages()
 	for b.Loop() {
 		f := startTakeoverFixture(b)
 		f.fillRooms()
@@ -80,11 +86,11 @@ func (n *takeoverNode) Handle(ctx context.Context, record slog.Record) error {
 
 type takeoverFixture struct {
 	*testing.B
-	leader, peer *takeoverNode
-	followers    []*takeoverNode
-	roomIDs      []string
-	userCount    atomic.Int64
-	stop         func()
+	leader           *takeoverNode
+	followers, peers []*takeoverNode
+	roomIDs          []string
+	userCount        atomic.Int64
+	stop             func()
 
 	mutex   sync.Mutex // guards devices
 	devices []*fakeDevice
@@ -108,15 +114,20 @@ func startTakeoverFixture(b *testing.B) *takeoverFixture {
 		}
 		return described
 	}
-	hosts := []string{"large.test", "b.large.test", "c.large.test", "peer.test"}
-	federation, err := cluster.New(cluster.Options{RootDirectory: b.TempDir(), UsePlainHTTP: true, Servers: []cluster.ServerOptions{describeServer(hosts[0], hosts[1:3]...), describeServer(hosts[3])}})
+	hosts := []string{"large.test", "b.large.test", "c.large.test"}
+	servers := []cluster.ServerOptions{describeServer(hosts[0], hosts[1:]...)}
+	for index := range *takeoverPeerCount {
+		host := fmt.Sprintf("peer%d.test", index)
+		hosts, servers = append(hosts, host), append(servers, describeServer(host))
+	}
+	federation, err := cluster.New(cluster.Options{RootDirectory: b.TempDir(), UsePlainHTTP: true, Servers: servers})
 	f.requireSuccess(err)
 	ctx, cancel := context.WithCancel(b.Context())
 	var processes sync.WaitGroup
 	f.stop = func() { cancel(); processes.Wait() }
 	b.Cleanup(f.stop)
 	var nodes []*takeoverNode
-	for index, identity := range append(slices.Clone(federation.Servers[0].Nodes), federation.Servers[1]) {
+	for index, identity := range append(slices.Clone(federation.Servers[0].Nodes), federation.Servers[1:]...) {
 		n := &takeoverNode{host: network.GetHost(hosts[index]), Handler: slog.DiscardHandler}
 		if testing.Verbose() {
 			n.Handler = slog.NewTextHandler(os.Stderr, nil).WithAttrs([]slog.Attr{slog.String("host", hosts[index])})
@@ -132,13 +143,15 @@ func startTakeoverFixture(b *testing.B) *takeoverFixture {
 		})
 		nodeContext, stopNode := context.WithCancel(ctx)
 		n.cancel, nodes = stopNode, append(nodes, n)
-		processes.Go(func() { _ = n.serve(nodeContext) }) // A node that has failed does not become ready.
+		processes.Go(func() {
+			pprof.Do(nodeContext, pprof.Labels("host", hosts[index]), func(ctx context.Context) { _ = n.serve(ctx) }) // A node that has failed does not become ready.
+		})
 	}
 	for _, n := range nodes {
 		<-n.loaded
 		f.waitUntil("the nodes are ready", func() bool { return n.checkReady() == nil })
 	}
-	f.leader, f.followers, f.peer = nodes[0], nodes[1:3], nodes[3]
+	f.leader, f.followers, f.peers = nodes[0], nodes[1:3], nodes[3:]
 	processes.Go(func() { f.sendKeepAlives(ctx) })
 	return f
 }
@@ -263,6 +276,15 @@ func (f *takeoverFixture) sendKeepAlives(ctx context.Context) {
 	}
 }
 
+// listPeers returns the other servers of a room.
+func (f *takeoverFixture) listPeers(roomIndex int) (peers []*takeoverNode) {
+	countUpTo := func(roomCount int) int { return int(math.Ceil(float64(roomCount) * *takeoverSharedRoomRate)) }
+	for index := countUpTo(roomIndex); index < countUpTo(roomIndex+1); index++ {
+		peers = append(peers, f.peers[index%len(f.peers)])
+	}
+	return peers
+}
+
 // fillRooms puts the large rooms first.
 func (f *takeoverFixture) fillRooms() {
 	current, err := f.leader.getRun()
@@ -275,17 +297,17 @@ func (f *takeoverFixture) fillRooms() {
 		}
 		f.requireSuccess(group.Wait())
 	}
-	f.roomIDs = make([]string, *takeoverDeviceCount/devicesPerRoom)
+	f.roomIDs = make([]string, *takeoverDeviceCount / *takeoverRoomSize)
 	runAll(len(f.roomIDs), func(index int) (err error) {
 		f.roomIDs[index], _, err = current.engine.CreateRoom(f.Context(), f.newUserID(f.leader), "", pb.JoinRule_JOIN_RULE_PUBLIC, 0)
 		return err
 	})
 	runAll(len(f.roomIDs), func(index int) (err error) {
-		for count := 0; count < devicesPerRoom && err == nil; count++ {
+		for count := 0; count < *takeoverRoomSize && err == nil; count++ {
 			err = f.joinCall([]*takeoverNode{f.followers[0], f.followers[1], f.leader}[count%3], f.roomIDs[index])
 		}
-		for count := 0; count < 2 && index%2 == 0 && err == nil; count++ {
-			err = f.joinCall(f.peer, f.roomIDs[index])
+		for _, peer := range f.listPeers(index) {
+			err = errors.Join(err, f.joinCall(peer, f.roomIDs[index]), f.joinCall(peer, f.roomIDs[index]))
 		}
 		return err
 	})
@@ -315,14 +337,30 @@ func (f *takeoverFixture) offerJoins(duration time.Duration) []time.Duration {
 	return latencies
 }
 
-// waitForConfirmations returns when a sample of the shared rooms on n has a confirmation of the other server from after since.
-func (f *takeoverFixture) waitForConfirmations(n *takeoverNode, since clock.Time) {
+// waitForConfirmations returns when a sample of the shared rooms has confirmations of the other servers from after since, on a follower or on a peer.
+func (f *takeoverFixture) waitForConfirmations(isOnPeer bool, since clock.Time) {
 	for index := 0; index < len(f.roomIDs); index += sampledRoomStride {
-		f.waitUntil("the servers confirm each other", func() bool {
-			origins := n.edge.DescribeRoom(f.roomIDs[index]).GetOrigins()
-			return len(origins) > 0 && clock.Time(origins[0].ConfirmedAtUs) > since
-		})
+		for _, n := range f.listPeers(index) {
+			if !isOnPeer {
+				n = f.followers[0]
+			}
+			f.waitUntil("the servers confirm each other", func() bool {
+				origins := n.edge.DescribeRoom(f.roomIDs[index]).GetOrigins()
+				return len(origins) > 0 && !slices.ContainsFunc(origins, func(o *pb.RoomOrigin) bool { return clock.Time(o.ConfirmedAtUs) <= since })
+			})
+		}
 	}
+}
+
+// waitForAllRosters returns when the next leader has begun a stream of all rosters.
+func (f *takeoverFixture) waitForAllRosters() {
+	errReceived := errors.New("the first response has arrived")
+	f.waitUntil("a follower serves all rosters", func() bool {
+		return slices.ContainsFunc(f.followers, func(n *takeoverNode) bool {
+			current, err := n.getRun()
+			return err == nil && errors.Is(current.engine.WatchRosters(f.Context(), nil, func(*pb.WatchRostersResponse) error { return errReceived }), errReceived)
+		})
+	})
 }
 
 func (f *takeoverFixture) measureTakeover() {
@@ -350,9 +388,13 @@ func (f *takeoverFixture) measureTakeover() {
 		}
 		reportDuration(time.Since(failedAt), "resumed")
 	})
-	for name, n := range map[string]*takeoverNode{"peer-confirmed": f.followers[0], "confirmed-on-peer": f.peer} {
+	observers.Go(func() {
+		f.waitForAllRosters()
+		reportDuration(time.Since(failedAt), "all-rosters")
+	})
+	for name, isOnPeer := range map[string]bool{"peer-confirmed": false, "confirmed-on-peer": true} {
 		observers.Go(func() {
-			f.waitForConfirmations(n, failedAtReading.Add(50*time.Millisecond))
+			f.waitForConfirmations(isOnPeer, failedAtReading.Add(50*time.Millisecond))
 			reportDuration(time.Since(failedAt), name)
 		})
 	}
