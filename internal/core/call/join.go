@@ -40,6 +40,8 @@ type Join struct {
 	confirmedAt, leaseStartedAt clock.Time
 	// hasProvenLease is the result of provesLostLease, until a device reports the membership's leave.
 	hasProvenLease bool
+	// awaitsRoom is set if the join was parked for ErrBusy, so that only ResumeJoins can change its decision.
+	awaitsRoom bool
 }
 
 // isFromEdge reports whether j is an edge's resume at a new core, which no device has sent.
@@ -148,7 +150,7 @@ func (m *Machine) startJoin(j *Join) {
 	}
 	known, err := m.host.FindRoom(j.Message.RoomId)
 	if err != nil {
-		m.parkJoin(j)
+		m.failJoin(j, err)
 		return
 	}
 	restoreLostJoin(m, known, j)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/limits"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -45,9 +46,11 @@ func (m *Machine) setState(j *Join, state joinState) {
 	switch j.state {
 	case joinParked, joinRetained:
 		delete(m.parked, j.ID)
-		if m.parkedCounts[j.Message.RoomId]--; m.parkedCounts[j.Message.RoomId] == 0 {
-			delete(m.parkedCounts, j.Message.RoomId)
+		ofRoom := m.parkedByRoom[j.Message.RoomId]
+		if delete(ofRoom, j.ID); len(ofRoom) == 0 {
+			delete(m.parkedByRoom, j.Message.RoomId)
 		}
+		j.awaitsRoom = false
 	case joinBound, joinAttached:
 		if j.state == joinAttached {
 			s.addOutput(&pb.SessionOutput{Body: &pb.SessionOutput_Detachment{Detachment: &pb.Detachment{}}})
@@ -64,8 +67,10 @@ func (m *Machine) setState(j *Join, state joinState) {
 		if replaced := m.parked[j.ID]; replaced != nil {
 			m.setState(replaced, joinEnded)
 		}
-		m.parked[j.ID] = j
-		m.parkedCounts[j.Message.RoomId]++
+		if m.parkedByRoom[j.Message.RoomId] == nil {
+			m.parkedByRoom[j.Message.RoomId] = make(map[event.MembershipID]*Join)
+		}
+		m.parked[j.ID], m.parkedByRoom[j.Message.RoomId][j.ID] = j, j
 	case joinDeferred:
 		m.deferredJoins[j.Message.RoomId] = append(m.deferredJoins[j.Message.RoomId], j)
 	case joinBound:
@@ -88,6 +93,7 @@ func (m *Machine) endJoin(s *session) {
 func (m *Machine) failJoin(j *Join, cause error) {
 	if errors.Is(cause, ErrBusy) {
 		m.parkJoin(j)
+		j.awaitsRoom = true
 		return
 	}
 	m.setState(j, joinEnded)
@@ -119,12 +125,17 @@ func (m *Machine) retainJoin(j *Join, cause error) {
 
 // ResumeJoins queues the parked joins of a room again, or with an empty roomID all of them, oldest session first.
 func (m *Machine) ResumeJoins(roomID string) {
-	if roomID != "" && m.parkedCounts[roomID] == 0 {
-		return
+	parked := m.parkedByRoom[roomID]
+	if roomID == "" {
+		parked = m.parked
 	}
+	m.resumeSelectedJoins(parked, func(*Join) bool { return true })
+}
+
+func (m *Machine) resumeSelectedJoins(parked map[event.MembershipID]*Join, isSelected func(*Join) bool) {
 	var resumed []*Join
-	for _, j := range m.parked {
-		if j.state == joinParked && (roomID == "" || j.Message.RoomId == roomID) {
+	for _, j := range parked {
+		if j.state == joinParked && isSelected(j) {
 			resumed = append(resumed, j)
 		}
 	}
@@ -137,7 +148,7 @@ func (m *Machine) ResumeJoins(roomID string) {
 // expireParkedJoins ends the wait for lost memberships, and forgets the retained joins that could extend no lease.
 func (m *Machine) expireParkedJoins() {
 	if m.recovery.IsServing() && !m.recovery.MayRecoverLostEvents(m.now) {
-		m.ResumeJoins("")
+		m.resumeSelectedJoins(m.parked, func(j *Join) bool { return !j.awaitsRoom })
 	}
 	for _, j := range m.parked {
 		if j.state == joinRetained && m.now.Sub(j.session.keepAliveAt) > limits.LeaseDelay {

@@ -101,8 +101,8 @@ type Machine struct {
 	queue []*Join
 	// parked has the joins in the states joinParked and joinRetained, at most one for each membership.
 	parked map[event.MembershipID]*Join
-	// parkedCounts counts them by room ID. deferredJoins has, by room ID, those in the state joinDeferred and some that have left it.
-	parkedCounts  map[string]int
+	// parkedByRoom has them by room ID. deferredJoins has, by room ID, those in the state joinDeferred and some that have left it.
+	parkedByRoom  map[string]map[event.MembershipID]*Join
 	deferredJoins map[string][]*Join
 
 	memberships   map[event.MembershipID]*membership
@@ -144,7 +144,7 @@ func New(options Options) *Machine {
 		rooms:               make(map[string]*Room),
 		edges:               make(map[*Edge]struct{}),
 		parked:              make(map[event.MembershipID]*Join),
-		parkedCounts:        make(map[string]int),
+		parkedByRoom:        make(map[string]map[event.MembershipID]*Join),
 		deferredJoins:       make(map[string][]*Join),
 		memberships:         make(map[event.MembershipID]*membership),
 		sessionsOf:          make(map[string][]*session),
