@@ -25,7 +25,7 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 	receivedAt := e.options.Clock.Now()
 	var backlog <-chan struct{}
 	err := e.submit(&task{lane: peerLane, change: func() error {
-		from.peer = e.ensurePeer(link.GetPeerName())
+		from.peer, from.hasReplayed = e.ensurePeer(link.GetPeerName()), e.recovery.HasReplayed()
 		backlog = from.queueDrained
 		if e.loop.Pipeline.IsFull() {
 			backlog = e.loop.Pipeline.GetReleased()
@@ -39,7 +39,7 @@ func (e *Engine) HandleMessages(link federation.Link, lane federation.Lane, fram
 		return err
 	}
 	return inbound.HandleFrames(inbound.Options{
-		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped,
+		ServerName: e.options.ServerName, PeerName: from.Name, Lane: lane, Directory: e.options.Directory, Quota: from.quota, Stopped: e.stopped, FindRoomID: e.findRoomID,
 		ElapsedClock: e.loop.ElapsedClock, ReceivedAt: receivedAt, WaitForDowntime: func() { waitForDowntime(e.loop.ElapsedClock, e.options.Clock) },
 		Apply: func(inputs []inbound.Input) (int, time.Duration, error) {
 			return e.submitGroup(task{lane: peerLane, needsCommit: true}, len(inputs), func(index int) error { return from.applyInput(inputs[index]) })
@@ -52,6 +52,8 @@ type sender struct {
 	*peer
 	link federation.Link
 	lane federation.Lane
+	// hasReplayed is that of the recovery before the inputs were read.
+	hasReplayed bool
 	// chargedMessage is the last message that was added to the peer's queuedSize.
 	chargedMessage *pb.ReplicationMessage
 }
@@ -64,8 +66,11 @@ func (from *sender) applyInput(input inbound.Input) error {
 		return from.handleRenewal(body.PartialRenewal, replication.PartialRenewal, input.Dating)
 	case *pb.ReplicationMessage_ReturnedRenewal:
 		from.handleReturnedRenewal(body.ReturnedRenewal, input.Dating)
-	case *pb.ReplicationMessage_Announcement:
-		from.handleAnnouncement(store.RoomHash(body.Announcement))
+	case inbound.Announcement:
+		// A server that is still replaying its mirrors does not know that it lacks the room.
+		if from.engine.loop.CheckStore(body.StoreError); body.RoomID != "" || from.hasReplayed {
+			from.engine.replication.HandleAnnouncement(from.Peer, body.Hash, body.RoomID)
+		}
 	case *pb.ReplicationMessage_Offer:
 		from.engine.replication.HandleOffer(from.Peer, body.Offer)
 	case *pb.ReplicationMessage_RoomListRequest:
@@ -99,10 +104,10 @@ func (p *peer) handleRenewal(renewal *pb.Renewal, kind replication.RenewalKind, 
 	return p.engine.replication.HandleRenewal(p.Peer, renewal, kind, dating)
 }
 
-func (p *peer) handleAnnouncement(hash store.RoomHash) {
-	roomID, err := p.engine.loop.GetStore().FindRoomID(hash)
-	p.engine.loop.CheckStore(err)
-	p.engine.replication.HandleAnnouncement(p.Peer, hash[:], roomID)
+// findRoomID needs no iteration. It misses only a room whose first write is in the open batch, of which no other server has been told.
+func (e *Engine) findRoomID(hash store.RoomHash) (roomID string, _ error) {
+	err := e.options.Store.RunRead(func() (err error) { roomID, err = e.options.Store.FindRoomID(hash); return err })
+	return roomID, err
 }
 
 // applyOrEnqueue puts the input for a loading room in the room's queue, since waiting would delay the peer's other rooms.

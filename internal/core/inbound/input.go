@@ -26,6 +26,13 @@ type Summary struct {
 	WatermarksByOrigin map[string][]stream.Watermark
 }
 
+// Announcement has the results of Options.FindRoomID for the announced Hash.
+type Announcement struct {
+	Hash       []byte
+	RoomID     string
+	StoreError error
+}
+
 // SummaryChanges has the decoded Marks in WatermarksByOrigin.
 type SummaryChanges struct {
 	*pb.SummaryChanges

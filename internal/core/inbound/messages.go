@@ -33,7 +33,7 @@ func (r *receiver) handleMessage(message *pb.ReplicationMessage) error {
 		return nil
 	case *pb.ReplicationMessage_Renewal, *pb.ReplicationMessage_PartialRenewal, *pb.ReplicationMessage_ReturnedRenewal, *pb.ReplicationMessage_RosterReport:
 	case *pb.ReplicationMessage_Announcement:
-		err = validateRoomHash(body.Announcement)
+		return r.handleAnnouncement(body.Announcement)
 	case *pb.ReplicationMessage_Offer:
 		err = validateRoomHash(body.Offer.RoomHash)
 	case *pb.ReplicationMessage_RoomListRequest:
@@ -54,6 +54,14 @@ func (r *receiver) handleMessage(message *pb.ReplicationMessage) error {
 		return err
 	}
 	return r.addInput(message.Body)
+}
+
+func (r *receiver) handleAnnouncement(hash []byte) error {
+	if err := validateRoomHash(hash); err != nil {
+		return err
+	}
+	roomID, err := r.FindRoomID(store.RoomHash(hash))
+	return r.addInput(Announcement{Hash: hash, RoomID: roomID, StoreError: err})
 }
 
 func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {

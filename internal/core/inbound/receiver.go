@@ -13,6 +13,7 @@ import (
 	"github.com/rollcall/rollcall/internal/federation"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
+	"github.com/rollcall/rollcall/internal/store"
 	"github.com/rollcall/rollcall/internal/wire"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	ReceivedAt   clock.Time
 	// WaitForDowntime precedes each reading of ElapsedClock. It may block.
 	WaitForDowntime func()
+	// FindRoomID is that of the store.
+	FindRoomID func(store.RoomHash) (string, error)
 	// Apply has the core apply a prefix of inputs, up to the first error. duration is how long that occupied the core.
 	Apply func(inputs []Input) (appliedCount int, duration time.Duration, err error)
 	// Stopped is closed when the core has stopped.

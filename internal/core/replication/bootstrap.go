@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +15,7 @@ import (
 const (
 	// AnnounceDelay is how long the known servers of a room have to answer before it is announced.
 	AnnounceDelay = time.Second
-	// announceInterval is the time between two announcements of a room, until a server has confirmed this server's
+	// announceInterval is the least time between two announcements of a room, until a server has confirmed this server's
 	// join.
 	announceInterval = 2 * time.Second
 	// BootstrapTimeout fails the requests that wait for a bootstrap.
@@ -67,8 +65,9 @@ type bootstrap struct {
 	phase   bootstrapPhase
 	waiters []bootstrapWaiter
 	// userID is the user on whose behalf servers are asked.
-	userID  string
-	servers map[*Peer]*bootstrapServer
+	userID string
+	// candidates is the part of servers that has not stated that it lacks the room.
+	servers, candidates map[*Peer]*bootstrapServer
 	// hasAnswer is set while the events of an answer are being fetched or resolved.
 	hasAnswer  bool
 	announceAt clock.Time
@@ -88,7 +87,6 @@ type bootstrapServer struct {
 	isAsked bool
 	// announcedEpoch is the linkEpoch of the link that carried the announcement, or 0.
 	announcedEpoch uint32
-	isAbsent       bool
 	// hasReplied is set once the server has answered or refused, and target is the watermarks of its last answer, or nil.
 	hasReplied bool
 	target     map[string][]stream.Watermark
@@ -121,7 +119,7 @@ func (m *Machine) BootstrapRoom(r *Room, userID string, request any) {
 		m.endBootstrap(r)
 	}
 	if r.bootstrap == nil {
-		r.bootstrap = &bootstrap{userID: userID, servers: make(map[*Peer]*bootstrapServer), announceAt: m.now.Add(AnnounceDelay)}
+		r.bootstrap = &bootstrap{userID: userID, servers: make(map[*Peer]*bootstrapServer), candidates: make(map[*Peer]*bootstrapServer), announceAt: m.now.Add(AnnounceDelay)}
 		if creator := event.GetServerName(r.ID); m.options.Directory.IsActive(creator) {
 			m.EnsureOrigin(r, creator)
 		}
@@ -147,17 +145,19 @@ func (m *Machine) askKnownServers(r *Room) {
 	}
 }
 
-func (m *Machine) ensureBootstrapServer(r *Room, p *Peer) *bootstrapServer {
-	if r.bootstrap.servers[p] == nil {
-		r.bootstrap.servers[p] = &bootstrapServer{}
+func (m *Machine) addCandidate(r *Room, p *Peer) *bootstrapServer {
+	server := r.bootstrap.servers[p]
+	if server == nil {
+		server = &bootstrapServer{}
+		r.bootstrap.servers[p] = server
 		m.RetainLink(p)
 	}
-	return r.bootstrap.servers[p]
+	r.bootstrap.candidates[p] = server
+	return server
 }
 
 func (m *Machine) askServer(r *Room, p *Peer) {
-	server := m.ensureBootstrapServer(r, p)
-	server.isAsked, server.isAbsent = true, false
+	m.addCandidate(r, p).isAsked = true
 	m.EnsureOrigin(r, p.Name).needsAnswer = true
 	m.MarkDirty(r)
 }
@@ -241,16 +241,16 @@ func (m *Machine) checkBootstrap(r *Room) BootstrapProgress {
 		return GraphIncomplete
 	}
 	var hasReachedAny, hasReachedParticipant, hasUnreached bool
-	for p, server := range state.servers {
-		if server.target != nil {
+	for _, remote := range r.ListRemoteOrigins() {
+		if server := state.servers[remote.Peer]; server != nil && server.target != nil {
 			isReached := r.hasControlEvents(server.target)
-			if !isReached && !r.FindOrigin(p.Name).hasControlBacklog() {
+			if !isReached && !remote.hasControlBacklog() {
 				// The server's link has failed, or it has stopped serving the events. It is asked again like any other.
 				server.isAsked, server.hasReplied, server.target = false, false, nil
 				continue
 			}
 			hasReachedAny, hasUnreached = hasReachedAny || isReached, hasUnreached || !isReached
-			hasReachedParticipant = hasReachedParticipant || isReached && (r.Own.IsParticipant || r.FindOrigin(p.Name).IsParticipant)
+			hasReachedParticipant = hasReachedParticipant || isReached && (r.Own.IsParticipant || remote.IsParticipant)
 		}
 	}
 	state.hasAnswer = hasReachedAny || hasUnreached
@@ -299,7 +299,7 @@ func (m *Machine) listSilentServers(r *Room) []string {
 		case remote != nil && remote.mayHaveEntered():
 			return false
 		}
-		return !needsAnnouncement || server != nil && server.isAbsent
+		return !needsAnnouncement || server != nil && r.bootstrap.candidates[m.peers[name]] == nil
 	})
 }
 
@@ -336,7 +336,7 @@ func (m *Machine) ResumeBootstrap(r *Room, userID string) {
 	if !r.Own.IsParticipant {
 		return
 	}
-	r.bootstrap = &bootstrap{phase: bootstrapJoining, userID: userID, servers: make(map[*Peer]*bootstrapServer)}
+	r.bootstrap = &bootstrap{phase: bootstrapJoining, userID: userID, servers: make(map[*Peer]*bootstrapServer), candidates: make(map[*Peer]*bootstrapServer)}
 	m.askKnownServers(r)
 	m.scheduleTick(r)
 	m.ConfirmBootstrap(r)
@@ -376,7 +376,8 @@ func (m *Machine) observeBootstrapRefusal(sender *Origin, refusal *pb.Error, ref
 	}
 	if refusal.GetCode() != pb.ErrorCode_ERROR_CODE_FORBIDDEN {
 		server := r.bootstrap.servers[sender.Peer]
-		server.isAsked, server.isAbsent, server.hasReplied, server.announcedEpoch = false, true, true, sender.Peer.linkEpoch
+		server.isAsked, server.hasReplied, server.announcedEpoch = false, true, sender.Peer.linkEpoch
+		delete(r.bootstrap.candidates, sender.Peer)
 		r.bootstrap.announceAt = m.now
 		return
 	}
@@ -437,69 +438,20 @@ func (m *Machine) advanceBootstrap(r *Room) bool {
 		// The fetch is slow. It moves on to another source if it has one.
 		m.askKnownServers(r)
 	default:
-		m.startAnnouncing(r)
+		m.requestRound(r)
 	}
 	if !state.isAnnouncing {
 		return true
 	}
-	absentCount := 0
-	for p, server := range state.servers {
-		if remote := r.FindOrigin(p.Name); server.isAbsent && !server.isAsked && !server.hasReplied && remote != nil && remote.IsParticipant && state.phase == bootstrapFetching {
-			m.askServer(r, p) // It has entered the room since it answered the announcement.
-		} else if server.isAbsent {
-			absentCount++
-		} else if p.isLinked && p.linkEpoch != server.announcedEpoch {
-			server.announcedEpoch = p.linkEpoch
-			m.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Announcement{Announcement: r.hash}})
+	for _, remote := range r.ListRemoteOrigins() {
+		server := state.servers[remote.Peer]
+		if server != nil && state.candidates[remote.Peer] == nil && !server.isAsked && !server.hasReplied && remote.IsParticipant && state.phase == bootstrapFetching {
+			m.askServer(r, remote.Peer) // It has entered the room since it answered the announcement.
 		}
 	}
-	if absentCount == len(state.servers) && state.phase == bootstrapFetching && !state.hasAnswer && !r.isEmpty() {
+	m.sendAnnouncements(r)
+	if len(state.candidates) == 0 && state.phase == bootstrapFetching && !state.hasAnswer && !r.isEmpty() {
 		return m.failWaiters(r, apierror.New(pb.ErrorCode_ERROR_CODE_NOT_FOUND, "no server of the federation is in room %s", r.ID), func(bootstrapWaiter) bool { return true })
 	}
 	return true
-}
-
-// startAnnouncing begins a round in which every server of the directory is asked for the room.
-func (m *Machine) startAnnouncing(r *Room) {
-	r.bootstrap.isAnnouncing, r.bootstrap.announceAt = true, m.now.Add(announceInterval)
-	m.searches[string(r.hash)] = r
-	for _, name := range m.options.Directory.ListActive() {
-		if name != m.self.Name {
-			server := m.ensureBootstrapServer(r, m.EnsurePeer(name))
-			server.announcedEpoch, server.isAbsent = 0, false
-		}
-	}
-}
-
-// HandleAnnouncement answers a peer that searches for the room with this hash. roomID is empty unless the store
-// has that room.
-func (m *Machine) HandleAnnouncement(p *Peer, hash []byte, roomID string) {
-	offer := &pb.RoomOffer{RoomHash: hash, IsResident: roomID != ""}
-	if offer.IsResident {
-		offer.Proof = ComputeOfferProof(m.self.Name, roomID)
-	}
-	// A server that is still replaying its mirrors does not know that it lacks the room.
-	if offer.IsResident || m.hasReplayed {
-		m.SendToPeer(p, &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Offer{Offer: offer}})
-	}
-}
-
-// ComputeOfferProof returns a hash that proves that serverName knows roomID. A bootstrap requires it before asking
-// that server for the room, because the request reveals the ID.
-func ComputeOfferProof(serverName, roomID string) []byte {
-	proof := sha256.Sum256([]byte("rollcall.v1 room offer" + roomID + "\x00" + serverName))
-	return proof[:]
-}
-
-// HandleOffer handles a peer's answer to an announcement.
-func (m *Machine) HandleOffer(p *Peer, offer *pb.RoomOffer) {
-	r := m.searches[string(offer.RoomHash)]
-	if r == nil || r.bootstrap.servers[p] == nil {
-		return
-	}
-	if offer.IsResident && bytes.Equal(offer.Proof, ComputeOfferProof(p.Name, r.ID)) {
-		m.askServer(r, p)
-	} else {
-		r.bootstrap.servers[p].isAbsent = true
-	}
 }

@@ -132,6 +132,7 @@ type Machine struct {
 	comparisons []*Room
 	// searches are the rooms that are being announced, by the hash in the announcement.
 	searches map[string]*Room
+	rounds   roundQueue
 
 	nextRenewalAt, nextForwardingAt clock.Time
 	refusalTimer                    refusalTimer
@@ -169,6 +170,7 @@ func (m *Machine) getEffects() *Ready {
 // Tick runs the machine's timers.
 func (m *Machine) Tick() {
 	m.ExpireOrigins()
+	m.startQueuedRounds()
 	hashBudget := maxHashCostPerTick
 	for r := range m.timedRooms {
 		isHashing, isBootstrapping, isAwaitingParents := m.advanceDigests(r, &hashBudget), m.advanceBootstrap(r), m.advanceParentFetch(r)

@@ -35,7 +35,10 @@ type Room struct {
 	directory Directory
 	// bootstrap is set while this server is bootstrapping the room.
 	bootstrap *bootstrap
-	fetch     historyFetch
+	// roundRequestedAt is the last call of requestRound, or zero. isRoundQueued is set while the room is in the roundQueue.
+	roundRequestedAt clock.Time
+	isRoundQueued    bool
+	fetch            historyFetch
 	// compareAt and parentFetchAt are timers of summary.go, and zero when unset.
 	compareAt, parentFetchAt clock.Time
 	// changedPositions has the streams that the comparison at compareAt must name.
