@@ -85,3 +85,18 @@ func TestGetRosterOfADeferredRoomListsEveryMember(t *testing.T) {
 		}
 	})
 }
+
+// The join needs the peer's summary of the room, which the peer's next leader has deferred too.
+func TestJoinDoesNotWaitForTheBackgroundAdoptionOfAPeer(t *testing.T) {
+	simulate(t, Options{ServerCount: 3, NodeCounts: []int{3, 3}, RoundTrip: defaultRoundTrip, AdoptionDelay: 8 * time.Second}, func(f *fixture) {
+		f.createRoom()
+		members := []*device{f.startDevice(deviceOptions{nodeIndex: 1, id: "a"}).waitJoined(), f.startDevice(deviceOptions{server: serverB, nodeIndex: 1, id: "b"}).waitJoined()}
+		f.waitUntil(2*time.Second, f.verifyCall(members...))
+		time.Sleep(limits.GracePeriod + 5*time.Second) // A leader defers no room if it inherits a grace period.
+		f.Servers[serverA].Nodes[0].CutPower()
+		f.Servers[serverB].Nodes[0].CutPower()
+		joiner := f.startDevice(deviceOptions{nodeIndex: 2, id: "joiner"})
+		f.waitUntil(2*time.Second, joiner.verifyResumed)
+		f.waitUntil(time.Second, verifyDevices(append(members, joiner)...))
+	})
+}

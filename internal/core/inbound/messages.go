@@ -117,7 +117,7 @@ func (r *receiver) handleRoomMessage(message *pb.ReplicationMessage) error {
 		return r.handleKnocks(message.RoomId, body.Knocks)
 	case *pb.ReplicationMessage_ProofPage:
 		return r.handleProofPage(body.ProofPage)
-	case *pb.ReplicationMessage_RelayAcknowledgement, *pb.ReplicationMessage_RosterQuery:
+	case *pb.ReplicationMessage_RelayAcknowledgement, *pb.ReplicationMessage_RosterQuery, *pb.ReplicationMessage_SummaryReminder:
 		return r.addInput(body)
 	}
 	return nil

@@ -94,6 +94,8 @@ type exchange struct {
 	stated    []stream.Watermark
 	// hasSummary is set once the peer has sent a summary.
 	hasSummary bool
+	// hasBeenReminded is set once the peer has been sent a summary_reminder.
+	hasBeenReminded bool
 	// summarizedAt is a lower bound of when the peer wrote its last summary.
 	summarizedAt clock.Time
 	// reportedMemberCount is the member_count of the peer's last answer.

@@ -53,6 +53,17 @@ func newSummaryMessage(roomID string, summary *pb.RoomSummary) *pb.ReplicationMe
 	return &pb.ReplicationMessage{RoomId: roomID, Body: &pb.ReplicationMessage_Summary{Summary: summary}}
 }
 
+// RemindParticipants reports that a request waits for r. A peer that has deferred the room then adopts it, as for any other
+// message with news, and sends its summary.
+func (m *Machine) RemindParticipants(r *Room) {
+	for _, remote := range r.ListRemoteOrigins() {
+		if r.Own.IsParticipant && remote.IsParticipant && remote.Peer.isLinked && !remote.hasSummary && !remote.hasBeenReminded {
+			remote.hasBeenReminded = true
+			m.SendToPeer(remote.Peer, &pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_SummaryReminder{SummaryReminder: true}})
+		}
+	}
+}
+
 // HandleSummary handles a summary from p. r is nil if the room is unknown.
 func (m *Machine) HandleSummary(p *Peer, r *Room, roomID string, summary *pb.RoomSummary, watermarks map[string][]stream.Watermark, dating clock.Dating) {
 	if r == nil || !r.history.IsCreated() {

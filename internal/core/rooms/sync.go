@@ -20,6 +20,7 @@ func (r *Room) CheckOperation(operation roomsync.Operation, request roomsync.Req
 // RecordWait has the room's queue and parked joins resumed when the verdict on operation may have changed.
 func (r *Room) RecordWait(operation roomsync.Operation) {
 	r.sync.RecordWait(operation, r.table.Now)
+	r.table.Replication.RemindParticipants(r.Room)
 	r.markTimed()
 }
 

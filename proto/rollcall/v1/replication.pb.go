@@ -106,6 +106,7 @@ type ReplicationMessage struct {
 	//	*ReplicationMessage_ErasureConfirmation
 	//	*ReplicationMessage_Notices
 	//	*ReplicationMessage_Knocks
+	//	*ReplicationMessage_SummaryReminder
 	Body isReplicationMessage_Body `protobuf_oneof:"body"`
 	// With `refusal`: the `entering_user_id` of the summary that is refused, if any.
 	RefusedUserId string `protobuf:"bytes,13,opt,name=refused_user_id,json=refusedUserId,proto3" json:"refused_user_id,omitempty"`
@@ -382,6 +383,15 @@ func (x *ReplicationMessage) GetKnocks() *KnockMessage {
 	return nil
 }
 
+func (x *ReplicationMessage) GetSummaryReminder() bool {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicationMessage_SummaryReminder); ok {
+			return x.SummaryReminder
+		}
+	}
+	return false
+}
+
 func (x *ReplicationMessage) GetRefusedUserId() string {
 	if x != nil {
 		return x.RefusedUserId
@@ -506,6 +516,11 @@ type ReplicationMessage_Knocks struct {
 	Knocks *KnockMessage `protobuf:"bytes,50,opt,name=knocks,proto3,oneof"`
 }
 
+type ReplicationMessage_SummaryReminder struct {
+	// A request waits for the receiver's summary of the room, which a new leader would send only when it adopts the room.
+	SummaryReminder bool `protobuf:"varint,61,opt,name=summary_reminder,json=summaryReminder,proto3,oneof"`
+}
+
 func (*ReplicationMessage_Events) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Summary) isReplicationMessage_Body() {}
@@ -555,6 +570,8 @@ func (*ReplicationMessage_ErasureConfirmation) isReplicationMessage_Body() {}
 func (*ReplicationMessage_Notices) isReplicationMessage_Body() {}
 
 func (*ReplicationMessage_Knocks) isReplicationMessage_Body() {}
+
+func (*ReplicationMessage_SummaryReminder) isReplicationMessage_Body() {}
 
 // Introduction says that the sender has just let a server without a copy bootstrap the room. The receiver may answer that server
 // as if it had sent a summary with these fields and `needs_answer`. Release 0.3 ignores it.
@@ -3280,7 +3297,7 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x10ReplicationFrame\x12;\n" +
 	"\bmessages\x18\x01 \x03(\v2\x1f.rollcall.v1.ReplicationMessageR\bmessages\x12/\n" +
 	"\x11elapsed_offset_us\x18\x02 \x01(\x12H\x00R\x0felapsedOffsetUs\x88\x01\x01B\x14\n" +
-	"\x12_elapsed_offset_us\"\xac\f\n" +
+	"\x12_elapsed_offset_us\"\xd9\f\n" +
 	"\x12ReplicationMessage\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x121\n" +
 	"\x06events\x18\x02 \x01(\v2\x17.rollcall.v1.EventBatchH\x00R\x06events\x124\n" +
@@ -3309,7 +3326,8 @@ const file_rollcall_v1_replication_proto_rawDesc = "" +
 	"\x0ferasure_request\x18\x1e \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x0eerasureRequest\x12I\n" +
 	"\x14erasure_confirmation\x18\x1f \x01(\v2\x14.rollcall.v1.ErasureH\x00R\x13erasureConfirmation\x126\n" +
 	"\anotices\x18< \x01(\v2\x1a.rollcall.v1.NoticeMessageH\x00R\anotices\x123\n" +
-	"\x06knocks\x182 \x01(\v2\x19.rollcall.v1.KnockMessageH\x00R\x06knocks\x12&\n" +
+	"\x06knocks\x182 \x01(\v2\x19.rollcall.v1.KnockMessageH\x00R\x06knocks\x12+\n" +
+	"\x10summary_reminder\x18= \x01(\bH\x00R\x0fsummaryReminder\x12&\n" +
 	"\x0frefused_user_id\x18\r \x01(\tR\rrefusedUserIdB\x06\n" +
 	"\x04body\"g\n" +
 	"\fIntroduction\x12(\n" +
@@ -3711,6 +3729,7 @@ func file_rollcall_v1_replication_proto_init() {
 		(*ReplicationMessage_ErasureConfirmation)(nil),
 		(*ReplicationMessage_Notices)(nil),
 		(*ReplicationMessage_Knocks)(nil),
+		(*ReplicationMessage_SummaryReminder)(nil),
 	}
 	file_rollcall_v1_replication_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
