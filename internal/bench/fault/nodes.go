@@ -3,8 +3,11 @@ package fault
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rollcall/rollcall/internal/bench/scenario"
 )
@@ -79,7 +82,7 @@ func (s *Schedule) FindNodeLoss(node Node, at time.Duration) *NodeFault {
 type LeaderFinder func(ctx context.Context, server int, candidates []int) int
 
 // SelectTarget returns a node for a fault that names a role, and is due SelectionLead before its start. The faults
-// that precede it in NodeFaults must have their targets. Without a leader, any voter has either role.
+// of its server that precede it in NodeFaults must have their targets. Without a leader, any voter has either role.
 func (s *Schedule) SelectTarget(ctx context.Context, faultIndex int, findLeader LeaderFinder) int {
 	f := s.NodeFaults[faultIndex]
 	var candidates []int
@@ -102,21 +105,34 @@ func (s *Schedule) SelectTarget(ctx context.Context, faultIndex int, findLeader 
 	return candidates[faultIndex%len(candidates)]
 }
 
-// SelectTargets gives each fault that names a role its target when that is due, and then calls notify.
+// SelectTargets gives each fault that names a role its target when that is due, and then calls notify, once at a time.
+// Servers are asked concurrently, since a late question could find the leader's successor.
 func (s *Schedule) SelectTargets(ctx context.Context, findLeader LeaderFinder, waitUntil func(context.Context, time.Duration) error, notify func(faultIndex, nodeIndex int)) error {
+	indexesByServer := map[int][]int{}
 	for index, f := range s.NodeFaults {
-		if f.Node == scenario.NodeByIndex {
-			continue
+		if f.Node != scenario.NodeByIndex {
+			indexesByServer[f.Server] = append(indexesByServer[f.Server], index)
 		}
-		err := waitUntil(ctx, f.Start-SelectionLead)
-		if err != nil {
-			return err
-		}
-		target := s.SelectTarget(ctx, index, findLeader)
-		f.SetTarget(target)
-		notify(index, target)
 	}
-	return nil
+	var group errgroup.Group
+	var notifyMutex sync.Mutex
+	for _, indexes := range indexesByServer {
+		group.Go(func() error {
+			for _, index := range indexes {
+				f := s.NodeFaults[index]
+				if err := waitUntil(ctx, f.Start-SelectionLead); err != nil {
+					return err
+				}
+				target := s.SelectTarget(ctx, index, findLeader)
+				f.SetTarget(target)
+				notifyMutex.Lock()
+				notify(index, target)
+				notifyMutex.Unlock()
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // affectsNodeLink reports whether the fault applies to what sender sends to receiver. Nodes of one server lose each other
