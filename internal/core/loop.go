@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/platform/cpu"
 	"github.com/rollcall/rollcall/internal/platform/paged"
 )
 
@@ -58,11 +59,16 @@ func (e *Engine) startLoop() {
 // runLoop is the only goroutine that runs iterations. It ends when the engine has stopped.
 func (e *Engine) runLoop() {
 	defer close(e.stopped)
+	// The other threads wait for the loop's results, so it must not wait for them; see journal/decisions/speed/loop-priority.md.
+	var boost cpu.Boost
+	defer boost.Stop()
 	for e.loop.Err == nil {
 		next := e.takeTask()
 		startedAt := time.Now()
 		e.runTask(next)
-		e.options.Metrics.laneDurations[next.lane].Add(int64(time.Since(startedAt)))
+		duration := time.Since(startedAt)
+		e.options.Metrics.laneDurations[next.lane].Add(int64(duration))
+		boost.RecordWork(startedAt, duration)
 	}
 }
 
