@@ -82,17 +82,25 @@ func (m *Machine) canForward(o *Origin) bool {
 	return o.Peer.ledger.Latest != nil && o.Entries.CountShown() > 0
 }
 
+// forwardedRenewalCache has the results of newForwardedRenewal for the summaries of one room in one finalisation.
+type forwardedRenewalCache map[*Origin]*pb.ForwardedRenewal
+
 // listForwardedRenewals returns the renewals that the recipient lacks in a room. A starting server names none until it
-// renews, which can take 9 s, so it gets those of the servers that this one does not hear either (P3).
-func (m *Machine) listForwardedRenewals(recipient *Origin) (renewals []*pb.ForwardedRenewal) {
-	mayBeStarting := recipient.IsParticipant && m.lacksRenewals(recipient.Peer)
-	if len(recipient.Peer.unreachableOrigins) == 0 && !mayBeStarting {
+// renews, which can take 9 s, so it gets those of the servers that this one does not hear either (P3). One that has renewed
+// on its present link is not starting: a server with a backlog hears none of them, and would send all entries to each.
+func (m *Machine) listForwardedRenewals(recipient *Origin, cache forwardedRenewalCache) (renewals []*pb.ForwardedRenewal) {
+	p := recipient.Peer
+	mayBeStarting := recipient.IsParticipant && m.lacksRenewals(p) && (p.ConfirmedAt < p.linkedAt || p.hasHiddenAbsentEntry)
+	if len(p.unreachableOrigins) == 0 && !mayBeStarting {
 		return nil
 	}
 	for _, o := range recipient.Room.ListRemoteOrigins() {
-		isLacking := recipient.Peer.unreachableOrigins[o.Peer.Name] || mayBeStarting && o != recipient && m.lacksRenewals(o.Peer)
+		isLacking := p.unreachableOrigins[o.Peer.Name] || mayBeStarting && o != recipient && m.lacksRenewals(o.Peer)
 		if isLacking && m.canForward(o) {
-			renewals = append(renewals, o.newForwardedRenewal())
+			if cache[o] == nil {
+				cache[o] = o.newForwardedRenewal()
+			}
+			renewals = append(renewals, cache[o])
 		}
 	}
 	return renewals

@@ -37,6 +37,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 		pushes = append(pushes, EncodeFrame(&pb.ReplicationMessage{RoomId: r.ID, Body: &pb.ReplicationMessage_ProofPage{ProofPage: proofs}}))
 	}
 	var watermarks []*pb.StreamMark
+	renewals := forwardedRenewalCache{}
 	for _, remote := range r.ListRemoteOrigins() {
 		m.checkExit(remote)
 		if !remote.Peer.isLinked || r.IsWithheldFrom(remote.Peer) {
@@ -74,12 +75,16 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			}
 		}
 		isAnswer = isAnswer && !isPostponed
+		// A peer with the whole control graph applies the pushed events, so the answer need not read them back from the store.
+		var applicable []*event.Event
 		if isAnswer {
-			m.sendControlEvents(remote, remote.request)
+			if lacksControlEvents := m.sendControlEvents(remote, remote.request); !lacksControlEvents && remote.isPushing && remote.IsParticipant {
+				applicable = outgoing
+			}
 			remote.needsControlEvents = false
 		}
 		if isAnswer && mayRead {
-			m.sendOwnEntries(remote, remote.request[m.self.Name])
+			m.sendOwnEntries(remote, remote.request[m.self.Name], applicable)
 			remote.request = nil
 		}
 		switch {
@@ -96,7 +101,7 @@ func (m *Machine) ReplicateRoom(r *Room, proofs *pb.ProofPage) {
 			if watermarks == nil {
 				watermarks = r.encodeWatermarks()
 			}
-			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID})
+			m.sendSummary(remote, &pb.RoomSummary{Marks: watermarks, IsAnswer: isAnswer, NeedsAnswer: remote.needsAnswer, EnteringUserId: enteringUserID}, renewals)
 		}
 		remote.needsSummary, remote.needsAnswer = false, false
 	}
@@ -151,8 +156,8 @@ func listSigned(events []*event.Event) []*pb.SignedEvent {
 	return signed
 }
 
-// sendControlEvents sends the control events, of any origin, that the peer's watermarks lack.
-func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]stream.Watermark) {
+// sendControlEvents sends the control events, of any origin, that the peer's watermarks lack, and reports whether there are any.
+func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]stream.Watermark) (isLacking bool) {
 	r, sizeLimit := recipient.Room, maxOutsideAnswerSize
 	if recipient.IsParticipant {
 		sizeLimit = MaxAnswerSize
@@ -169,6 +174,7 @@ func (m *Machine) sendControlEvents(recipient *Origin, watermarks map[string][]s
 	if len(events) > 0 {
 		m.SendToPeer(recipient.Peer, NewEventsMessage(r.ID, &pb.EventBatch{Events: events}))
 	}
+	return missingCount > 0
 }
 
 // readFirstEvents returns the create event and one of the recipient's own, if cursors lack them. A truncated answer
@@ -213,8 +219,8 @@ func (r *Room) listControlCursors(recipient *Origin, watermarks map[string][]str
 
 // sendOwnEntries brings the peer up to date with this server's call entries, at a cost set by the
 // live members and not by history. Only the origin may send a checkpoint: anyone else could use one
-// to hide a leave.
-func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermark) {
+// to hide a leave. pushed has the events that precede the answer in its batch.
+func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermark, pushed []*event.Event) {
 	r := recipient.Room
 	var cursors []stream.Watermark
 	var missingCount uint64
@@ -224,7 +230,13 @@ func (m *Machine) sendOwnEntries(recipient *Origin, watermarks []stream.Watermar
 			continue
 		}
 		batch.Checkpoint = append(batch.Checkpoint, position.GetWatermark().Encode())
-		if applied := stream.FindWatermark(watermarks, position.Stream).Applied; applied < position.Complete {
+		applied := stream.FindWatermark(watermarks, position.Stream).Applied
+		for _, sent := range pushed {
+			if sent.Stream == position.Stream && sent.Body.Sequence == applied+1 {
+				applied++
+			}
+		}
+		if applied < position.Complete {
 			cursors = append(cursors, stream.Watermark{Stream: position.Stream, Complete: applied})
 			missingCount += position.Complete - applied
 		}

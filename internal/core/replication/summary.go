@@ -34,8 +34,8 @@ func (r *Room) encodeWatermarks() (watermarks []*pb.StreamMark) {
 	return watermarks[:min(len(watermarks), MaxWatermarkCount)]
 }
 
-func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary) {
-	summary.RosterDigest, summary.ForwardedRenewals = recipient.Room.Roster.GetDigest(), m.listForwardedRenewals(recipient)
+func (m *Machine) sendSummary(recipient *Origin, summary *pb.RoomSummary, cache forwardedRenewalCache) {
+	summary.RosterDigest, summary.ForwardedRenewals = recipient.Room.Roster.GetDigest(), m.listForwardedRenewals(recipient, cache)
 	summary.Absences = recipient.Room.Own.Entries.GetAbsences().Encode()
 	summary.AcceptsChanges, summary.FetchMarkers = true, recipient.Room.history.ListFetchMarkers(!recipient.IsParticipant)
 	summary.RefusedOrigins, recipient.refusedOrigins = recipient.refusedOrigins, nil

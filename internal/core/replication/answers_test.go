@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/rollcall/rollcall/internal/event"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func (s *transcript) commitCallEvent(sequence uint64) {
+	committed := newEvent("a", sequence)
+	committed.Stream.Class = event.ClassCall
+	s.applyEvent(committed, true)
+	s.PushEvent(s.room, committed)
+}
+
+func TestAnswerRepeatsThePushOfItsBatchOnlyAfterAGap(t *testing.T) {
+	s := newTranscript(t, "a", "b")
+	s.expectLines("to b: summary request, renewal")
+	s.commitCallEvent(1)
+	s.receiveSummary("b", &pb.RoomSummary{NeedsAnswer: true})
+	s.expectLines("to b: events a1, summary a=1 answer, renewal")
+
+	s.commitCallEvent(2)
+	s.receiveSummary("b", &pb.RoomSummary{NeedsAnswer: true})
+	s.expectLines("to b: events a2, events a1 a2, summary a=2 answer, renewal")
+}
+
+func TestBacklogForwardsRenewalsOnlyToAPeerWithANewLink(t *testing.T) {
+	s := newTranscript(t, "a", "b", "c")
+	recipient, silent := s.room.FindOrigin("b"), s.room.FindOrigin("c")
+	silent.Entries.ApplyEntry(&event.Event{Body: &pb.Event{Content: &pb.Event_CallEntry{CallEntry: &pb.CallEntry{}}}}, false)
+	for _, name := range []string{"b", "c"} {
+		s.receiveSummary(name, &pb.RoomSummary{IsAnswer: true})
+		s.receiveRenewal(name)
+	}
+	silent.Peer.ledger.Latest = &pb.SignedRenewal{}
+	s.advanceTime(2 * outageThreshold)
+	if count := len(s.listForwardedRenewals(recipient, forwardedRenewalCache{})); count != 0 {
+		t.Errorf("a peer that has renewed on its link gets %d forwarded renewals, expected none", count)
+	}
+	s.HandleLinkDown(recipient.Peer)
+	s.HandleLinkUp(recipient.Peer)
+	if count := len(s.listForwardedRenewals(recipient, forwardedRenewalCache{})); count != 1 {
+		t.Errorf("a peer with a new link gets %d forwarded renewals, expected 1", count)
+	}
+}
