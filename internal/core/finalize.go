@@ -47,6 +47,7 @@ func (e *Engine) finalizeBatch() {
 func (e *Engine) visitDirtyRooms(visit func(*rooms.Room)) {
 	for _, dirty := range e.replication.ListDirtyRooms() {
 		visit(e.rooms.Loaded[dirty.ID])
+		e.loop.RecordStep()
 	}
 	e.executeEffects()
 }

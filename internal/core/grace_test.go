@@ -59,7 +59,7 @@ func TestResumesExtendTheGracePeriodOfAReadyServer(t *testing.T) {
 			devices[index].stopKeepAlives()
 		}
 		time.Sleep(14 * time.Second)
-		_ = a.engine.update(func() error { a.engine.detectStall(14 * time.Second); return nil })
+		_ = a.engine.update(func() error { a.engine.detectStall(14*time.Second, 14*time.Second); return nil })
 		time.Sleep(6 * time.Second)
 		for _, device := range devices {
 			time.Sleep(400 * time.Millisecond)
@@ -90,7 +90,7 @@ func TestKeepAlivesDoNotExtendTheGracePeriod(t *testing.T) {
 		absent := a.join("absent", roomID)
 		absent.stopKeepAlives()
 		time.Sleep(19 * time.Second)
-		_ = a.engine.update(func() error { a.engine.detectStall(2 * time.Second); return nil })
+		_ = a.engine.update(func() error { a.engine.detectStall(2*time.Second, 2*time.Second); return nil })
 		time.Sleep(limits.GracePeriod + 2*tickInterval)
 		if absent.getView().endReason == 0 {
 			t.Errorf("the silent device has no leave %v after the stall", limits.GracePeriod)

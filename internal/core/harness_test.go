@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,6 +75,9 @@ type testServer struct {
 	replayDuration time.Duration
 	// inheritedLeases is the option of that name.
 	inheritedLeases *pb.LeaseUpdate
+	// hasOtherNodes is the option of that name. signingDelay is the time.Duration that each reading of the signing key takes.
+	hasOtherNodes bool
+	signingDelay  atomic.Int64
 	// clock replaces the federation's clock for the engine, if it is set.
 	clock clock.Clock
 	// tuning is that of the running engine. Tests change it in an iteration.
@@ -151,7 +155,8 @@ func (s *testServer) startIncarnation(incarnation event.Incarnation) {
 		ElapsedClock: elapsed.NewSource(elapsed.Boot{ID: s.bootID}).StartClock(must(opened.ReadElapsedCheckpoint()), engineClock.Now()),
 		GraphTuning:  s.tuning,
 		ServerName:   s.name, Incarnation: incarnation, StartedAt: f.clock.Now(), Directory: f.holder, Store: opened,
-		GetSigningKey: func() ed25519.PrivateKey { return s.key },
+		GetSigningKey: func() ed25519.PrivateKey { time.Sleep(time.Duration(s.signingDelay.Load())); return s.key },
+		HasOtherNodes: s.hasOtherNodes,
 		Mirror:        absentMirror{s}, InheritedLeases: s.inheritedLeases,
 		KeepsVersion2: f.keepsVersion2,
 		RequireLink:   func(string) func() { return func() {} },

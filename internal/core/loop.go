@@ -53,6 +53,7 @@ func (e *Engine) startLoop() {
 	for index := range e.lanes {
 		e.lanes[index] = make(chan *task, laneCapacity)
 	}
+	e.loop.ReportProgress = func() { e.options.Metrics.progressCount.Add(1) }
 	go e.runLoop()
 }
 
@@ -117,11 +118,10 @@ func (e *Engine) runIteration(change func() error) (err error) {
 	}
 	defer e.graphs.EndIteration()
 	defer e.recoverPageError(&err)
-	previous := e.loop.Now
-	e.loop.Now = e.options.Clock.Now()
+	gap, pause := e.loop.StartIteration()
 	e.replication.SetTime(e.loop.Now)
 	e.calls.SetTime(e.loop.Now)
-	e.detectStall(e.loop.Now.Sub(previous))
+	e.detectStall(gap, pause)
 	err = change()
 	e.executeEffects()
 	return err
@@ -133,6 +133,7 @@ func (e *Engine) executeEffects() {
 		if effects := e.calls.Ready(); len(effects) > 0 {
 			for _, effect := range effects {
 				e.executeCallEffect(effect)
+				e.loop.RecordStep()
 			}
 		} else if ready := e.replication.Ready(); ready != nil {
 			e.executeReplication(ready)
@@ -189,6 +190,9 @@ func (e *Engine) update(change func() error) error {
 func (e *Engine) stage(change func() error) error {
 	return e.submit(&task{lane: controlLane, change: change})
 }
+
+// GetProgressCount returns a number that grows while the event loop makes progress.
+func (e *Engine) GetProgressCount() uint64 { return e.options.Metrics.progressCount.Load() }
 
 // WaitForQueues returns when the peers' messages that are waiting for the event loop have been applied.
 func (e *Engine) WaitForQueues() {

@@ -100,7 +100,7 @@ func TestPanicOfATaskContinuesInItsSubmitter(t *testing.T) {
 func TestStopFailsTheWaitingTasksWithoutRunningThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		e := &Engine{
-			options: Options{Clock: clock.NewRuntime(), Metrics: NewMetrics(nil)}, stopped: make(chan struct{}), loop: &loopstate.State{Pipeline: commit.New(commit.Options{})}, graphs: &graph.Pool{},
+			options: Options{Clock: clock.NewRuntime(), Metrics: NewMetrics(nil)}, stopped: make(chan struct{}), loop: &loopstate.State{Clock: clock.NewRuntime(), Pipeline: commit.New(commit.Options{})}, graphs: &graph.Pool{},
 			rooms:    &rooms.Table{},
 			recovery: recovery.New(recovery.Options{}), calls: call.New(call.Options{}), replication: replication.New(replication.Options{}),
 		}

@@ -21,6 +21,7 @@ type Metrics struct {
 	commitDuration      prometheus.Histogram
 	// laneDurations has the time.Duration for which the tasks of each lane have occupied the event loop.
 	laneDurations [laneCount]atomic.Int64
+	progressCount atomic.Uint64
 }
 
 // describeLaneDurations returns an attribute for a log record.

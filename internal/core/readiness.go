@@ -53,19 +53,25 @@ func (e *Engine) isProbed(userID, deviceID string) bool {
 	return e.recovery.HasProbes(e.loop.Now) && e.recovery.IsProbed(e.loop.Now, e.options.ComputeMarkDigest(userID, deviceID))
 }
 
-// detectStall handles a gap in which the process did not run.
-func (e *Engine) detectStall(gap time.Duration) {
-	if gap >= limits.StallThreshold && e.recovery.GetPhase() != recovery.Loading {
-		e.options.Logger.Warn("the process was stalled", "duration", gap)
-		if e.options.HasOtherNodes && gap < limits.MaxLeaderStall {
-			e.calls.RecordNodeLoss()
-		} else {
-			e.recovery.RecordStall(e.loop.Now, gap)
+// detectStall handles a gap in which the event loop took no input. The process may not have run for its part pause.
+func (e *Engine) detectStall(gap, pause time.Duration) {
+	if gap < limits.StallThreshold || e.recovery.GetPhase() == recovery.Loading {
+		return
+	}
+	e.options.Logger.Warn("the process was stalled", "duration", gap, "longest_pause", pause)
+	if e.options.HasOtherNodes && pause < limits.MaxLeaderStall && gap < limits.MaxHandoverAge {
+		// The edges have taken the keep-alives meanwhile, as in a failover (P6).
+		e.calls.RecordNodeLoss()
+		if gap >= limits.LinkTimeout && e.recovery.HasReplayed() {
+			e.recovery.StartCatchUp(e.loop.Now)
 			e.setCatchUpDeadlines(gap)
 		}
-		e.outages.RecordStall(gap, e.loop.Now)
-		e.replication.ExpireOrigins()
+	} else {
+		e.recovery.RecordStall(e.loop.Now, gap)
+		e.setCatchUpDeadlines(gap)
 	}
+	e.outages.RecordStall(gap, e.loop.Now)
+	e.replication.ExpireOrigins()
 }
 
 // setCatchUpDeadlines gives each peer that was heard until a stall of the duration gap the time that its round trip requires.

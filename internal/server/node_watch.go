@@ -7,11 +7,13 @@ import (
 
 	"github.com/rollcall/rollcall/internal/apierror"
 	"github.com/rollcall/rollcall/internal/directory"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
 
 const (
-	// stallTimeout is the wait for a read or for the core from which a node hands over its work.
+	// stallTimeout is the wait for a read, or for any progress of the core, from which a node hands over its work. The successor
+	// of a core that is merely busy would have more to do.
 	stallTimeout = 3 * time.Second
 	// repeatedStallTimeout applies for stallMemory after a stall, so that nodes whose disks are all slow do not pass the
 	// leadership around. A failover after it still completes a join in 10 s (P8).
@@ -46,24 +48,49 @@ func (s *server) watchSigningKey(ctx context.Context) {
 	}
 }
 
+// stallDetector decides whether a node hands over its work.
+type stallDetector struct {
+	stalledAt clock.Time
+	isStalled bool
+	// idleDuration is the time for which the core has had progressCount.
+	idleDuration  time.Duration
+	progressCount uint64
+}
+
+// observeWaits must be called once in each nodePollInterval. It reports whether the node is stalled.
+func (d *stallDetector) observeWaits(now clock.Time, probeWait, readWait time.Duration, progressCount uint64) bool {
+	if d.idleDuration += nodePollInterval; progressCount != d.progressCount {
+		d.progressCount, d.idleDuration = progressCount, nodePollInterval
+	}
+	wait := max(min(probeWait, d.idleDuration), readWait)
+	d.isStalled = max(wait, probeWait) >= repeatedStallTimeout || wait >= stallTimeout && (d.isStalled || now.Sub(d.stalledAt) >= stallMemory)
+	if d.isStalled {
+		d.stalledAt = now
+	}
+	return d.isStalled
+}
+
 // watchNode sends the devices to other nodes while this one is cut off, unlinked or stalled, until ctx ends. It still accepts
 // them first, so that their resumes count if no other node is up either. It waits for neither the disk nor the core.
 func (s *server) watchNode(ctx context.Context, local member) {
 	connectedAt, linkedAt, term := s.Clock.Now(), s.Clock.Now(), uint64(0)
-	stalledAt, isStalled := s.Clock.Now().Add(-stallMemory), false
+	stalls := stallDetector{stalledAt: s.Clock.Now().Add(-stallMemory)}
 	var endedRunDuration time.Duration
 	for s.Clock.Sleep(ctx, nodePollInterval) == nil {
 		now, status, probeWait := s.Clock.Now(), local.GetStatus(), s.nodes.probes.pollLongestWait()
-		wait := max(probeWait, s.nodes.reads.pollLongestWait())
-		isStalled = wait >= repeatedStallTimeout || wait >= stallTimeout && (isStalled || now.Sub(stalledAt) >= stallMemory)
+		current, runErr := s.peekRun()
+		var progressCount uint64
+		if runErr == nil {
+			progressCount = current.engine.GetProgressCount()
+		}
+		isStalled := stalls.observeWaits(now, probeWait, s.nodes.reads.pollLongestWait(), progressCount)
 		if isStalled {
-			stalledAt = now
 			local.SetProblem(stallProblem)
 		} else {
 			local.SetProblem(*s.nodes.keyProblem.Load())
 		}
 		// Without a successor the node goes on leading. The next probe that returns replaces this reason.
-		if current, err := s.peekRun(); err == nil && probeWait >= repeatedStallTimeout {
+		if runErr == nil && probeWait >= repeatedStallTimeout {
 			current.leadership.SetUnreadyReason("its leader has stalled: " + stallProblem)
 		}
 		if !status.IsCutOff {

@@ -20,15 +20,46 @@ type State struct {
 	Clock        clock.Clock
 	ElapsedClock *elapsed.Clock
 	Pipeline     *commit.Pipeline
+	// ReportProgress is called at the start of each iteration, and regularly during a long one.
+	ReportProgress func()
 	// Now is read once for each iteration.
 	Now clock.Time
 	// Err is the cause of the first Stop.
 	Err error
 	// checkpointsRequestedAt is the time of RequestCheckpoints, or zero.
 	checkpointsRequestedAt, nextCheckpointAt clock.Time
+	stepCount                                uint64
+	// readAt is the last reading of Clock by RecordStep, and longestPause the longest time between two since that of Now.
+	readAt       clock.Time
+	longestPause time.Duration
 }
 
-// New returns a State whose owner must set Pipeline.
+// stepsPerReading is about 25 ms of the slowest steps.
+const stepsPerReading = 256
+
+// RecordStep counts a unit of work of bounded duration, so that a long iteration can be told from a pause of the process.
+func (s *State) RecordStep() {
+	if s.stepCount++; s.stepCount%stepsPerReading == 0 {
+		s.readClock()
+	}
+}
+
+func (s *State) readClock() {
+	s.ReportProgress()
+	previous := max(s.readAt, s.Now)
+	s.readAt = s.Clock.Now()
+	s.longestPause = max(s.longestPause, s.readAt.Sub(previous))
+}
+
+// StartIteration sets Now. It returns the time since the previous iteration began, and the longest part of that without known progress.
+func (s *State) StartIteration() (gap, pause time.Duration) {
+	s.readClock()
+	gap, pause = s.readAt.Sub(s.Now), s.longestPause
+	s.Now, s.longestPause = s.readAt, 0
+	return gap, pause
+}
+
+// New returns a State whose owner must set Pipeline and ReportProgress.
 func New(database *store.Store, source clock.Clock, elapsedClock *elapsed.Clock) *State {
 	now := source.Now()
 	return &State{Store: database, Clock: source, ElapsedClock: elapsedClock, Now: now, nextCheckpointAt: now.Add(maxCheckpointInterval)}

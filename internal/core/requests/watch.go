@@ -79,6 +79,7 @@ func (s *Service) WatchRosters(ctx context.Context, request *pb.WatchRostersRequ
 	err := s.host.RunWithRosters(ctx, w.roomIDs, func() {
 		for _, r := range rooms.ListSelected(w.roomIDs, s.rooms.Loaded) {
 			s.appendRoster(w, response, &Room{r})
+			s.rooms.RecordStep()
 		}
 		for roomID := range rooms.ListSelected(w.roomIDs, s.rooms.Loads) {
 			s.appendStoredMembers(w, response, roomID)
