@@ -171,13 +171,9 @@ func (l *lobbyRoom) runAgreements() {
 				}
 			}
 		}
-		privateKey, computed := l.privateKey, keyring.SharedSecrets{}
+		privateKey := l.privateKey
 		l.call.mutex.Unlock()
-		for _, publicKey := range publicKeys {
-			if secret, isValid := keyring.ComputeSharedSecret(&privateKey, &publicKey); isValid {
-				computed[publicKey] = secret
-			}
-		}
+		computed := keyring.ComputeSharedSecrets(&privateKey, publicKeys)
 		l.call.mutex.Lock()
 		maps.Copy(l.secrets, computed)
 	}

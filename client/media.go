@@ -207,11 +207,7 @@ func (c *Call) revokeExportedKey() {
 	}
 }
 
-const (
-	maxWorkerCount = 4
-	// minWorkerShare is the least number of key agreements for which it is worth starting a goroutine.
-	minWorkerShare = 16
-)
+const maxWorkerCount = 4
 
 // runBatch spreads key agreements over the calling goroutine and up to three more.
 func runBatch(count int, run func(index int)) {
@@ -222,7 +218,7 @@ func runBatch(count int, run func(index int)) {
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(maxWorkerCount, count/minWorkerShare) - 1 {
+	for range min(maxWorkerCount, count) - 1 {
 		workers.Go(runShare)
 	}
 	runShare()

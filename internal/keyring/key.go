@@ -3,21 +3,23 @@ package keyring
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
-
-	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/kdf"
 	"github.com/rollcall/rollcall/internal/keyrecord"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/sframe"
+	"github.com/rollcall/rollcall/internal/x25519"
 )
 
 const (
 	pairwiseLabel = "rollcall.v1 pairwise key"
 	stepBitCount  = keyrecord.StepBitCount
+	// agreementGroupSize is the number of members for each index of Options.RunBatch.
+	agreementGroupSize = 32
 )
 
 // Index names a key of one sender: its generation times 65,536 plus its ratchet step. It is the
@@ -69,9 +71,17 @@ func ratchetSecret(secret [32]byte, stepCount int) [32]byte {
 }
 
 // ComputePublicKey returns the X25519 public key of privateKey.
-func ComputePublicKey(privateKey [32]byte) (publicKey [32]byte) {
-	x25519.KeyGen((*x25519.Key)(&publicKey), (*x25519.Key)(&privateKey))
-	return publicKey
+func ComputePublicKey(privateKey [32]byte) [32]byte { return x25519.ComputePublicKey(&privateKey) }
+
+// agreeKeys calls use with the HKDF extraction of each X25519 agreement, except for the public keys of low order. It overwrites publicKeys.
+func agreeKeys(privateKey *[32]byte, publicKeys [][32]byte, use func(index int, secret kdf.Key)) {
+	x25519.ComputeSharedSecrets(privateKey, publicKeys)
+	for index := range publicKeys {
+		if shared := publicKeys[index][:]; subtle.ConstantTimeCompare(shared, make([]byte, 32)) == 0 {
+			use(index, kdf.Extract(shared))
+		}
+	}
+	clear(publicKeys)
 }
 
 // aesKey encrypts media keys: in one direction between two memberships, or for one bucket.
@@ -97,18 +107,22 @@ func (r *Ring) queueAgreement(queue []*member, peer *member) []*member {
 }
 
 func (r *Ring) runAgreements(queue []*member) {
-	if len(queue) == 0 {
-		return
-	}
-	r.options.RunBatch(len(queue), func(index int) {
-		peer := queue[index]
-		secret, isValid := ComputeSharedSecret(&r.options.PrivateKey, &peer.PublicKey)
-		if !isValid {
-			peer.agreement = agreementFailed
-			return
+	r.runInGroups(queue, func(group []*member) {
+		publicKeys := make([][32]byte, len(group))
+		for index, peer := range group {
+			publicKeys[index], peer.agreement = peer.PublicKey, agreementFailed
 		}
-		peer.deriveKeys(&r.options, &secret)
+		agreeKeys(&r.options.PrivateKey, publicKeys, func(index int, secret kdf.Key) { group[index].deriveKeys(&r.options, &secret) })
 	})
+}
+
+// runInGroups calls run for disjoint parts of peers, possibly concurrently.
+func (r *Ring) runInGroups(peers []*member, run func(group []*member)) {
+	if len(peers) > 0 {
+		r.options.RunBatch((len(peers)+agreementGroupSize-1)/agreementGroupSize, func(index int) {
+			run(peers[index*agreementGroupSize : min((index+1)*agreementGroupSize, len(peers))])
+		})
+	}
 }
 
 func (m *member) deriveKeys(own *Options, secret *kdf.Key) {

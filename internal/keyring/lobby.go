@@ -1,7 +1,7 @@
 package keyring
 
 import (
-	"github.com/cloudflare/circl/dh/x25519"
+	"slices"
 
 	"github.com/rollcall/rollcall/internal/kdf"
 	"github.com/rollcall/rollcall/internal/platform/clock"
@@ -9,22 +9,27 @@ import (
 
 // This file has the work that a device can do before its membership's first snapshot. See journal/decisions/interfaces/lobby.md.
 
-// SharedSecrets has results of ComputeSharedSecret for one private key, by the peer's public key.
+// SharedSecrets has the HKDF extractions of one private key's X25519 agreements, by the peer's public key.
 type SharedSecrets map[[32]byte]kdf.Key
 
-// ComputeSharedSecret returns the HKDF extraction of an X25519 agreement. It is invalid if publicKey has low order.
-func ComputeSharedSecret(privateKey, publicKey *[32]byte) (secret kdf.Key, isValid bool) {
-	var shared x25519.Key
-	isValid = x25519.Shared(&shared, (*x25519.Key)(privateKey), (*x25519.Key)(publicKey))
-	return kdf.Extract(shared[:]), isValid
+// ComputeSharedSecrets omits the public keys of low order.
+func ComputeSharedSecrets(privateKey *[32]byte, publicKeys [][32]byte) SharedSecrets {
+	secrets := make(SharedSecrets, len(publicKeys))
+	agreeKeys(privateKey, slices.Clone(publicKeys), func(index int, secret kdf.Key) { secrets[publicKeys[index]] = secret })
+	return secrets
 }
 
 // ApplyTo derives the pairwise keys of the members of r that have a secret, which then need no agreement.
 func (s SharedSecrets) ApplyTo(r *Ring) {
-	r.options.RunBatch(len(r.members), func(slot int) {
-		peer := &r.members[slot]
-		if secret, isKnown := s[peer.PublicKey]; isKnown && peer.agreement == agreementNotStarted {
-			peer.deriveKeys(&r.options, &secret)
+	peers := make([]*member, len(r.members))
+	for slot := range peers {
+		peers[slot] = &r.members[slot]
+	}
+	r.runInGroups(peers, func(group []*member) {
+		for _, peer := range group {
+			if secret, isKnown := s[peer.PublicKey]; isKnown && peer.agreement == agreementNotStarted {
+				peer.deriveKeys(&r.options, &secret)
+			}
 		}
 	})
 }

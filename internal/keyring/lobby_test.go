@@ -30,10 +30,9 @@ func confirmOrigins(at clock.Time) []Confirmation {
 
 func TestSharedSecretsGiveTheKeysOfAnAgreement(t *testing.T) {
 	peer, prepared, cold := newLobbyMember(1, 1), newLobbyRing(), newLobbyRing()
-	secret, _ := ComputeSharedSecret(&prepared.options.PrivateKey, &peer.PublicKey)
 	snapshot := Update{Members: []Member{peer, newLobbyMember(100, 1)}, Confirmations: confirmOrigins(clock.Epoch)}
 	prepared.ApplySnapshot(clock.Epoch, snapshot)
-	SharedSecrets{peer.PublicKey: secret}.ApplyTo(prepared)
+	ComputeSharedSecrets(&prepared.options.PrivateKey, [][32]byte{peer.PublicKey}).ApplyTo(prepared)
 	cold.ApplySnapshot(clock.Epoch, snapshot)
 	cold.Poll(clock.Epoch)
 	if actual, expected := prepared.findByHandle(1), cold.findByHandle(1); actual.sendKey != expected.sendKey || actual.receiveKey != expected.receiveKey {

@@ -28,7 +28,7 @@ type MessageCipher struct{ outgoing, incoming cipher.AEAD }
 
 // NewMessageCipher returns nil if publicKey has a small order.
 func NewMessageCipher(own *Ring, peerID event.MembershipID, publicKey [32]byte) *MessageCipher {
-	secret, isValid := ComputeSharedSecret(&own.options.PrivateKey, &publicKey)
+	secret, isValid := ComputeSharedSecrets(&own.options.PrivateKey, [][32]byte{publicKey})[publicKey]
 	if !isValid {
 		return nil
 	}
