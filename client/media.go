@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -207,10 +208,12 @@ func (c *Call) revokeExportedKey() {
 	}
 }
 
-const maxWorkerCount = 4
-
-// runBatch spreads key agreements over the calling goroutine and up to three more.
+// runBatch spreads groups of key agreements over all threads, since the join waits for them.
 func runBatch(count int, run func(index int)) {
+	if count == 1 {
+		run(0)
+		return
+	}
 	var next atomic.Int64
 	runShare := func() {
 		for index := int(next.Add(1)) - 1; index < count; index = int(next.Add(1)) - 1 {
@@ -218,7 +221,7 @@ func runBatch(count int, run func(index int)) {
 		}
 	}
 	var workers sync.WaitGroup
-	for range min(maxWorkerCount, count) - 1 {
+	for range min(runtime.GOMAXPROCS(0), count) - 1 {
 		workers.Go(runShare)
 	}
 	runShare()

@@ -11,7 +11,7 @@ import (
 	"github.com/rollcall/rollcall/internal/limits"
 )
 
-// docs/protocol.md specifies sealed messages, and testdata/messages.json is the transcript that both SDKs pass.
+// proto/README.md specifies sealed messages, and testdata/messages.json is the transcript that both SDKs pass.
 
 const (
 	messageKeyLabel = "rollcall.v1 message key"
