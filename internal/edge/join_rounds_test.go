@@ -48,3 +48,25 @@ func TestFastSeriesOfJoinsSharesRounds(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyALateFirstKeyGetsARoundOfItsOwn(t *testing.T) {
+	for keyDelay, isPrompt := range map[time.Duration]bool{maxRoundInterval / 2: false, lateKeyRoundCount * maxRoundInterval: true} {
+		t.Run(keyDelay.String(), func(t *testing.T) {
+			runLargeCall(t, func(c *testCall, member *testDevice, addJoiner func()) {
+				joiner := c.newDevice("a", true)
+				c.servers["a"].applyUpdate(&pb.RoomUpdate{Entries: []*pb.RoomEntry{joiner.entry}})
+				joiner.connect(false)
+				time.Sleep(keyDelay - time.Millisecond)
+				addJoiner() // Its round starts a new interval.
+				time.Sleep(time.Millisecond)
+				joiner.sendBundle(1<<16, 1, member)
+				if keys := member.waitForView(time.Millisecond).keys; (len(keys) == 1) != isPrompt {
+					c.Errorf("1 ms after the bundle the member has the keys %v, expected isPrompt %t", keys, isPrompt)
+				}
+				if keys := member.waitForView(maxRoundInterval).keys; len(keys) != 1 {
+					c.Errorf("after a round the member has the keys %v, expected one", keys)
+				}
+			})
+		})
+	}
+}

@@ -254,6 +254,10 @@ func (r *room) deliverBundle(sender *member, bundle *pb.KeyRouteMessage, now clo
 	isOverdue := now.Sub(sender.origin.relinkedAt) < limits.KeyFreshness
 	joinerInterval := min(r.getRoundInterval(), maxJoinerInterval)
 	isWithinPairRate := sender.bundleLimiter.TrySpend(now, costPerPairKey, pairBurst)
+	if isJoinersKey && !isUnmuting && bundle.ReportId != 0 && len(r.byHandle) > maxSmallCallSize {
+		// In a large call, a member's replies to later joiners ask for no report.
+		r.advanceRoundForFirstKey(sender, now)
+	}
 	var absentPrefixes []uint64
 	for _, prefix := range bundle.Targets {
 		kind, ciphertext := cursor.ReadNext()

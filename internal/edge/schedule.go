@@ -30,6 +30,9 @@ const (
 	// devices. That holds for up to promptJoinsPerRound joins in each round interval, after a burst of promptJoinBurst. A
 	// faster series shares rounds. See journal/decisions/speed/cold-join.md.
 	promptJoinsPerRound, promptJoinBurst = 2, 16
+	// A joiner's key can wait for a round while the members' replies travel. From lateKeyRoundCount intervals after its entry,
+	// the join waits only for that key.
+	lateKeyRoundCount = 2
 	// A join waits for the last write of a round, and each takes 25 to 50 µs. So several goroutines share a large round.
 	minWriterShare, maxWriterCount = 64, 4
 	// maxJoinerInterval replaces the round interval for the keys that converge on one joiner.
@@ -126,6 +129,14 @@ func (r *room) advanceRoundForJoin(now clock.Time) {
 		localInterval := min(time.Duration(len(r.outboxes)-r.summaryOutboxCount)*roundIntervalPerMember, interval)
 		r.urgentAt = min(r.urgentAt, max(now, r.lastUrgentAt.Add(localInterval)))
 		r.wakeBy(r.urgentAt, now) // A round resets urgentAt, even if no device is due.
+	}
+}
+
+// advanceRoundForFirstKey treats the first key of a joiner like its entry, if that key is late. It leaves half of the burst to entries.
+func (r *room) advanceRoundForFirstKey(joiner *member, now clock.Time) {
+	interval := r.getRoundInterval()
+	if now.Sub(joiner.addedAt) >= lateKeyRoundCount*interval && r.joinBacklogUntil.Sub(now) < promptJoinBurst/2*interval/promptJoinsPerRound {
+		r.advanceRoundForJoin(now)
 	}
 }
 
