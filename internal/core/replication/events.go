@@ -109,6 +109,7 @@ func (m *Machine) RecordOutOfOrder(writer *Origin, stored *event.Event) *stream.
 // PushEvent makes the next finalisation send an event to the room's servers.
 func (m *Machine) PushEvent(r *Room, pushed *event.Event) {
 	r.Outgoing = append(r.Outgoing, pushed)
+	m.skipped.isNeeded = m.skipped.isNeeded || pushed.Body.GetCallLeave() != nil && r.Roster.Len() > maxSmallCallSize
 	m.MarkDirty(r)
 }
 

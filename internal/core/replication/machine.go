@@ -122,6 +122,7 @@ type Machine struct {
 	self  *Peer
 	// busyPeers have frames for the next TakeFrames.
 	busyPeers []*Peer
+	skipped   skippedRenewals
 	// congestedPeers may have postponed exchanges.
 	congestedPeers map[*Peer]struct{}
 

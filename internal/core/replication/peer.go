@@ -39,8 +39,8 @@ type Peer struct {
 
 	isLinked bool
 	linkedAt clock.Time
-	// signedRenewalSentAt is when the present link last carried a signed renewal, or zero.
-	signedRenewalSentAt clock.Time
+	// renewalSentAt is when the present link last carried a renewal, and signedRenewalSentAt a signed one, or zero.
+	renewalSentAt, signedRenewalSentAt clock.Time
 	// linkEpoch grows with each new link.
 	linkEpoch uint32
 	// hasHiddenAbsentEntry is set if roster.Origin.HasHiddenAbsentEntry held in any room at the last tick.
@@ -125,7 +125,7 @@ func (m *Machine) chargeWork(p *Peer, eventCount int) {
 
 // HandleLinkUp makes the next finalisation send p a summary of every shared room.
 func (m *Machine) HandleLinkUp(p *Peer) {
-	p.isLinked, p.linkedAt, p.signedRenewalSentAt = true, m.now, 0
+	p.isLinked, p.linkedAt, p.renewalSentAt, p.signedRenewalSentAt = true, m.now, 0, 0
 	p.linkEpoch++
 	m.returnRenewal(p)
 	for shared := range p.origins {
@@ -184,6 +184,6 @@ func (m *Machine) TakeFrames() (outgoing []Outgoing) {
 			outgoing, p.frames = append(outgoing, Outgoing{p, p.frames}), nil
 		}
 	}
-	m.busyPeers = m.busyPeers[:0]
+	m.busyPeers, m.skipped = m.busyPeers[:0], skippedRenewals{previous: m.skipped.current}
 	return outgoing
 }

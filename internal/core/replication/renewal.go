@@ -23,6 +23,8 @@ const (
 	// confirmationPushGap is the jump of a confirmation that is pushed to devices. After a smaller
 	// one, the next keep-alive reply comes before the device's view is stale.
 	confirmationPushGap = limits.KeyFreshness - limits.KeepAliveInterval
+	// maxSmallCallSize is the largest call whose senders rotate as soon as a member leaves.
+	maxSmallCallSize = 128
 )
 
 // RenewalKind says whether a renewal covers all live entries, or omits the absent memberships.
@@ -47,10 +49,15 @@ func (m *Machine) SendRenewals(kind RenewalKind, logIndex uint64, isOverloaded b
 			}
 		}
 	}
+	claim := renewalClaim{asOf: m.now, logIndex: logIndex, isOverloaded: isOverloaded}
+	if kind == FullRenewal {
+		m.sendSkippedRenewal()
+		m.skipped.current = claim
+	}
 	if len(recipients) == 0 {
 		return
 	}
-	renewal := &pb.Renewal{AsOfUs: int64(m.now), Incarnation: m.self.incarnation[:], LogIndex: logIndex, AcceptsPartialRenewals: true, IsOverloaded: isOverloaded}
+	renewal := m.newRenewal(claim)
 	message := &pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: renewal}}
 	if kind == PartialRenewal {
 		message.Body = &pb.ReplicationMessage_PartialRenewal{PartialRenewal: renewal}
@@ -67,7 +74,42 @@ func (m *Machine) SendRenewals(kind RenewalKind, logIndex uint64, isOverloaded b
 	}
 	frame := EncodeFrame(message)
 	for _, p := range recipients {
+		p.renewalSentAt = m.now
 		m.sendEncodedToPeer(p, frame)
+	}
+}
+
+// renewalClaim is what the renewal of one finalisation states.
+type renewalClaim struct {
+	asOf         clock.Time
+	logIndex     uint64
+	isOverloaded bool
+}
+
+func (m *Machine) newRenewal(claim renewalClaim) *pb.Renewal {
+	return &pb.Renewal{AsOfUs: int64(claim.asOf), Incarnation: m.self.incarnation[:], LogIndex: claim.logIndex, AcceptsPartialRenewals: true, IsOverloaded: claim.isOverloaded}
+}
+
+// skippedRenewals has the full renewals of the previous and the current finalisation, or zero values. Most peers are not sent them.
+type skippedRenewals struct {
+	previous, current renewalClaim
+	// isNeeded is set if the open batch has a leave in a large call.
+	isNeeded bool
+}
+
+// sendSkippedRenewal puts the renewal of the previous finalisation ahead of all frames of this one, as if a link had delayed it.
+// A leaver's keys expire limits.KeyValidity after the last renewal before its leave. A large call uses nearly all of that
+// time to collect leaves, and would lose up to limits.RenewalInterval of it. See journal/decisions/keys/key-rotation.md.
+func (m *Machine) sendSkippedRenewal() {
+	claim := m.skipped.previous
+	if !m.skipped.isNeeded || m.now.Sub(claim.asOf) >= limits.RenewalInterval {
+		return
+	}
+	frame := EncodeFrame(&pb.ReplicationMessage{Body: &pb.ReplicationMessage_Renewal{Renewal: m.newRenewal(claim)}})
+	for _, p := range m.busyPeers {
+		if len(p.frames) > 0 && len(p.frames[0]) < frameSplitSize && p.renewalSentAt != 0 && p.renewalSentAt < claim.asOf {
+			p.frames[0], p.renewalSentAt = slices.Concat(frame, p.frames[0]), claim.asOf
+		}
 	}
 }
 

@@ -1,0 +1,74 @@
+package replication
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/rollcall/rollcall/internal/event"
+	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
+	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
+)
+
+func TestLeaveInALargeCallFollowsTheSkippedRenewal(t *testing.T) {
+	const largeCount = maxSmallCallSize + 1
+	finalizeIdle := func(s *transcript) { s.seal() }
+	for name, test := range map[string]struct {
+		memberCount      int
+		finalizePrevious func(*transcript)
+		gap              time.Duration
+		isExpected       bool
+	}{
+		"large call":    {largeCount, finalizeIdle, tickInterval, true},
+		"small call":    {maxSmallCallSize, finalizeIdle, tickInterval, false},
+		"after a stall": {largeCount, finalizeIdle, limits.RenewalInterval, false},
+		"already sent":  {largeCount, func(s *transcript) { s.commitEvent(1); s.seal() }, tickInterval, false},
+		"new link": {largeCount, func(s *transcript) {
+			s.seal()
+			s.HandleLinkDown(s.EnsurePeer("b"))
+			s.HandleLinkUp(s.EnsurePeer("b"))
+		}, tickInterval, false},
+		"after a partial renewal": {largeCount, func(s *transcript) { s.SendRenewals(PartialRenewal, 0, false); s.TakeFrames() }, tickInterval, false},
+		"after no renewal":        {largeCount, func(s *transcript) { s.TakeFrames() }, tickInterval, false},
+	} {
+		s := newTranscript(t, "a", "b")
+		for index := range test.memberCount {
+			body := &pb.Event{Content: &pb.Event_CallEntry{CallEntry: &pb.CallEntry{}}}
+			s.room.Own.Entries.ApplyEntry(&event.Event{MembershipID: event.MembershipID{byte(index)}, Body: body}, false)
+		}
+		s.awaitRenewal(s.room.Own)
+		s.RenewOwnEntries(FullRenewal)
+		s.advanceTime(3 * tickInterval)
+		previousAt := s.now.Add(tickInterval)
+		s.SetTime(previousAt)
+		test.finalizePrevious(s)
+
+		s.SetTime(previousAt.Add(test.gap))
+		s.SendToPeer(s.EnsurePeer("b"), newSummaryMessage("another room", &pb.RoomSummary{}))
+		leave := newEvent("a", 2)
+		leave.Body.Content = &pb.Event_CallLeave{CallLeave: &pb.CallLeave{}}
+		s.PushEvent(s.room, leave)
+		s.ReplicateRoom(s.room, nil)
+		s.SendRenewals(FullRenewal, 0, false)
+		frame := &pb.ReplicationFrame{}
+		if err := proto.Unmarshal(bytes.Join(s.TakeFrames()[0].Frames, nil), frame); err != nil {
+			t.Fatal(err)
+		}
+		// The time of each renewal, and zero for other messages.
+		var times []clock.Time
+		for _, message := range frame.Messages {
+			times = append(times, clock.Time(message.GetRenewal().GetAsOfUs()))
+		}
+		expected := []clock.Time{0, s.now}
+		if test.isExpected {
+			expected = slices.Insert(expected, 0, previousAt)
+		}
+		if times = slices.Compact(times); !slices.Equal(times, expected) {
+			t.Errorf("%s: the messages have the times %v, expected %v", name, times, expected)
+		}
+	}
+}
