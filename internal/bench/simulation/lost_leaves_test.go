@@ -82,6 +82,25 @@ func TestLostLeaveWithoutAWitnessRevivesNoMembership(t *testing.T) {
 	}
 }
 
+// The second start after the wipe serves before the room is loaded, and ends while the room's members may still resume.
+func TestSlowLoadBetweenTwoCrashesForgetsNoDiskLoss(t *testing.T) {
+	const loadDuration = 4 * time.Second
+	simulate(t, Options{ServerCount: 4, RoundTrip: defaultRoundTrip, LoadDuration: loadDuration}, func(f *fixture) {
+		f.createRoom()
+		absent, b := f.join(serverA, "absent"), f.join(serverB, "b")
+		departedID := f.expireLeaseDuringCut(absent, b)
+		f.restartServer(serverA, (*Server).WipeData)
+		for _, mirror := range f.Servers[serverB:] {
+			f.Network.Heal(mirror.Name, f.Servers[serverA].Name)
+		}
+		time.Sleep(time.Second)
+		f.restartServer(serverA, nil)
+		time.Sleep(loadDuration + time.Second)
+		f.restartServer(serverA, nil)
+		f.healAndRequireRejoin(absent, departedID, b)
+	})
+}
+
 func TestRollbackThatOnlyAServerOfTheRoomShowsRevivesNoMembership(t *testing.T) {
 	const nonMirror = 3
 	recoveries := map[string]func(*fixture){

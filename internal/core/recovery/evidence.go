@@ -56,9 +56,9 @@ func (m *Machine) MayLackJoin(keepAliveAt, now clock.Time) bool {
 }
 
 // RecordLostEvent precedes the storing of an own event that the disk lacked. That destroys the evidence of the loss, so
-// with mustRecordLoss the caller marks the disk, until HasDecidedMemberships.
+// with mustRecordLoss the caller marks the disk, until RecordRenewal reports that all memberships are decided.
 func (m *Machine) RecordLostEvent() (mustRecordLoss bool) {
-	mustRecordLoss, m.hasLostEvents = !m.hasLostEvents && !m.HasDecidedMemberships(), true
+	mustRecordLoss, m.hasLostEvents = !m.hasLostEvents && !m.hasDecidedAllRooms, true
 	return mustRecordLoss
 }
 

@@ -53,6 +53,8 @@ type Machine struct {
 	// hasCaughtUp concerns the whole run, so no stall clears it.
 	hasCaughtUp                 bool
 	hasLostEvents, hasLostRooms bool
+	// hasDecidedAllRooms is HasDecidedMemberships for the rooms that were still loading or deferred too.
+	hasDecidedAllRooms bool
 	// returnedAt is the last full renewal of the earlier runs, and renewedAt that of this run. Zero means unknown.
 	returnedAt, renewedAt       clock.Time
 	graceStartedAt, graceEndsAt clock.Time
@@ -150,9 +152,11 @@ func (m *Machine) AwaitsUnlinkedPeers(now clock.Time, log LogStatus) bool {
 }
 
 // RecordRenewal reports that the server has renewed its own entries, which puts them on its rosters. The results say
-// whether HasDecidedMemberships and IsServing have become true.
-func (m *Machine) RecordRenewal(now clock.Time, isFull bool) (hasDecided, isServing bool) {
-	hasDecided, isServing = isFull && !m.HasDecidedMemberships(), m.phase == CatchingUp && m.catchUpDeadline == 0
+// whether the last membership of an earlier run has now resumed or ended, and whether IsServing has become true.
+// hasAllRooms is false while a room is loading or deferred.
+func (m *Machine) RecordRenewal(now clock.Time, isFull, hasAllRooms bool) (hasDecided, isServing bool) {
+	hasDecided, isServing = isFull && hasAllRooms && !m.hasDecidedAllRooms, m.phase == CatchingUp && m.catchUpDeadline == 0
+	m.hasDecidedAllRooms = m.hasDecidedAllRooms || hasDecided
 	if isFull {
 		m.renewedAt = now
 	}

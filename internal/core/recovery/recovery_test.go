@@ -37,7 +37,7 @@ func checkCatchUp(isAnyAwaited bool) input {
 
 func recordRenewal(isFull bool) input {
 	return func(m *Machine, now clock.Time, results *effects) {
-		results.hasDecided, results.isServing = m.RecordRenewal(now, isFull)
+		results.hasDecided, results.isServing = m.RecordRenewal(now, isFull, true)
 	}
 }
 
@@ -102,7 +102,7 @@ func TestCompleteLogRenewsBeforeTheCatchUp(t *testing.T) {
 	m := New(Options{StartedAt: clock.Epoch, Inherited: &pb.LeaseUpdate{}})
 	m.MarkLoaded(clock.Epoch)
 	m.StartCatchUp(clock.Epoch)
-	m.RecordRenewal(clock.Epoch, true)
+	m.RecordRenewal(clock.Epoch, true, true)
 	if !m.IsRenewing() || m.IsServing() || m.GetLogStatus(clock.Epoch, LogUnverified) != LogIntact || startMachine().IsRenewing() {
 		t.Errorf("IsRenewing is %t and IsServing %t, expected only renewals, and only with a complete log", m.IsRenewing(), m.IsServing())
 	}

@@ -80,5 +80,4 @@ func (t *Table) finishLoad(r *Room, isPartOfStart bool) {
 	t.Calls.FinishLoad(r.Call)
 	t.ResumeWaiting(r.ID)
 	t.Calls.DecideResumes()
-	t.clearLoss()
 }

@@ -15,9 +15,9 @@ import (
 
 // RecordRenewal follows the renewal of this server's own entries, which may complete the recovery.
 func (t *Table) RecordRenewal(isFull bool) {
-	hasDecided, isServing := t.Recovery.RecordRenewal(t.Now, isFull)
-	if hasDecided {
-		t.clearLoss()
+	hasDecided, isServing := t.Recovery.RecordRenewal(t.Now, isFull, len(t.Loads)+t.Deferred.Count() == 0)
+	if hasDecided && t.GetLogStatus() == recovery.LogTruncated {
+		t.Mirror.ClearLoss(t.GetWrites())
 	}
 	if isServing {
 		t.MarkAllDirty()
@@ -49,13 +49,6 @@ func (t *Table) recordLostEvent(createdAt time.Time, source graph.Source) {
 	}
 	if source != graph.FromMirror {
 		t.Mirror.RecordLostEvent(createdAt)
-	}
-}
-
-// clearLoss forgets a disk loss once every membership of an earlier run is decided.
-func (t *Table) clearLoss() {
-	if t.Recovery.HasDecidedMemberships() && len(t.Loads)+t.Deferred.Count() == 0 && t.GetLogStatus() == recovery.LogTruncated {
-		t.Mirror.ClearLoss(t.GetWrites())
 	}
 }
 
