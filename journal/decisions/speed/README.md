@@ -17,5 +17,7 @@
 | [device-memory](device-memory.md) | Resident memory and keep-alives for each device |
 | [join-rate](join-rate.md) | Signing and reading beside the event loop |
 | [packet-budget-causes](packet-budget-causes.md) | The packet budget throttled for causes that it cannot relieve |
+| [where-the-time-goes](where-the-time-goes.md) | The phases of a join in `peak`, beside their limit |
+| [loop-priority](loop-priority.md) | A busy event loop outranks the other threads |
 | [runs-on-many-machines](runs-on-many-machines.md) | Runs of the large server and large calls on many machines |
 | [cost-of-the-invariants](cost-of-the-invariants.md) | What the new invariants cost in the storms |

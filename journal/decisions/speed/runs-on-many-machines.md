@@ -115,3 +115,17 @@ that showed that sender was in the lost leader's last batch, which has no write 
 ## Where does a join of `peak` spend its time, and does `national` hold on enough machines?
 
 One machine cannot run either, and the last runs left open whether `peak`'s tail is the release's or a starved machine's. Each join now names its last server, and each machine's stolen time is sampled each second.
+
+| Scenario, commit, seed, machines | Violations | Observed |
+| --- | --- | --- |
+| `peak`, 0b833afd, 9401, 44 | 0 | Hall p50 133 ms, p99 291 ms. Meetings 78 and 198 ms. 14.35 KB/s, 11.2 cores, 472 MiB for 17,965 devices. No join was shed. [The phases](where-the-time-goes.md) |
+| `national`, d98148d9, 9402, 50 for servers and 45 for load | **The run is void**: one host took a leader's successor for the fault's target | Servers 0, 3 and 6 [stalled again and again](../failures/large-server-without-a-leader.md), and joins took up to 270 s. The other four survived their failovers |
+
+For `peak` I started 54 machines and dropped the ten that lost the most CPU time in a test of 6 s; later runs do the same. The earlier tail of 2,261 ms did not recur.
+
+Before its fault, `national`'s running meetings took 564 ms at p50 and 1,210 ms at p99. Of the 212 that took over 1 s, 149 had waited over 330 ms for their roster on a server with several nodes, which is the cost of a leader's redirect to a phone.
+When the call of 20,000 began to fill, its joins took 6.2 s at p99, nearly all waiting for keys from the largest server.
+
+## Does `national` hold once a busy loop no longer counts as stalled?
+
+No single machine holds its 145 processes with their 14,000 links. This time each further node shares its machine with only one small server.
