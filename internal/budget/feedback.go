@@ -59,6 +59,8 @@ const (
 	// startGrowth applies until the first shortage if no device returns. initialRate protects only the resumes after a
 	// restart: any other server would leave it within seconds, by being idle.
 	startGrowth = 1
+	// carriedRateDecay gives controller.carriedRate a half-life of 30 s.
+	carriedRateDecay = 0.9977
 )
 
 // measurement is what one interval showed.
@@ -79,6 +81,9 @@ type controller struct {
 	rate, floor, ceiling float64
 	// knownRate is the result of the first of a run of decreases for losses, or zero. The others may have answered a passing burst.
 	knownRate float64
+	// carriedRate is the recent peak of the spending that the rate did not limit and that no shortage followed. A shortage
+	// below it may have had another cause, so the rate returns to it when that has passed. The return resets it to zero.
+	carriedRate float64
 	// hasGrown is set if the rate has grown since the last decrease.
 	hasGrown bool
 	// recentRates has the rates of the last measurements, which cover the writes whose losses are visible now.
@@ -111,9 +116,9 @@ func (c *controller) observeMeasurement(measured measurement) {
 	if measured.lossShare > 0 {
 		c.lossMemoryCount = maxLossMemoryCount
 	}
-	c.recentRates[c.countSinceDecrease%settlingCount] = measured.spentRate
 	c.busyCount, c.coreBusyCount = extendSeries(c.busyCount, measured.isBusy), extendSeries(c.coreBusyCount, measured.isCoreBusy)
 	c.observeShortage(measured.lossShare > 0 || c.busyCount >= minBusyCount)
+	c.recordSpending(measured.spentRate)
 	isProbing := measured.spentRate >= probingShare*c.rate
 	switch {
 	case c.ignoredCount > 0 && !isProbing:
@@ -123,6 +128,8 @@ func (c *controller) observeMeasurement(measured measurement) {
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
 		c.decreaseRate(CPUShortage, 1)
 	case measured.isBusy || measured.lossShare > 0:
+	case c.rate < c.carriedRate && c.countSinceShortage >= settlingCount:
+		c.rate, c.carriedRate, c.hasGrown = min(c.carriedRate/decreaseFactor, c.ceiling), 0, true
 	case c.shortage == NoShortage && c.hasDeviceCount && !c.hasReturningDevices:
 		c.increaseRate(startGrowth)
 	case c.shortage == CPUShortage && (!isProbing || c.knownRate == 0 || c.rate < c.knownRate):
@@ -137,6 +144,16 @@ func (c *controller) observeMeasurement(measured measurement) {
 		}
 		c.increaseRate(growth)
 	}
+}
+
+// recordSpending replaces the oldest of recentRates, whose losses would have shown by now.
+func (c *controller) recordSpending(spentRate float64) {
+	oldestRate := &c.recentRates[c.countSinceDecrease%settlingCount]
+	c.carriedRate *= carriedRateDecay
+	if c.countSinceShortage > settlingCount && *oldestRate < probingShare*c.rate {
+		c.carriedRate = max(c.carriedRate, *oldestRate)
+	}
+	*oldestRate = spentRate
 }
 
 func extendSeries(count int, isContinued bool) int {

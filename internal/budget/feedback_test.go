@@ -75,3 +75,45 @@ func TestBadPathsAreNoLossOfTheHostAndHideNone(t *testing.T) {
 		}
 	}
 }
+
+// A host that takes the CPU away causes losses and backlogs whatever the rate.
+func TestRateCoversTheFormerLoadSoonAfterAPassingShortage(t *testing.T) {
+	const demand = 20_000
+	for name, shortage := range map[string]measurement{"loss": {lossShare: 0.2}, "backlog": {isBusy: true}} {
+		for _, duration := range []time.Duration{time.Second, 3 * time.Second} {
+			c := newController(0)
+			playHost(&c, demand, maxRate, 20*time.Second)
+			for round := range 3 {
+				for range duration / measurementInterval {
+					shortage.spentRate = min(demand, c.rate)
+					c.observeMeasurement(shortage)
+				}
+				loweredRate := c.rate
+				playHost(&c, demand, maxRate, time.Duration(settlingCount)*measurementInterval)
+				if loweredRate >= demand || c.rate < demand {
+					t.Errorf("%s %d of %v: the rate is %.0f at its end and %.0f after 0.5 s, expected below and above %d", name, round, duration, loweredRate, c.rate, demand)
+				}
+				playHost(&c, demand, maxRate, 6*time.Second)
+			}
+		}
+	}
+}
+
+func TestFormerLoadIsTriedOnlyOnceAfterTheCapacityHasFallen(t *testing.T) {
+	const demand, capacity = 20_000, 8000
+	c := newController(0)
+	playHost(&c, demand, maxRate, 20*time.Second)
+	var lossShares [lossDelay/measurementInterval + 1]float64
+	returnCount := 0
+	for index := range 1200 {
+		delayed, previousRate := &lossShares[index%len(lossShares)], c.rate
+		measured := measurement{spentRate: min(demand, c.rate), lossShare: *delayed}
+		*delayed = max(1-capacity/measured.spentRate, 0)
+		if c.observeMeasurement(measured); previousRate <= 1.15*capacity && c.rate > 1.15*capacity {
+			returnCount++
+		}
+	}
+	if returnCount != 1 {
+		t.Errorf("the rate rose to over 15%% above the capacity %d times in 2 minutes, expected once", returnCount)
+	}
+}
