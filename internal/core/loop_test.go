@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -82,6 +83,33 @@ func TestBacklogOfReadsAndPeersDelaysNoOtherLane(t *testing.T) {
 				t.Errorf("the task of lane %d ran at index %d, expected at most %d", queue, index, maxIndex)
 			}
 		}
+	})
+}
+
+func TestPeersWithShortTasksGetAsMuchTimeAsEdgesWithLongOnes(t *testing.T) {
+	runWithEngine(t, func(e *Engine) {
+		// The peers need five turns. By number alone, about 100 tasks of the edges would precede their last.
+		const peerCount, edgeCount, maxEdgeCount = 100, 200, 45
+		release := blockLoop(e)
+		durations := map[lane]time.Duration{peerLane: maxTaskDuration / 20, edgeLane: maxTaskDuration}
+		var finishedCounts [laneCount]int
+		var submitters sync.WaitGroup
+		for _, queue := range slices.Concat(slices.Repeat([]lane{peerLane}, peerCount), slices.Repeat([]lane{edgeLane}, edgeCount)) {
+			submitters.Go(func() {
+				_ = e.submit(&task{lane: queue, change: func() error {
+					time.Sleep(durations[queue])
+					if finishedCounts[queue]++; queue == peerLane && finishedCounts[peerLane] == peerCount {
+						if count := finishedCounts[edgeLane]; count == 0 || count > maxEdgeCount {
+							t.Errorf("%d tasks of edges preceded the last of the peers, expected 1 to %d", count, maxEdgeCount)
+						}
+					}
+					return nil
+				}})
+			})
+		}
+		synctest.Wait()
+		release()
+		submitters.Wait()
 	})
 }
 
