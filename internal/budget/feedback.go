@@ -81,8 +81,8 @@ type controller struct {
 	rate, floor, ceiling float64
 	// knownRate is the result of the first of a run of decreases for losses, or zero. The others may have answered a passing burst.
 	knownRate float64
-	// carriedRate is the recent peak of the spending that the rate did not limit and that no shortage followed. A shortage
-	// below it may have had another cause, so the rate returns to it when that has passed. The return resets it to zero.
+	// carriedRate is the recent peak of the sustained spending that the rate did not limit and that no shortage followed. Losses
+	// below it may have had another cause, so the rate returns to it when they have passed. The return resets it to zero.
 	carriedRate float64
 	// hasGrown is set if the rate has grown since the last decrease.
 	hasGrown bool
@@ -128,7 +128,7 @@ func (c *controller) observeMeasurement(measured measurement) {
 	case c.busyCount >= minBusyCount && !measured.isUrgentWorkWaiting:
 		c.decreaseRate(CPUShortage, 1)
 	case measured.isBusy || measured.lossShare > 0:
-	case c.rate < c.carriedRate && c.countSinceShortage >= settlingCount:
+	case c.rate < c.carriedRate && c.countSinceShortage >= settlingCount && c.lossMemoryCount > 0:
 		c.rate, c.carriedRate, c.hasGrown = min(c.carriedRate/decreaseFactor, c.ceiling), 0, true
 	case c.shortage == NoShortage && c.hasDeviceCount && !c.hasReturningDevices:
 		c.increaseRate(startGrowth)
@@ -148,12 +148,11 @@ func (c *controller) observeMeasurement(measured measurement) {
 
 // recordSpending replaces the oldest of recentRates, whose losses would have shown by now.
 func (c *controller) recordSpending(spentRate float64) {
-	oldestRate := &c.recentRates[c.countSinceDecrease%settlingCount]
 	c.carriedRate *= carriedRateDecay
-	if c.countSinceShortage > settlingCount && *oldestRate < probingShare*c.rate {
-		c.carriedRate = max(c.carriedRate, *oldestRate)
+	if sustainedRate := slices.Min(c.recentRates[:]); c.countSinceShortage > settlingCount && sustainedRate < probingShare*c.rate {
+		c.carriedRate = max(c.carriedRate, sustainedRate)
 	}
-	*oldestRate = spentRate
+	c.recentRates[c.countSinceDecrease%settlingCount] = spentRate
 }
 
 func extendSeries(count int, isContinued bool) int {

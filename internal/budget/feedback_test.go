@@ -79,7 +79,7 @@ func TestBadPathsAreNoLossOfTheHostAndHideNone(t *testing.T) {
 // A host that takes the CPU away causes losses and backlogs whatever the rate.
 func TestRateCoversTheFormerLoadSoonAfterAPassingShortage(t *testing.T) {
 	const demand = 20_000
-	for name, shortage := range map[string]measurement{"loss": {lossShare: 0.2}, "backlog": {isBusy: true}} {
+	for name, shortage := range map[string]measurement{"loss": {lossShare: 0.2}, "loss and backlog": {lossShare: 0.2, isBusy: true}} {
 		for _, duration := range []time.Duration{time.Second, 3 * time.Second} {
 			c := newController(0)
 			playHost(&c, demand, maxRate, 20*time.Second)
@@ -101,19 +101,25 @@ func TestRateCoversTheFormerLoadSoonAfterAPassingShortage(t *testing.T) {
 
 func TestFormerLoadIsTriedOnlyOnceAfterTheCapacityHasFallen(t *testing.T) {
 	const demand, capacity = 20_000, 8000
-	c := newController(0)
-	playHost(&c, demand, maxRate, 20*time.Second)
-	var lossShares [lossDelay/measurementInterval + 1]float64
-	returnCount := 0
-	for index := range 1200 {
-		delayed, previousRate := &lossShares[index%len(lossShares)], c.rate
-		measured := measurement{spentRate: min(demand, c.rate), lossShare: *delayed}
-		*delayed = max(1-capacity/measured.spentRate, 0)
-		if c.observeMeasurement(measured); previousRate <= 1.15*capacity && c.rate > 1.15*capacity {
-			returnCount++
+	// The demand pauses for idleCount of every 20 measurements.
+	for _, idleCount := range []int{0, 3, 10} {
+		c := newController(0)
+		playHost(&c, demand, maxRate, 20*time.Second)
+		var lossShares [lossDelay/measurementInterval + 1]float64
+		returnCount := 0
+		for index := range 1200 {
+			delayed, previousRate := &lossShares[index%len(lossShares)], c.rate
+			measured := measurement{spentRate: min(demand, c.rate), lossShare: *delayed}
+			if index%20 >= 20-idleCount {
+				measured.spentRate = capacity / 4
+			}
+			*delayed = max(1-capacity/measured.spentRate, 0)
+			if c.observeMeasurement(measured); c.rate > max(previousRate*(1+2*maxGrowth), capacity) {
+				returnCount++
+			}
 		}
-	}
-	if returnCount != 1 {
-		t.Errorf("the rate rose to over 15%% above the capacity %d times in 2 minutes, expected once", returnCount)
+		if returnCount != 1 {
+			t.Errorf("idleCount %d: the rate jumped above the capacity %d times in 2 minutes, expected once", idleCount, returnCount)
+		}
 	}
 }
