@@ -289,11 +289,11 @@ func (w *Worker) compactLog(ctx context.Context) error {
 	if token == nil || err != nil {
 		return err
 	}
-	filter := logFilter{store: w.Store, deletions: map[roomStream]*stream.Deletion{}}
+	filter := logFilter{store: w.Store, deletions: map[string][]*stream.Deletion{}}
 	var encoded []*pb.StreamDeletion
 	err = w.Store.ScanDeletions(func(roomID string, deletion *stream.Deletion) {
 		if deletion.Stream.Origin == w.ServerName {
-			filter.deletions[roomStream{roomID, deletion.Stream}], encoded = deletion, append(encoded, deletion.Encode(roomID))
+			filter.deletions[roomID], encoded = append(filter.deletions[roomID], deletion), append(encoded, deletion.Encode(roomID))
 		}
 	})
 	var prologue [][]byte
@@ -308,84 +308,4 @@ func (w *Worker) compactLog(ctx context.Context) error {
 		return err
 	}
 	return w.Store.FinishLogCompaction(token)
-}
-
-type roomStream struct {
-	roomID string
-	stream event.Stream
-}
-
-// logFilter removes from a record what the store no longer has.
-type logFilter struct {
-	store     *store.Store
-	deletions map[roomStream]*stream.Deletion
-}
-
-func (f logFilter) filterRecord(payload []byte) ([]byte, error) {
-	record := &pb.LogRecord{}
-	// The fields that this release lacks are the join times of earlier ones.
-	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(payload, record)
-	record.Events = slices.DeleteFunc(record.Events, func(signed *pb.SignedEvent) bool {
-		decoded, decodeError := event.Decode(signed)
-		err = errors.Join(err, decodeError)
-		return decodeError == nil && f.deletions[roomStream{decoded.RoomID, decoded.Stream}].Contains(decoded.Body.Sequence)
-	})
-	record.Deletions = slices.DeleteFunc(record.Deletions, func(encoded *pb.StreamDeletion) bool {
-		// Drop a deletion that the prologue already contains. One that a peer has restored since the prologue was
-		// built must stay.
-		logged, decodeError := stream.DecodeDeletion(encoded)
-		err = errors.Join(err, decodeError)
-		return decodeError == nil && !slices.ContainsFunc(logged.Ranges, func(r stream.Range) bool {
-			return f.deletions[roomStream{encoded.RoomId, logged.Stream}].Skip(r.First-1) < r.Last
-		})
-	})
-	record.Tombstones = slices.DeleteFunc(record.Tombstones, func(tombstone *pb.LocalTombstone) bool {
-		var id event.MembershipID
-		copy(id[:], tombstone.MembershipId)
-		stored, readError := f.store.FindLocalTombstone(id)
-		err = errors.Join(err, readError)
-		return stored == nil
-	})
-	record.Joins = slices.DeleteFunc(record.Joins, func(join *pb.JoinRecord) bool {
-		var id event.MembershipID
-		copy(id[:], join.MembershipId)
-		stored, readError := f.store.FindJoinRecord(id)
-		err = errors.Join(err, readError)
-		return stored == nil
-	})
-	record.WriteValues = slices.DeleteFunc(record.WriteValues, func(logged *pb.WriteValue) bool {
-		stored, readError := f.store.ReadWriteValue(logged.Digest)
-		err = errors.Join(err, readError)
-		return stored != logged.Value
-	})
-	record.GuestLinks = slices.DeleteFunc(record.GuestLinks, func(link *pb.GuestLinkRecord) bool {
-		stored, readError := store.GuestRows{Store: f.store}.FindLink(link.RoomId, link.LinkId)
-		err = errors.Join(err, readError)
-		return stored == nil
-	})
-	record.KnockDecisions = slices.DeleteFunc(record.KnockDecisions, func(decision *pb.DecisionRecord) bool {
-		stored, readError := store.GuestRows{Store: f.store}.FindDecision(decision.UserHash, decision.RoomId)
-		err = errors.Join(err, readError)
-		return stored.GetDecidedAtMs() != decision.DecidedAtMs
-	})
-	record.Expiries = slices.DeleteFunc(record.Expiries, func(expiry *pb.Expiry) bool {
-		stored, readError := f.store.FindExpiry(expiry.DeviceKey)
-		err = errors.Join(err, readError)
-		return stored == nil || !isEqualWithoutReadings(stored, expiry)
-	})
-	if err != nil {
-		return nil, err
-	}
-	if proto.Equal(record, &pb.LogRecord{ElapsedCheckpoint: record.ElapsedCheckpoint}) {
-		record.ElapsedCheckpoint = nil
-	}
-	return proto.Marshal(record)
-}
-
-// isEqualWithoutReadings ignores the readings of the elapsed clock, which a replay converts.
-func isEqualWithoutReadings(stored, logged proto.Message) bool {
-	stored, logged = proto.Clone(stored), proto.Clone(logged)
-	commit.ConvertReadings(stored, func(elapsed.Time) elapsed.Time { return 0 })
-	commit.ConvertReadings(logged, func(elapsed.Time) elapsed.Time { return 0 })
-	return proto.Equal(stored, logged)
 }

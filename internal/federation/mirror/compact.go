@@ -26,6 +26,8 @@ const (
 	// snapshotChunkSize bounds the snapshot data that is queued ahead of a new record, and so the delay that a
 	// compaction adds to an acknowledgement.
 	snapshotChunkSize = 64 << 10
+	// unmirroredChunkSize replaces it on a server without mirrors, where only the sync of each chunk costs time.
+	unmirroredChunkSize = 1 << 20
 	// maxSupersededCount bounds the segments that a snapshot's last record lists. If a mirror still has an
 	// unlisted old segment, this server fetches it again, and the next compaction removes it.
 	maxSupersededCount = 10_000
@@ -207,7 +209,7 @@ func (m *Mirror) visitSegment(ctx context.Context, input ownSegment, filter func
 
 func (w *snapshotWriter) addPayload(ctx context.Context, payload []byte) error {
 	w.payloads, w.size = append(w.payloads, payload), w.size+len(payload)
-	if w.size < snapshotChunkSize {
+	if w.size < w.getChunkSize() {
 		return nil
 	}
 	// Other writes may have taken the space that waitForSpace found.
@@ -215,6 +217,15 @@ func (w *snapshotWriter) addPayload(ctx context.Context, payload []byte) error {
 		return err
 	}
 	return w.flush(ctx)
+}
+
+func (w *snapshotWriter) getChunkSize() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.targets) == 0 {
+		return unmirroredChunkSize
+	}
+	return snapshotChunkSize
 }
 
 // flush stores the payloads, waits until the mirrors that are up to date have them, and then sleeps for as long as
