@@ -51,8 +51,8 @@ func listRooms(rooms map[string]*Room) (updates []*pb.RoomUpdate) {
 		if !r.isPublished {
 			continue
 		}
-		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Moderators: r.listModerators(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
-		whole.Description = r.state.GetGraph().DescribeRoom()
+		whole := &pb.RoomUpdate{RoomId: r.ID, Origins: r.state.DescribeOrigins(), Entries: make([]*pb.RoomEntry, 0, r.roster.Len())}
+		whole.Moderators, whole.Description = r.describeState()
 		for entry := range r.roster.ListPublished() {
 			whole.Entries = append(whole.Entries, newRoomEntry(entry))
 		}

@@ -42,15 +42,19 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 		}
 	}
 	if !r.HasPublishedState { // It is also false in the first update.
-		update.Moderators, update.Description, r.HasPublishedState = r.listModerators(), r.state.GetGraph().DescribeRoom(), true
+		r.moderators, r.description = r.describeState()
+		update.Moderators, update.Description, r.HasPublishedState = r.moderators, r.description, true
 	}
 	if len(changes) > 0 || len(update.Origins) > 0 || update.Moderators != nil {
 		m.roomUpdates = append(m.roomUpdates, update)
 	}
 }
 
-func (r *Room) listModerators() *pb.Moderators {
-	return &pb.Moderators{UserIds: r.state.GetGraph().ListModerators()}
+func (r *Room) describeState() (*pb.Moderators, *pb.RoomDescription) {
+	if r.HasPublishedState {
+		return r.moderators, r.description
+	}
+	return &pb.Moderators{UserIds: r.state.GetGraph().ListModerators()}, r.state.GetGraph().DescribeRoom()
 }
 
 func newRoomEntry(entry *roster.Entry) *pb.RoomEntry {

@@ -76,6 +76,9 @@ type Room struct {
 	hasLoadedHeads bool
 	// HasPublishedState must be cleared when the result of Graph.DescribeRoom may have changed.
 	HasPublishedState bool
+	// moderators and description are valid with HasPublishedState. A new edge gets them without a read of the graph's pages.
+	moderators  *pb.Moderators
+	description *pb.RoomDescription
 	// isPublished is set by the first PublishRoom.
 	isPublished bool
 }

@@ -136,7 +136,7 @@ func (b *Backlog) hasUnfinishedBacklog() bool {
 // lacksModeratorEvents reports whether a server with a moderator has named control events that are missing, on any link.
 func (b *Backlog) lacksModeratorEvents() bool {
 	return slices.ContainsFunc(b.ListRemoteOrigins(), func(remote *replication.Origin) bool {
-		return remote.HasOffers() && b.HasModerator(remote.Peer.Name) && remote.HasUnfetchedControlEvents()
+		return remote.HasOffers() && remote.HasUnfetchedControlEvents() && b.HasModerator(remote.Peer.Name)
 	})
 }
 

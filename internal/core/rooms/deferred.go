@@ -137,8 +137,9 @@ func (d *DeferredRooms) Classify(roomID string, position *pb.BatchPosition) call
 	return call.RoomUnloaded
 }
 
-// maxChangedRoomCount bounds the time of AdoptChanged to about 0.1 s.
-const maxChangedRoomCount = 256
+// maxChangedRoomCount bounds the time of AdoptChanged to about 0.6 s. A large server changes that many rooms in a second, and the
+// background would adopt them only behind the peers' summaries and the resumes.
+const maxChangedRoomCount = 2048
 
 // AdoptChanged adopts the rooms that would be stale for an edge at position, so that its first batch confirms every room. If they
 // are many, it leaves them to the background.
@@ -153,6 +154,7 @@ func (d *DeferredRooms) AdoptChanged(position *pb.BatchPosition) {
 	}
 	for _, roomID := range roomIDs {
 		d.Adopt(roomID)
+		d.table.RecordStep()
 	}
 }
 
