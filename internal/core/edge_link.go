@@ -38,7 +38,7 @@ func (e *Engine) AttachEdge(digests *pb.RosterDigests, send func(*pb.CoreBatch))
 func (l *EdgeLink) Close() {
 	_ = l.engine.update(func() error {
 		l.engine.calls.RemoveEdge(l.edge)
-		l.joins.retainUndecided(l.edge, nil)
+		releasePins(l.joins.takeDecided(l.edge, nil))
 		delete(l.engine.edges, l.edge)
 		return nil
 	})
@@ -53,15 +53,16 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 	}
 	needsCommit := slices.ContainsFunc(batch.Inputs, func(input *pb.SessionInput) bool { return input.GetClose() == nil })
 	for part := range l.joins.prefetchParts(e, batch.Inputs) {
+		var decided []joinPin
 		chunk := part.inputs
 		for start := 0; start <= len(chunk); {
 			runCount, _, err := e.submitGroup(task{lane: edgeLane, needsCommit: needsCommit}, len(chunk)+1-start, func(index int) error {
 				e.calls.ObserveInputDelay(l.edge, convertTime(clock.Time(batch.CreatedAtUs)))
 				if index += start; index < len(chunk) {
-					l.handleInput(chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)))
+					l.handleInput(chunk[index], convertTime(clock.Time(chunk[index].WrittenAtUs)), part)
 					return nil
 				}
-				if l.joins.retainUndecided(l.edge, part.pins); part.isLast {
+				if decided = l.joins.takeDecided(l.edge, part.pins); part.isLast {
 					e.calls.FinishBatch(l.edge, batch, convertTime)
 				}
 				return nil
@@ -71,16 +72,17 @@ func (l *EdgeLink) ApplyBatch(batch *pb.EdgeBatch, convertTime func(clock.Time) 
 			}
 			start += runCount
 		}
+		releasePins(decided)
 	}
 	return nil
 }
 
-func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time) {
+func (l *EdgeLink) handleInput(input *pb.SessionInput, writtenAt clock.Time, part *prefetchedPart) {
 	if request := input.GetRequest(); request.GetLobbyRequest() != nil {
 		l.handleLobbyRequest(input.Session, request)
 	} else {
 		l.adoptRequestedRoom(input.Session, request)
-		l.engine.calls.HandleInput(l.edge, input, writtenAt)
+		l.engine.calls.HandleInput(l.edge, input, writtenAt, part.findKeys(request.GetJoin()))
 	}
 }
 

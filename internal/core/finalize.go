@@ -79,7 +79,9 @@ func (e *Engine) getRenewalKind() replication.RenewalKind {
 func (e *Engine) finalizeRoom(r *rooms.Room) {
 	r.PublishRoster(e.requestHooks.NotifyWatchers)
 	if e.recovery.HasReplayed() {
-		e.loop.Pipeline.Signer.Finish()
+		if len(r.ListRemoteOrigins()) > 0 {
+			e.loop.Pipeline.Signer.Finish()
+		}
 		e.replication.ReplicateRoom(r.Room, r.Control.BuildPushedProofs(r.Outgoing))
 		e.relayExclusions(r)
 	}

@@ -37,6 +37,7 @@ type joinPin struct {
 	session uint64
 	device  *pb.SessionOpen
 	message *pb.Join
+	keys    *admission.Keys
 }
 
 // prefetchedPart is a sequence of a batch's inputs, without the closes.
@@ -46,6 +47,16 @@ type prefetchedPart struct {
 	pins   []joinPin
 	reads  sync.WaitGroup
 	isLast bool
+}
+
+// findKeys returns nil for a resume, and for a nil message.
+func (p *prefetchedPart) findKeys(message *pb.Join) *admission.Keys {
+	for index := range p.pins {
+		if p.pins[index].message == message {
+			return p.pins[index].keys
+		}
+	}
+	return nil
 }
 
 // prefetchParts yields inputs in order, in at least one part, and meanwhile reads the rows of the next parts. It needs no iteration.
@@ -103,7 +114,7 @@ func (e *Engine) pinJoins(pins []joinPin) {
 		} else {
 			rows.Removals = keys.Removals[:]
 		}
-		joins[index] = rows
+		joins[index], pins[index].keys = rows, keys
 		e.rooms.Deferred.PrefetchUser(device.UserId)
 	}
 	for index, pin := range e.options.Store.GetRowCache().PinJoins(joins) {
@@ -126,17 +137,26 @@ func (p *joinPrefetcher) observeInput(input *pb.SessionInput) *pb.SessionOpen {
 	return p.sessions[input.Session]
 }
 
-// retainUndecided takes handled, and releases the rows of each join that has been decided. It needs an iteration.
-func (p *joinPrefetcher) retainUndecided(edge *call.Edge, handled []joinPin) {
+// takeDecided takes handled, and returns the joins that have been decided, for releasePins. It needs an iteration.
+func (p *joinPrefetcher) takeDecided(edge *call.Edge, handled []joinPin) (decided []joinPin) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	decided = make([]joinPin, 0, len(handled))
 	p.pins = slices.DeleteFunc(append(p.pins, handled...), func(pin joinPin) bool {
 		isDecided := !edge.IsJoinUndecided(pin.session, pin.message)
 		if isDecided {
-			pin.Release()
+			decided = append(decided, pin)
 		}
 		return isDecided
 	})
+	return decided
+}
+
+// releasePins needs no iteration.
+func releasePins(pins []joinPin) {
+	for _, pin := range pins {
+		pin.Release()
+	}
 }
 
 // addMissingBaseline gives an Expiry from before release 0.3 the parents of its leave, which are the heads of that time, as its

@@ -2,7 +2,10 @@ package event
 
 import (
 	"crypto/ed25519"
+	"iter"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/rollcall/rollcall/proto/rollcall/v1"
 )
@@ -14,46 +17,61 @@ const signatureGroupSize = 4
 // signature. Its zero value is ready for use. It is not safe for concurrent use.
 type Signer struct {
 	pending []*pendingSignature
-	workers sync.WaitGroup
+	// uncomputed counts the elements of pending without a signature.
+	uncomputed sync.WaitGroup
 }
 
 type pendingSignature struct {
 	event     *Event
 	key       ed25519.PrivateKey
 	signature []byte
+	// isClaimed is set by the goroutine that computes signature.
+	isClaimed atomic.Bool
 }
 
-// StartSigning is Sign, except that the signature consists of zeros until Finish, and IsSignaturePending is set. body must be
-// that of a call event. It becomes the event's Body without a copy, so nothing that it refers to may change afterwards.
+// StartSigning is Sign, except that the signature consists of zeros until Finish, and IsSignaturePending is set. The body of
+// a call event becomes the event's Body without a copy, so nothing that it refers to may change afterwards.
 func (s *Signer) StartSigning(body *pb.Event, key ed25519.PrivateKey) (*Event, error) {
 	encoded, err := encodeUnsigned(body, key)
 	if err != nil {
 		return nil, err
 	}
-	unsigned, err := newEvent(encoded, body)
+	var unsigned *Event
+	if GetClass(body) == ClassCall {
+		unsigned, err = newEvent(encoded, body)
+	} else {
+		unsigned, err = Decode(encoded)
+	}
 	if err != nil {
 		return nil, err
 	}
 	unsigned.Signed.Signature, unsigned.IsSignaturePending = make([]byte, ed25519.SignatureSize), true
+	s.uncomputed.Add(1)
 	if s.pending = append(s.pending, &pendingSignature{event: unsigned, key: key}); len(s.pending)%signatureGroupSize == 0 {
-		group := s.pending[len(s.pending)-signatureGroupSize:]
-		s.workers.Go(func() { computeSignatures(group) })
+		go s.computeSignatures(slices.All(s.pending[len(s.pending)-signatureGroupSize:]))
 	}
 	return unsigned, nil
 }
 
-// Finish gives each event of StartSigning its signature.
+// Finish gives each event of StartSigning its signature. It computes those itself that no goroutine has begun, since on a busy
+// machine one may not run for milliseconds.
 func (s *Signer) Finish() {
-	computeSignatures(s.pending[len(s.pending)-len(s.pending)%signatureGroupSize:])
-	s.workers.Wait()
+	if len(s.pending) == 0 {
+		return
+	}
+	s.computeSignatures(slices.Backward(s.pending))
+	s.uncomputed.Wait()
 	for _, computed := range s.pending {
 		computed.event.Signed.Signature, computed.event.IsSignaturePending = computed.signature, false
 	}
 	s.pending = nil
 }
 
-func computeSignatures(group []*pendingSignature) {
+func (s *Signer) computeSignatures(group iter.Seq2[int, *pendingSignature]) {
 	for _, pending := range group {
-		pending.signature = ed25519.Sign(pending.key, encodeStatement(pending.event.ID))
+		if !pending.isClaimed.Swap(true) {
+			pending.signature = ed25519.Sign(pending.key, encodeStatement(pending.event.ID))
+			s.uncomputed.Done()
+		}
 	}
 }

@@ -25,10 +25,11 @@ const (
 
 // recordJoin records the membership that j has created, and ends the device's permission to rejoin, which j has used or replaced.
 func (m *Machine) recordJoin(j *Join) {
-	record := j.NewJoinRecord(m.getElapsedTime())
+	now := m.getElapsedTime()
+	record := j.NewJoinRecord(now)
 	decisions := &pb.LogRecord{Joins: []*pb.JoinRecord{record}}
 	if j.Time.DeviceTimeUs != 0 {
-		decisions.Expiries = []*pb.Expiry{{DeviceKey: j.getKeys().LastJoin[:], LastJoin: proto.CloneOf(record)}}
+		decisions.Expiries = []*pb.Expiry{{DeviceKey: j.getKeys().LastJoin[:], LastJoin: j.NewJoinRecord(now)}}
 	}
 	// The leave of the device's previous membership may have replaced the Expiry since the decision.
 	facts := admission.Facts{Stored: admission.Stored{DeviceExpiry: m.host.FindExpiry(j.getKeys().Device[:])}}

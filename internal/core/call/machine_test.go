@@ -233,7 +233,7 @@ func TestWokenEdgeTakesNoMembershipFromALaterJoin(t *testing.T) {
 	s.ensureSession(11)
 	abandoned := newJoin(0, 1, true)
 	abandoned.GetJoin().AgeMs = 10_000
-	s.HandleInput(s.edge, &pb.SessionInput{Session: 11, Body: &pb.SessionInput_Request{Request: abandoned}, OriginalAgeMs: 50}, s.now)
+	s.HandleInput(s.edge, &pb.SessionInput{Session: 11, Body: &pb.SessionInput_Request{Request: abandoned}, OriginalAgeMs: 50}, s.now, nil)
 	s.expectLines("to 11: ERROR_CODE_UNAVAILABLE")
 }
 

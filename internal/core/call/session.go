@@ -85,8 +85,9 @@ func (m *Machine) IsOverloaded() bool {
 	return false
 }
 
-// HandleInput handles one input of an edge's batch. It ignores Close inputs, which FinishBatch handles.
-func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt clock.Time) {
+// HandleInput handles one input of an edge's batch. It ignores Close inputs, which FinishBatch handles. joinKeys is nil,
+// or the result of admission.ComputeKeys for a Join.
+func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt clock.Time, joinKeys *admission.Keys) {
 	switch body := input.Body.(type) {
 	case *pb.SessionInput_Open:
 		m.sessionCount++
@@ -97,7 +98,7 @@ func (m *Machine) HandleInput(edge *Edge, input *pb.SessionInput, writtenAt cloc
 		m.sessionsOf[opened.userID] = append(m.sessionsOf[opened.userID], opened)
 	case *pb.SessionInput_Request:
 		if s := edge.sessions[input.Session]; s != nil {
-			m.handleRequest(s, input, writtenAt)
+			m.handleRequest(s, input, writtenAt, joinKeys)
 		}
 	}
 }
@@ -165,7 +166,7 @@ func (m *Machine) DisconnectDeniedDevices(userID string) {
 	}
 }
 
-func (m *Machine) handleRequest(s *session, input *pb.SessionInput, writtenAt clock.Time) {
+func (m *Machine) handleRequest(s *session, input *pb.SessionInput, writtenAt clock.Time, joinKeys *admission.Keys) {
 	var err error
 	request, arrivedAt := input.GetRequest(), m.now
 	if input.ArrivalDelayUs > 0 {
@@ -173,7 +174,7 @@ func (m *Machine) handleRequest(s *session, input *pb.SessionInput, writtenAt cl
 	}
 	switch body := request.Body.(type) {
 	case *pb.ClientMessage_Join:
-		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, Request: admission.Request{Message: body.Join}, sentAgeMs: cmp.Or(input.OriginalAgeMs, body.Join.AgeMs)}, writtenAt, arrivedAt)
+		err = m.handleJoin(&Join{session: s, requestID: request.RequestId, Request: admission.Request{Message: body.Join}, keys: joinKeys, sentAgeMs: cmp.Or(input.OriginalAgeMs, body.Join.AgeMs)}, writtenAt, arrivedAt)
 	case *pb.ClientMessage_Update:
 		err = m.handleUpdate(s, request.RequestId, body.Update)
 	case *pb.ClientMessage_Leave:

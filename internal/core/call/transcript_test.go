@@ -129,13 +129,13 @@ func newPublicKey(key byte) []byte { return bytes.Repeat([]byte{key}, event.Publ
 
 func (s *transcript) ensureSession(number uint64) {
 	if s.edge.sessions[number] == nil {
-		s.HandleInput(s.edge, &pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: formatUserID(number), DeviceId: "phone"}}}, s.now)
+		s.HandleInput(s.edge, &pb.SessionInput{Session: number, Body: &pb.SessionInput_Open{Open: &pb.SessionOpen{UserId: formatUserID(number), DeviceId: "phone"}}}, s.now, nil)
 	}
 }
 
 func (s *transcript) sendRequest(number uint64, request *pb.ClientMessage) {
 	s.ensureSession(number)
-	s.HandleInput(s.edge, &pb.SessionInput{Session: number, Body: &pb.SessionInput_Request{Request: request}}, s.now)
+	s.HandleInput(s.edge, &pb.SessionInput{Session: number, Body: &pb.SessionInput_Request{Request: request}}, s.now, nil)
 	s.executeEffects()
 }
 

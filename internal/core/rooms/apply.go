@@ -94,10 +94,10 @@ func (r *Room) CommitEvent(body *pb.Event) (*event.Event, error) {
 }
 
 func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
-	// Only the batch's writes and pushes read the signature of a call event. The graph also serves a control event from memory.
-	// So does the table of grants, whose rows also end with a date and not with the signature.
-	sign := event.Sign
-	if event.GetClass(body) == event.ClassCall && body.GetCallGrant() == nil {
+	// Only the batch's writes and pushes read the signature of a call event or of an attached join. The graph serves other control
+	// events from memory. So does the table of grants, whose rows also end with a date and not with the signature.
+	sign, isJoin := event.Sign, body.GetMember().GetMembership() == pb.RoomMembership_ROOM_MEMBERSHIP_JOIN
+	if isJoin || event.GetClass(body) == event.ClassCall && body.GetCallGrant() == nil {
 		sign = r.table.Pipeline.Signer.StartSigning
 	}
 	r.table.dateEvent(r, body)
@@ -108,7 +108,9 @@ func (r *Room) signAndApplyEvent(body *pb.Event) (*event.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.ApplyEvent(signed, graph.FromLocal)
+	if r.ApplyEvent(signed, graph.FromLocal); isJoin && r.Control.HasWork() {
+		r.table.Pipeline.Signer.Finish()
+	}
 	r.table.Replication.PushEvent(r.Room, signed)
 	return signed, nil
 }
