@@ -52,7 +52,21 @@ func (e *Engine) advanceSilences() {
 	silences, now := e.outages.ListSilences(silenceResolution, e.loop.Now), e.loop.GetElapsedTime()
 	isDue := len(silences) > 0 && now.Sub(e.storedSilences.ObservedAt) >= silencesRefreshInterval
 	if e.loop.Now >= e.nextSilencesWriteAt && (isDue || !maps.Equal(silences, e.storedSilences.ByName)) {
-		e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: now, BootID: e.loop.ElapsedClock.GetBootID()}
-		e.loop.GetWrites().PutPeerSilences(e.storedSilences)
+		e.writeSilences(silences)
 	}
+}
+
+// endSilence follows a renewal or a summary of a peer. The batch that may show its members again also ends its stored timeout, so
+// that the next leader awaits it.
+func (p *peer) endSilence() {
+	e := p.engine
+	e.outages.RecordMessage(p.Name, e.loop.Now)
+	if e.storedSilences.ByName[p.Name] >= roomsync.AnswerTimeout && e.recovery.HasReplayed() {
+		e.writeSilences(e.outages.ListSilences(silenceResolution, e.loop.Now))
+	}
+}
+
+func (e *Engine) writeSilences(silences map[string]time.Duration) {
+	e.storedSilences = store.PeerSilences{ByName: silences, ObservedAt: e.loop.GetElapsedTime(), BootID: e.loop.ElapsedClock.GetBootID()}
+	e.loop.GetWrites().PutPeerSilences(e.storedSilences)
 }

@@ -98,7 +98,7 @@ func (from *sender) applyInput(input inbound.Input) error {
 }
 
 func (p *peer) handleRenewal(renewal *pb.Renewal, kind replication.RenewalKind, dating clock.Dating) error {
-	p.engine.outages.RecordMessage(p.Name, p.engine.loop.Now)
+	p.endSilence()
 	p.renewalLag = p.engine.loop.Now.Sub(dating.ConvertTime(clock.Time(renewal.AsOfUs)))
 	p.engine.options.Metrics.replicationLag.WithLabelValues(p.Name).Set(p.renewalLag.Seconds())
 	return p.engine.replication.HandleRenewal(p.Peer, renewal, kind, dating)
@@ -187,7 +187,7 @@ func (p *peer) handleSummary(r *rooms.Room, input inbound.Input, summary inbound
 		r.Backlog.AdoptFetchMarkers(r.EnsureOrigin(p.Name), summary.FetchMarkers)
 	}
 	p.engine.replication.HandleSummary(p.Peer, r.GetReplication(), input.Message.RoomId, summary.RoomSummary, summary.WatermarksByOrigin, input.Dating)
-	p.engine.outages.RecordMessage(p.Name, p.engine.loop.Now)
+	p.endSilence()
 	if r != nil {
 		r.ObserveSummary()
 	}

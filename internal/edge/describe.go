@@ -67,9 +67,13 @@ func (e *Edge) DescribeRoom(roomID string) *pb.RoomUpdate {
 func (e *Edge) DigestRosters() *pb.RosterDigests {
 	rooms := e.listRooms()
 	digests := &pb.RosterDigests{Salt: e.options.DigestSalt, Sums: make(map[string]uint64, len(rooms)), Position: e.position.Load()}
+	digests.RemoteMemberCounts = map[string]uint32{}
 	for _, r := range rooms {
 		r.mutex.Lock()
 		digests.Sums[r.id] = r.digestSum
+		if remoteCount := len(r.byID) - r.origins[0].memberCount; remoteCount > 0 {
+			digests.RemoteMemberCounts[r.id] = uint32(remoteCount)
+		}
 		r.mutex.Unlock()
 	}
 	return digests

@@ -310,6 +310,9 @@ func (r *room) removeOmittedMembers(update *pb.RoomUpdate, summary *changeSummar
 	for _, entry := range update.Entries {
 		isListed[event.MembershipID(entry.MembershipId)] = true
 	}
+	for _, id := range update.UndecidedIds {
+		isListed[event.MembershipID(id)] = true
+	}
 	maps.DeleteFunc(r.lapsedEntries, func(id event.MembershipID, _ *pb.RoomEntry) bool { return !isListed[id] })
 	for id := range r.byID {
 		if !isListed[id] {

@@ -48,7 +48,9 @@ func findEarlyAnswer(m *Machine, j *Join) (eventID event.ID, isEarly bool) {
 	if keepAliveAt == 0 || m.now.Sub(keepAliveAt) > limits.LeaseDelay-time.Second || m.host.CheckAccess(s.userID, s.deviceID) != nil {
 		return eventID, false
 	}
-	return m.options.Deferred.FindEntry(roomID, j.ID)
+	// The renewal that shows a member causes no write, so the device may have a member that an unchanged replica lacks (P6).
+	eventID, isFound := m.options.Deferred.FindEntry(roomID, j.ID)
+	return eventID, isFound && m.options.Deferred.CountRemoteEntries(roomID) == int(s.edge.digests.RemoteMemberCounts[roomID])
 }
 
 // resumeDeferredJoins follows the adoption of a room.

@@ -29,6 +29,8 @@ type DeferredRooms interface {
 	Adopt(roomID string)
 	// FindEntry returns the event of a live membership, if the room is preloaded.
 	FindEntry(roomID string, id event.MembershipID) (eventID event.ID, isFound bool)
+	// CountRemoteEntries returns the number of live entries of other servers, if the room is preloaded.
+	CountRemoteEntries(roomID string) int
 	// CountUserEntries returns the live entries of a local user in the active rooms for which AddRoom is still to come.
 	CountUserEntries(userID string) int
 	// Classify returns the status of any unpublished room, for an edge that has the batch at position, which may be nil.
@@ -56,9 +58,25 @@ func listRooms(rooms map[string]*Room) (updates []*pb.RoomUpdate) {
 		for entry := range r.roster.ListPublished() {
 			whole.Entries = append(whole.Entries, newRoomEntry(entry))
 		}
+		r.describeUndecidedEntries(whole, true)
 		updates = append(updates, whole)
 	}
 	return updates
+}
+
+// describeUndecidedEntries completes update. An edge that keeps such a member may lack the batch that hid it, so it gets no
+// later confirmation of that member's server (P4).
+func (r *Room) describeUndecidedEntries(update *pb.RoomUpdate, isFirst bool) {
+	for _, entry := range r.UndecidedEntries {
+		if isFirst {
+			update.UndecidedIds = append(update.UndecidedIds, entry.ID[:])
+		}
+		for _, described := range update.Origins {
+			if described.ServerName == entry.Origin.Source.Name {
+				described.ConfirmedAtUs = 0
+			}
+		}
+	}
 }
 
 // listStatuses follows the selectUpdates of an edge's first batch. It omits the unchanged rooms.

@@ -45,6 +45,7 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 		r.moderators, r.description = r.describeState()
 		update.Moderators, update.Description, r.HasPublishedState = r.moderators, r.description, true
 	}
+	r.describeUndecidedEntries(update, !r.isPublished)
 	if len(changes) > 0 || len(update.Origins) > 0 || update.Moderators != nil {
 		m.roomUpdates = append(m.roomUpdates, update)
 	}
@@ -79,6 +80,10 @@ func (m *Machine) attachJoiners(r *Room) {
 		s := j.session
 		if j.state != joinBound {
 			return true
+		}
+		// P6: the roster of a device that resumes may have an undecided member, which a snapshot would remove.
+		if len(r.UndecidedEntries) > 0 && j.Message.IsResume && !j.isFromEdge() {
+			return false
 		}
 		if r.mayLackBans() || !s.membership.isAdmitted() || s.membership.isNew && mayShowLostLeaver() {
 			return false

@@ -65,6 +65,9 @@ type Room struct {
 	state RoomState
 	// ChangeHand returns the hand_raised_at_us of entry after change. The owner sets it.
 	ChangeHand func(entry *roster.Entry, change pb.HandChange) (raisedAtUs int64, err error)
+	// UndecidedEntries has the hidden entries of other servers that the previous leader may have shown. The owner sets it, and passes
+	// a change to PublishRoom for each that it deletes.
+	UndecidedEntries []*roster.Entry
 	// bound has the joins in the state joinBound, and some that have left it.
 	bound []*Join
 	// holdEndsAt is zero, or the time until which the call may wait for its absent members before a device that

@@ -30,6 +30,22 @@ type Room struct {
 	Hash   store.RoomHash
 	// changedIn is the last write that the Loader has seen.
 	changedIn store.BatchPosition
+	// remoteEntryCount caches the result of CountRemoteEntries if hasRemoteEntryCount is set.
+	remoteEntryCount    int
+	hasRemoteEntryCount bool
+}
+
+// CountRemoteEntries returns the number of live entries whose origin is not serverName. It must follow Loader.Stop.
+func (r *Room) CountRemoteEntries(serverName string) int {
+	if !r.hasRemoteEntryCount {
+		r.hasRemoteEntryCount = true
+		for _, entry := range r.Stored.LiveEntries {
+			if entry.Body.Origin != serverName {
+				r.remoteEntryCount++
+			}
+		}
+	}
+	return r.remoteEntryCount
 }
 
 // Rooms is what a run begins with.

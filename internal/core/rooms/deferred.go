@@ -5,7 +5,6 @@ import (
 
 	"github.com/rollcall/rollcall/internal/core/call"
 	"github.com/rollcall/rollcall/internal/core/preload"
-	"github.com/rollcall/rollcall/internal/core/roomsync"
 	"github.com/rollcall/rollcall/internal/event"
 	"github.com/rollcall/rollcall/internal/graph"
 	"github.com/rollcall/rollcall/internal/store"
@@ -172,6 +171,11 @@ func (d *DeferredRooms) FindEntry(roomID string, id event.MembershipID) (eventID
 	return stored.LiveEntries[index].ID, true
 }
 
+// CountRemoteEntries implements call.DeferredRooms.
+func (d *DeferredRooms) CountRemoteEntries(roomID string) int {
+	return d.rooms.ByID[roomID].CountRemoteEntries(d.table.ServerName)
+}
+
 // Adopt registers a deferred room, or starts its load in the background. It ignores any other room.
 func (d *DeferredRooms) Adopt(roomID string) {
 	if deferred := d.rooms.ByID[roomID]; deferred != nil && deferred.Graph != nil {
@@ -224,18 +228,13 @@ func (r *Room) continueEarlierRun() {
 }
 
 // FinishRecovery follows both the load of such a room and the replay of the mirrors. It continues the roster from the previous
-// leader's. The server does not wait for its peers after a failover, so a room that has nothing to inherit does.
+// leader's.
 func (r *Room) FinishRecovery() {
 	r.lacksOwnRenewal = true
 	r.table.Replication.AskFormerServers(r.Room)
 	if r.table.GetPublishedRoom == nil {
 		return
 	}
-	if published := r.table.GetPublishedRoom(r.ID); published != nil {
-		r.table.Replication.InheritRoom(r.Room, published)
-	} else {
-		r.lacksInheritedRoster = true
-		r.StartSync(roomsync.PeerEvents)
-		r.table.Calls.ReportRoom(r.ID, call.RoomStale)
-	}
+	r.table.Replication.InheritRoom(r.Room, r.table.GetPublishedRoom(r.ID))
+	entryDecider{r}.markUndecidedEntries()
 }

@@ -40,8 +40,6 @@ type Room struct {
 	listedRoom
 	// IsPublished is set once a finalisation has told the edges of the roster.
 	IsPublished bool
-	// lacksInheritedRoster delays that until the peers have answered, since another edge may show their members.
-	lacksInheritedRoster bool
 	// lacksOwnRenewal is set from FinishRecovery until the next finalisation, whose renewal first shows the own entries.
 	lacksOwnRenewal bool
 	// hasFailedMigration is set if this server cannot write an event of commitMigration, for example for lack of quota.
@@ -99,13 +97,13 @@ func (r *Room) PublishRoster(notifyWatchers func(roomID string, changes []roster
 	r.lacksOwnRenewal = r.lacksOwnRenewal && !r.table.Recovery.IsServing()
 	// The states that a replay passes through would hide members and show them again (P3). No device waits for a
 	// removal from a room that was never published.
-	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay() && (!r.lacksInheritedRoster || !r.sync.IsPending(roomsync.PeerEvents))) {
+	if r.table.Recovery.IsServing() && (r.IsPublished || !r.hasPendingReplay()) {
 		r.IsPublished = true
 		r.Stage.Refresh()
 		changes := r.Roster.TakeChanges()
 		notifyWatchers(r.ID, changes)
 		r.table.Listings.observeRoster(r)
-		r.table.Calls.PublishRoom(r.Call, changes, r.TakeOriginChanges())
+		r.table.Calls.PublishRoom(r.Call, append(changes, entryDecider{r}.decideEntries()...), r.TakeOriginChanges())
 	}
 }
 

@@ -2,6 +2,7 @@ package rooms
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/rollcall/rollcall/internal/apierror"
@@ -75,7 +76,7 @@ func (r *Room) advanceSync() bool {
 	}
 	if ended&roomsync.LoadReasons != 0 {
 		r.table.Replication.HandleGraphChange(r.Room)
-	} else if ended.Has(roomsync.Entries) {
+	} else if ended.Has(roomsync.Entries) || ended.Has(roomsync.UndecidedEntries) {
 		r.MarkDirty()
 	}
 	hasMarkers := r.Backlog.advanceFetchMarkers()
@@ -116,6 +117,10 @@ func (r roomFacts) GetProgress(reason roomsync.Reason) roomsync.Progress {
 		return r.GetControlProgress(nil)
 	case roomsync.OutageEntries:
 		return r.GetOutageProgress(r.table.Outages.GetEndTime())
+	case roomsync.UndecidedEntries:
+		// P8: resumes wait, so a late adoption adds only the shorter timeout.
+		progress := max(roomsync.Unanswered, selectProgress(r.sync.FollowsOutage(r.table.Now), roomsync.Fetching))
+		return selectProgress(slices.ContainsFunc(r.Call.UndecidedEntries, entryDecider(r).awaitsDecision), progress)
 	default:
 		return selectProgress(r.Backlog.hasUnfinishedBacklog(), roomsync.Missing)
 	}

@@ -19,6 +19,8 @@ const (
 	// OutageControlEvents and OutageEntries are the fetches of the events that a peer has named just after an outage.
 	OutageControlEvents
 	OutageEntries
+	// UndecidedEntries is the wait of a new leader for the renewal of entries that its predecessor may have shown.
+	UndecidedEntries
 	timedReasonCount
 
 	// OutagePeers holds while a participant has not named its events since the last outage that preceded the request.
@@ -72,7 +74,7 @@ const (
 var rules = [operationCount]struct{ waitsFor, retriesFor Reasons }{
 	UseState:       {waitsFor: LoadReasons},
 	ReadEvents:     {waitsFor: LoadReasons | 1<<Entries},
-	ListMembers:    {waitsFor: 1<<OutageLeaves | 1<<OutageEntries, retriesFor: 1 << OutageEntries},
+	ListMembers:    {waitsFor: 1<<OutageLeaves | 1<<OutageEntries | 1<<UndecidedEntries, retriesFor: 1 << OutageEntries},
 	AdmitJoin:      {waitsFor: 1<<Replay | 1<<ControlEvents | outageControlReasons, retriesFor: missingReasons},
 	RefuseJoin:     {waitsFor: 1 << Backlog, retriesFor: 1 << UnfinishedBacklog},
 	RemoveFromCall: {waitsFor: 1<<Entries | outageControlReasons | 1<<OutageEntries},

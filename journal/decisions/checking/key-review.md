@@ -53,5 +53,3 @@ No excuse was added, and that for a draining call's failover is gone. A new send
 
 - The checker does not require moderators in a summary. Only the edge's tests do.
 - After a move between origins, the Go ring keeps an enrolment's report ID, and the TypeScript ring does not. Only a report of the right origin confirms it, so either is safe.
-- One run of `site-loss` on many machines had one `key_unusable`, for a sender whose server entered the room 44 ms before the leader was lost. The receiver's ring must have dropped that sender, perhaps
-  because the new core's first update omitted it. Ten simulated runs with joins around the loss did not reproduce it.

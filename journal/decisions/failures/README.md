@@ -40,3 +40,4 @@
 | [large-server-without-a-leader](large-server-without-a-leader.md) | Work that grew when a large server had no leader |
 | [remaining-answers](remaining-answers.md) | Small fixes of wrong answers |
 | [returned-record-dates](returned-record-dates.md) | A returned record precedes the start that lost it |
+| [undecided-entries](undecided-entries.md) | A failover neither removes nor adds a member that it is unsure of |

@@ -752,7 +752,10 @@ type RoomUpdate struct {
 	// Set in a room's first update, in a complete batch, and after a change. A core of release 0.3 omits it.
 	Moderators *Moderators `protobuf:"bytes,7,opt,name=moderators,proto3" json:"moderators,omitempty"`
 	// Set together with `moderators`.
-	Description   *RoomDescription `protobuf:"bytes,60,opt,name=description,proto3" json:"description,omitempty"`
+	Description *RoomDescription `protobuf:"bytes,60,opt,name=description,proto3" json:"description,omitempty"`
+	// In a room's first update: members of other servers that the previous core may have shown. The edge keeps those that it has,
+	// and a later update lists or removes each. Until then, the RoomOrigin of their server has no `confirmed_at_us`.
+	UndecidedIds  [][]byte `protobuf:"bytes,61,rep,name=undecided_ids,json=undecidedIds,proto3" json:"undecided_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +853,13 @@ func (x *RoomUpdate) GetDescription() *RoomDescription {
 	return nil
 }
 
+func (x *RoomUpdate) GetUndecidedIds() [][]byte {
+	if x != nil {
+		return x.UndecidedIds
+	}
+	return nil
+}
+
 // RosterDigests describes the replicas of an edge that has no link, so that the next core lists only the rooms that differ.
 type RosterDigests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -858,9 +868,11 @@ type RosterDigests struct {
 	// By room ID, the sum of the hashes of its members.
 	Sums map[string]uint64 `protobuf:"bytes,2,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The last CoreBatch.position that the edge has applied. It is unset after a batch without one.
-	Position      *BatchPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Position *BatchPosition `protobuf:"bytes,3,opt,name=position,proto3" json:"position,omitempty"`
+	// By room ID, the number of members of other servers, unless it is zero.
+	RemoteMemberCounts map[string]uint32 `protobuf:"bytes,61,rep,name=remote_member_counts,json=remoteMemberCounts,proto3" json:"remote_member_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RosterDigests) Reset() {
@@ -910,6 +922,13 @@ func (x *RosterDigests) GetSums() map[string]uint64 {
 func (x *RosterDigests) GetPosition() *BatchPosition {
 	if x != nil {
 		return x.Position
+	}
+	return nil
+}
+
+func (x *RosterDigests) GetRemoteMemberCounts() map[string]uint32 {
+	if x != nil {
+		return x.RemoteMemberCounts
 	}
 	return nil
 }
@@ -1832,7 +1851,7 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\x05Lease\x12#\n" +
 	"\rmembership_id\x18\x01 \x01(\fR\fmembershipId\x12'\n" +
 	"\x10keep_alive_at_us\x18\x02 \x01(\x03R\rkeepAliveAtUs\x12\x1b\n" +
-	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\x9f\x03\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\"\xc4\x03\n" +
 	"\n" +
 	"RoomUpdate\x12\x17\n" +
 	"\aroom_id\x18\x01 \x01(\tR\x06roomId\x124\n" +
@@ -1846,14 +1865,19 @@ const file_rollcall_v1_edge_proto_rawDesc = "" +
 	"\n" +
 	"moderators\x18\a \x01(\v2\x17.rollcall.v1.ModeratorsR\n" +
 	"moderators\x12>\n" +
-	"\vdescription\x18< \x01(\v2\x1c.rollcall.v1.RoomDescriptionR\vdescription\"\xce\x01\n" +
+	"\vdescription\x18< \x01(\v2\x1c.rollcall.v1.RoomDescriptionR\vdescription\x12#\n" +
+	"\rundecided_ids\x18= \x03(\fR\fundecidedIds\"\xfb\x02\n" +
 	"\rRosterDigests\x12\x12\n" +
 	"\x04salt\x18\x01 \x01(\x06R\x04salt\x128\n" +
 	"\x04sums\x18\x02 \x03(\v2$.rollcall.v1.RosterDigests.SumsEntryR\x04sums\x126\n" +
-	"\bposition\x18\x03 \x01(\v2\x1a.rollcall.v1.BatchPositionR\bposition\x1a7\n" +
+	"\bposition\x18\x03 \x01(\v2\x1a.rollcall.v1.BatchPositionR\bposition\x12d\n" +
+	"\x14remote_member_counts\x18= \x03(\v22.rollcall.v1.RosterDigests.RemoteMemberCountsEntryR\x12remoteMemberCounts\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"'\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aE\n" +
+	"\x17RemoteMemberCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"'\n" +
 	"\n" +
 	"Moderators\x12\x19\n" +
 	"\buser_ids\x18\x01 \x03(\tR\auserIds\"\xd1\x01\n" +
@@ -1952,7 +1976,7 @@ func file_rollcall_v1_edge_proto_rawDescGZIP() []byte {
 	return file_rollcall_v1_edge_proto_rawDescData
 }
 
-var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_rollcall_v1_edge_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*EdgeBatch)(nil),       // 0: rollcall.v1.EdgeBatch
 	(*SessionInput)(nil),    // 1: rollcall.v1.SessionInput
@@ -1977,26 +2001,27 @@ var file_rollcall_v1_edge_proto_goTypes = []any{
 	(*LobbyGrant)(nil),      // 20: rollcall.v1.LobbyGrant
 	nil,                     // 21: rollcall.v1.EdgeBatch.ResumeProbesEntry
 	nil,                     // 22: rollcall.v1.RosterDigests.SumsEntry
-	nil,                     // 23: rollcall.v1.RoomDescription.LocalLevelsEntry
-	(*ClientMessage)(nil),   // 24: rollcall.v1.ClientMessage
-	(MemberKind)(0),         // 25: rollcall.v1.MemberKind
-	(*RoomState)(nil),       // 26: rollcall.v1.RoomState
-	(*Removal)(nil),         // 27: rollcall.v1.Removal
-	(*CallEntry)(nil),       // 28: rollcall.v1.CallEntry
-	(StageRole)(0),          // 29: rollcall.v1.StageRole
-	(*SignedRenewal)(nil),   // 30: rollcall.v1.SignedRenewal
-	(*ServerMessage)(nil),   // 31: rollcall.v1.ServerMessage
-	(*Error)(nil),           // 32: rollcall.v1.Error
-	(*LobbyRequest)(nil),    // 33: rollcall.v1.LobbyRequest
+	nil,                     // 23: rollcall.v1.RosterDigests.RemoteMemberCountsEntry
+	nil,                     // 24: rollcall.v1.RoomDescription.LocalLevelsEntry
+	(*ClientMessage)(nil),   // 25: rollcall.v1.ClientMessage
+	(MemberKind)(0),         // 26: rollcall.v1.MemberKind
+	(*RoomState)(nil),       // 27: rollcall.v1.RoomState
+	(*Removal)(nil),         // 28: rollcall.v1.Removal
+	(*CallEntry)(nil),       // 29: rollcall.v1.CallEntry
+	(StageRole)(0),          // 30: rollcall.v1.StageRole
+	(*SignedRenewal)(nil),   // 31: rollcall.v1.SignedRenewal
+	(*ServerMessage)(nil),   // 32: rollcall.v1.ServerMessage
+	(*Error)(nil),           // 33: rollcall.v1.Error
+	(*LobbyRequest)(nil),    // 34: rollcall.v1.LobbyRequest
 }
 var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	1,  // 0: rollcall.v1.EdgeBatch.inputs:type_name -> rollcall.v1.SessionInput
 	21, // 1: rollcall.v1.EdgeBatch.resume_probes:type_name -> rollcall.v1.EdgeBatch.ResumeProbesEntry
 	7,  // 2: rollcall.v1.EdgeBatch.dormant_keep_alives:type_name -> rollcall.v1.Lease
 	2,  // 3: rollcall.v1.SessionInput.open:type_name -> rollcall.v1.SessionOpen
-	24, // 4: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
+	25, // 4: rollcall.v1.SessionInput.request:type_name -> rollcall.v1.ClientMessage
 	3,  // 5: rollcall.v1.SessionInput.close:type_name -> rollcall.v1.SessionClose
-	25, // 6: rollcall.v1.SessionOpen.kind:type_name -> rollcall.v1.MemberKind
+	26, // 6: rollcall.v1.SessionOpen.kind:type_name -> rollcall.v1.MemberKind
 	8,  // 7: rollcall.v1.CoreBatch.rooms:type_name -> rollcall.v1.RoomUpdate
 	17, // 8: rollcall.v1.CoreBatch.outputs:type_name -> rollcall.v1.SessionOutput
 	16, // 9: rollcall.v1.CoreBatch.renewals:type_name -> rollcall.v1.ServerRenewal
@@ -2010,25 +2035,26 @@ var file_rollcall_v1_edge_proto_depIdxs = []int32{
 	11, // 17: rollcall.v1.RoomUpdate.description:type_name -> rollcall.v1.RoomDescription
 	22, // 18: rollcall.v1.RosterDigests.sums:type_name -> rollcall.v1.RosterDigests.SumsEntry
 	5,  // 19: rollcall.v1.RosterDigests.position:type_name -> rollcall.v1.BatchPosition
-	26, // 20: rollcall.v1.RoomDescription.state:type_name -> rollcall.v1.RoomState
-	23, // 21: rollcall.v1.RoomDescription.local_levels:type_name -> rollcall.v1.RoomDescription.LocalLevelsEntry
-	27, // 22: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
-	28, // 23: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
-	29, // 24: rollcall.v1.RoomEntry.stage_role:type_name -> rollcall.v1.StageRole
-	30, // 25: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	15, // 26: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
-	30, // 27: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
-	18, // 28: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
-	19, // 29: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
-	31, // 30: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
-	32, // 31: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
-	20, // 32: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
-	33, // 33: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	23, // 20: rollcall.v1.RosterDigests.remote_member_counts:type_name -> rollcall.v1.RosterDigests.RemoteMemberCountsEntry
+	27, // 21: rollcall.v1.RoomDescription.state:type_name -> rollcall.v1.RoomState
+	24, // 22: rollcall.v1.RoomDescription.local_levels:type_name -> rollcall.v1.RoomDescription.LocalLevelsEntry
+	28, // 23: rollcall.v1.RoomRemoval.removal:type_name -> rollcall.v1.Removal
+	29, // 24: rollcall.v1.RoomEntry.content:type_name -> rollcall.v1.CallEntry
+	30, // 25: rollcall.v1.RoomEntry.stage_role:type_name -> rollcall.v1.StageRole
+	31, // 26: rollcall.v1.RoomOrigin.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	15, // 27: rollcall.v1.RoomOrigin.entry_dates:type_name -> rollcall.v1.EntryDates
+	31, // 28: rollcall.v1.ServerRenewal.signed_renewal:type_name -> rollcall.v1.SignedRenewal
+	18, // 29: rollcall.v1.SessionOutput.attachment:type_name -> rollcall.v1.Attachment
+	19, // 30: rollcall.v1.SessionOutput.detachment:type_name -> rollcall.v1.Detachment
+	32, // 31: rollcall.v1.SessionOutput.message:type_name -> rollcall.v1.ServerMessage
+	33, // 32: rollcall.v1.SessionOutput.close:type_name -> rollcall.v1.Error
+	20, // 33: rollcall.v1.SessionOutput.lobby_grant:type_name -> rollcall.v1.LobbyGrant
+	34, // 34: rollcall.v1.LobbyGrant.request:type_name -> rollcall.v1.LobbyRequest
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_rollcall_v1_edge_proto_init() }
@@ -2059,7 +2085,7 @@ func file_rollcall_v1_edge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rollcall_v1_edge_proto_rawDesc), len(file_rollcall_v1_edge_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
