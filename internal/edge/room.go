@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -171,7 +172,7 @@ func (r *room) applyUpdate(update *pb.RoomUpdate, isComplete bool, convertTime f
 	r.setDescription(update.Description, now)
 	for _, removed := range update.Removals {
 		removal := &pb.Removal{Reason: removed.Removal.GetReason(), ConfirmedAtUs: int64(convertTime(clock.Time(removed.Removal.GetConfirmedAtUs())))}
-		removal.DepartureProof = removed.Removal.GetDepartureProof()
+		removal.DepartureProof, removal.ArrivedAtUs = removed.Removal.GetDepartureProof(), int64(convertTime(clock.Time(removed.Removal.GetArrivedAtUs())))
 		r.removeMember(event.MembershipID(removed.MembershipId), removal, now, &summary)
 	}
 	for _, entry := range update.Entries {
@@ -281,7 +282,7 @@ func (r *room) removeMember(id event.MembershipID, removal *pb.Removal, now cloc
 		summary.isOverdue = true
 	}
 	if event.IsByModerator(removal.Reason) {
-		removal.ArrivedAtUs, summary.isCritical = int64(now), true
+		removal.ArrivedAtUs, summary.isCritical = cmp.Or(removal.ArrivedAtUs, int64(now)), true
 	}
 	removal.Handle = removed.handle
 	removed.isRemoved, removed.content, removed.encoded = true, nil, wire.Encode(removal)

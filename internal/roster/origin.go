@@ -146,7 +146,7 @@ func (o *Origin) ApplyEntry(applied *event.Event, isHistory bool) bool {
 	} else if cmp.Or(cmp.Compare(content.Revision, entry.Content.Revision), applied.ID.Compare(entry.EventID)) <= 0 {
 		return false
 	}
-	entry.Content, entry.EventID = content, applied.ID
+	entry.Content, entry.EventID, entry.ControlParents = content, applied.ID, applied.Body.ControlParents
 	entry.markUpdated()
 	return true
 }
@@ -247,6 +247,7 @@ func (o *Origin) admit(isCovered func(*Entry) bool) {
 				return
 			}
 			o.removeHidden(entry)
+			entry.ExcludedAt = 0
 			o.setShown(entry, true, 1)
 		}
 	}

@@ -23,9 +23,13 @@ type Entry struct {
 	// Content is from the event with the highest revision. It is replaced, never changed.
 	Content *pb.CallEntry
 	EventID event.ID
+	// ControlParents are those of that event.
+	ControlParents [][]byte
 	Origin  *Origin
 	// Stage is set by SetStage.
 	Stage Stage
+	// ExcludedAt is zero, or since when the ExclusionRule has deferred an exclusion. That rule sets it, and an admission clears it.
+	ExcludedAt clock.Time
 
 	isShown bool
 	// isPublished is set from the Change that added the entry to the Change that removed it.

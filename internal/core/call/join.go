@@ -201,7 +201,11 @@ func (m *Machine) HandleRoomJoin(j *Join, err error) {
 		m.endMembership(previous, pb.LeaveReason_LEAVE_REASON_REPLACED)
 	}
 	m.committedID = j.ID
-	m.addEffect(&Commit{Room: r, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: j.newEntry()}}, join: j})
+	body := &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: j.newEntry()}}
+	if j.IsRejoin() {
+		body.ControlParents = admission.ListPrecedingIDs(j.DecodeContext(j.PreviousID))
+	}
+	m.addEffect(&Commit{Room: r, Body: body, join: j})
 }
 
 func (m *Machine) finishJoin(j *Join, err error) {

@@ -32,7 +32,7 @@ func (m *Machine) queueRoomUpdate(r *Room, changes []roster.Change, origins []*p
 	update := &pb.RoomUpdate{RoomId: r.ID, Origins: origins}
 	for _, change := range changes {
 		if change.IsRemoval() {
-			removal := &pb.Removal{Reason: change.LeaveReason, ConfirmedAtUs: int64(change.ConfirmedAt)}
+			removal := &pb.Removal{Reason: change.LeaveReason, ConfirmedAtUs: int64(change.ConfirmedAt), ArrivedAtUs: int64(change.Entry.ExcludedAt)}
 			if change.Entry.Origin == r.own && !m.HasMembership(change.Entry.ID) {
 				removal.DepartureProof = m.host.ComputeDepartureProof(change.Entry.ID.GetPrefix(), m.getProvenReason(r, change))
 			}

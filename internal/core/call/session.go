@@ -220,7 +220,8 @@ func (m *Machine) handleUpdate(s *session, requestID uint32, update *pb.Update) 
 	content := proto.CloneOf(entry.Content)
 	content.IsSender, content.ApplicationData, content.HandRaisedAtUs = update.IsSender, update.ApplicationData, handUs
 	content.Revision++
-	m.addEffect(&Commit{Room: s.membership.room, Body: &pb.Event{Sender: s.userID, Content: &pb.Event_CallEntry{CallEntry: content}}, session: s, requestID: requestID})
+	body := &pb.Event{Sender: s.userID, ControlParents: entry.ControlParents, Content: &pb.Event_CallEntry{CallEntry: content}}
+	m.addEffect(&Commit{Room: s.membership.room, Body: body, session: s, requestID: requestID})
 	return nil
 }
 

@@ -72,7 +72,7 @@ func (t *Table) coverErasedLeave(r *Room, body *pb.Event) {
 	}
 }
 
-// setControlParents also authorises a control event.
+// setControlParents also authorises a control event. A call event may state parents, which a disk has lost.
 func (r *Room) setControlParents(body *pb.Event) error {
 	if event.GetClass(body) == event.ClassControl {
 		if err := event.ValidateContent(body); err != nil {
@@ -80,7 +80,15 @@ func (r *Room) setControlParents(body *pb.Event) error {
 		}
 		return r.convertGraphError(r.Control.Prepare(body))
 	}
-	body.ControlParents = append(body.ControlParents, r.GetState().ListHeadIDs()...)
+	// The heads stand for the stated parents that the graph has.
+	var missingIDs [][]byte
+	headIDs := r.GetState().ListHeadIDs()
+	for _, id := range body.ControlParents {
+		if len(id) == len(event.ID{}) && len(headIDs)+len(missingIDs) < limits.MaxControlParentCount && !r.GetState().HasAllEvents([][]byte{id}) {
+			missingIDs = append(missingIDs, id)
+		}
+	}
+	body.ControlParents = append(headIDs, missingIDs...)
 	return nil
 }
 

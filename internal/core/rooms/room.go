@@ -33,6 +33,7 @@ type Room struct {
 	Attendees  Attendees
 	Admissions Admissions
 	Stage      Stage
+	parentWait parentWait
 	// awaitingRevocation has the servers of which the hard limit has refused an event, until they are revoked.
 	awaitingRevocation []string
 	// suspectingServers has the servers for whose unproved exclusions an entry may be unconfirmed.
@@ -69,13 +70,15 @@ func (r *Room) GetExclusion(entry *roster.Entry) pb.LeaveReason {
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
 	if !r.Admissions.isEntryInRoom(entry) {
-		if r.Backlog.deferDroppedJoin(entry) {
+		if r.Backlog.deferDroppedJoin(entry) || r.parentWait.deferExclusion(r, entry) {
 			return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 		}
 		return pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM
 	}
 	reason := r.Control.GetExclusion(entry.UserID, entry.ID)
 	switch {
+	case reason == pb.LeaveReason_LEAVE_REASON_REMOVED_FROM_ROOM && r.parentWait.deferExclusion(r, entry):
+		return pb.LeaveReason_LEAVE_REASON_UNSPECIFIED
 	case reason != pb.LeaveReason_LEAVE_REASON_UNSPECIFIED:
 	case !r.Own.IsParticipant:
 		return pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED

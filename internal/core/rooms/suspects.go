@@ -26,7 +26,7 @@ func (r *Room) isSuspect(entry *roster.Entry) (isSuspect bool) {
 			r.markTimed()
 		}
 	}
-	return isSuspect
+	return isSuspect || entry.ExcludedAt != 0
 }
 
 // advanceSuspects reports whether the room still has suspects.
@@ -39,5 +39,5 @@ func (r *Room) advanceSuspects() bool {
 		r.Roster.HideExcluded()
 		r.MarkDirty()
 	}
-	return len(r.suspectingServers) > 0
+	return r.parentWait.advance(r) || len(r.suspectingServers) > 0
 }

@@ -22,3 +22,24 @@ The loss of the only copy of a removal is [a limit](../../../test/known-issues/s
 **Cost.** Other devices of that server do not list the member until the 8 s are over. The history has two entries of revision 0 if the first returns.
 
 **Tests.** `TestLostJoinSchedules`, and the other tests of `lost_joins_test.go`.
+
+## An earlier kick that returns late
+
+**Problem.** The lost records can have a kick or a ban of the user, and the join of the room that followed it. The restored entry had the control parents of the snapshot. A third server applied the kick first,
+reported the member as removed, and showed it again after the next renewal: 2 s later in the simulation (P3, P6).
+
+**Mechanism.** A restored entry, a rejoin and their updates also name the lost events of the device's rejoin context as control parents. Another server keeps a shown entry that its state excludes while one of
+those parents is missing, for at most 2 s (`core/rooms/parent_wait.go`). The entry is unconfirmed meanwhile, and its removal is dated from the exclusion, so P4's deadline does not move. The home server grants no such delay,
+since a device could invent a parent.
+
+| Option | Result, by reasoning |
+| --- | --- |
+| Apply exclusions once for each message | The kick and the join can come from different servers. |
+| Defer every exclusion of a backlog | Each true ban after a cut would wait. |
+| A field of the entry's content for the lost events | The first entry replaces the restored one if it wins the merge, and has only control parents. |
+| Only make the entry unconfirmed | A ban may take 5 s to arrive, so its lockout would have taken up to 16 s. A review of the design found that. |
+
+**What remains.** A malicious home server keeps a banned user listed for 2 s more. Parents that arrive over 2 s after the kick still hide the member until they do: no server can tell them from invented ones, and P4 and P9 bound the wait.
+Backlogs of up to 2,000 events between the two, on links of 32 and 64 kB/s, did not reproduce that. A server of release 0.3 does not wait.
+
+**Tests.** `restored_join_order_test.go`. Without the change, 8 of its 12 orders hid the member.

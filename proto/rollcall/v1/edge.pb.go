@@ -1036,7 +1036,7 @@ func (x *RoomDescription) GetLocalLevels() map[string]int64 {
 type RoomRemoval struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	MembershipId []byte                 `protobuf:"bytes,1,opt,name=membership_id,json=membershipId,proto3" json:"membership_id,omitempty"`
-	// Without a handle and an arrival time, which the edge adds.
+	// The edge adds the handle, and the arrival time unless the core has deferred the removal.
 	Removal       *Removal `protobuf:"bytes,2,opt,name=removal,proto3" json:"removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
