@@ -25,7 +25,7 @@ type Entry struct {
 	EventID event.ID
 	// ControlParents are those of that event.
 	ControlParents [][]byte
-	Origin  *Origin
+	Origin         *Origin
 	// Stage is set by SetStage.
 	Stage Stage
 	// ExcludedAt is zero, or since when the ExclusionRule has deferred an exclusion. That rule sets it, and an admission clears it.

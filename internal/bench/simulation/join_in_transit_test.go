@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -71,4 +72,21 @@ func TestRandomRemovalsOfJoinsInTransit(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The end of the call dates the join before a removal, as a ban's own date does for a member.
+func TestBannedGuestsJoinInTransitIsForbidden(t *testing.T) {
+	simulateGuests(t, func(f guestFixture) {
+		f.join(serverA, "a")
+		guest, _ := f.addGuest(f.createChairLink(), "heckler")
+		call := f.startJoinInTransit(guest.server, guest.user, 400*time.Millisecond)
+		time.Sleep(100 * time.Millisecond)
+		_, err := f.newRoomClient(serverA, creatorName).BanUser(f.Context(), &pb.BanUserRequest{RoomId: f.roomID, UserId: guest.id})
+		f.requireNoError(err)
+		f.endCall()
+		_, err = call.WaitJoined(f.Context())
+		if refusal, isRefusal := errors.AsType[*client.ServerError](err); !isRefusal || refusal.Denial.Cause != denialBanned {
+			f.Errorf("the join's error is %T: %v, expected a *client.ServerError for the ban", err, err)
+		}
+	})
 }

@@ -42,7 +42,7 @@ const (
 	OutlivedRetention   Reason = "retention may have deleted the record of a removal"
 	LacksBacklog        Reason = "the rest of a backlog, which may reverse the removal, is overdue"
 	LacksBaseline       Reason = "the events that order the series against a removal are lost"
-	IsOutsideRoom       Reason = "the user has left the room since the first join"
+	IsOutsideRoom       Reason = "the user is banned, or has left the room since the first join"
 	AccessDenied        Reason = "the user is suspended or the device revoked"
 	DeviceIsSilent      Reason = "the device's keep-alives are old"
 	UserIsAtLimit       Reason = "max_devices_per_user"
@@ -69,7 +69,7 @@ func DecideJoin(request *Request, facts *Facts) Decision {
 		if facts.Room != nil && event.IsByModerator(ended.LeaveReason) && ended.LeaveReason != pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED {
 			return cmp.Or(c.deferRefusal(ended.LeaveReason), c.refuseBannedUser(ended), ended)
 		}
-		return ended
+		return cmp.Or(c.refuseBannedUser(ended), ended)
 	}
 	switch {
 	case facts.AccessError != nil:
@@ -117,10 +117,13 @@ func (c check) decideEnd() Decision {
 }
 
 // refuseBannedUser gives a banned user's first join one answer, whether it is dated before the ban or after it. A ban's receipt
-// does not wait for limits.MaxDatingError, so a join that follows the receipt can have either date.
+// does not wait for limits.MaxDatingError, so a join that follows the receipt can have either date. The rest of a backlog may lift the ban.
 func (c check) refuseBannedUser(ended Decision) Decision {
-	if membership, _ := c.Room.Members.GetMember(c.UserID); ended.Reason != RemovedWhilePending || membership != pb.RoomMembership_ROOM_MEMBERSHIP_BAN {
+	switch {
+	case ended.Reason != RemovedWhilePending || c.Room == nil || c.Sync.Refusal != roomsync.Proceed || !c.Room.Members.IsBanned(c.UserID):
 		return Decision{}
+	case c.AccessError != nil:
+		return refuseRequest(AccessDenied, c.AccessError)
 	}
 	return refuseRequest(IsOutsideRoom, apierror.New(pb.ErrorCode_ERROR_CODE_FORBIDDEN, "%s is banned from the room", c.UserID))
 }

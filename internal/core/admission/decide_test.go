@@ -79,7 +79,8 @@ func (c *chain) GetMember(string) (pb.RoomMembership, event.ID) {
 	}
 	return pb.RoomMembership_ROOM_MEMBERSHIP_JOIN, event.ID{1}
 }
-func (*chain) MayJoin(string) bool { return true }
+func (c *chain) IsBanned(string) bool { return c.isBanned }
+func (*chain) MayJoin(string) bool    { return true }
 
 // scene is a request that was made 10 s ago, in a room with 9 events.
 type scene struct {
@@ -157,6 +158,18 @@ func TestDecideJoin(t *testing.T) {
 		{"first", "end in an overdue backlog", func(s *scene) { s.endCallAgo(time.Second); s.Sync.Refusal = roomsync.Retry }, endMembership(RemovedWhilePending, callEnded)},
 		{"first", "kick or lifted ban after the request", func(s *scene) { s.removeUserAgo(time.Second); s.isOutside = true }, endMembership(RemovedWhilePending, removedFromRoom)},
 		{"first", "ban after the request", func(s *scene) { s.removeUserAgo(time.Second); s.isBanned = true }, refuse(IsOutsideRoom)},
+		{"first", "end and ban in an overdue backlog", func(s *scene) {
+			s.endCallAgo(time.Second)
+			s.isBanned, s.Sync.Refusal = true, roomsync.Retry
+		}, endMembership(RemovedWhilePending, callEnded)},
+		{"first", "ban after the request of a suspended user", func(s *scene) {
+			s.removeUserAgo(time.Second)
+			s.isBanned, s.AccessError = true, errors.New("suspended")
+		}, refuse(AccessDenied)},
+		{"first", "suspension after the request of a banned user", func(s *scene) {
+			s.Stored.Removals[0] = &pb.LastRemoval{Reason: pb.LeaveReason_LEAVE_REASON_ACCESS_REVOKED, RemovalElapsedUs: int64(now.Add(-time.Second))}
+			s.isBanned, s.AccessError = true, errors.New("suspended")
+		}, refuse(AccessDenied)},
 		{"first", "ban during a backlog", func(s *scene) { s.removeUserAgo(time.Second); s.isBanned, s.Sync.Refusal = true, roomsync.Wait }, wait(AwaitsBacklog)},
 		{"first", "earlier live join", func(s *scene) { s.Live = Membership{IsLive: true, Time: newRequestTime(time.Minute, 0)} }, admit},
 		{"first", "later live join", func(s *scene) { s.Live = Membership{IsLive: true, Time: newRequestTime(time.Second, 0)} }, endMembership(HasLaterJoin, replaced)},

@@ -103,6 +103,8 @@ type Members interface {
 	GetMember(userID string) (pb.RoomMembership, event.ID)
 	// GetModeration returns why a moderator's event ends a membership of a joined user, or UNSPECIFIED.
 	GetModeration(userID string, id event.MembershipID) pb.LeaveReason
+	// IsBanned includes the ban of a guest by a grant.
+	IsBanned(userID string) bool
 	// MayJoin is false only if a current copy of the room refuses the user.
 	MayJoin(userID string) bool
 }

@@ -88,6 +88,7 @@ func (*transcript) GetExclusion(*roster.Entry) pb.LeaveReason               { re
 func (*transcript) GetModeration(string, event.MembershipID) pb.LeaveReason { return 0 }
 func (*transcript) FindDenial(string) *pb.Denial                            { return nil }
 func (*transcript) FindLastJoin(string) event.ID                            { return event.ID{} }
+func (*transcript) IsBanned(string) bool                                    { return false }
 func (*transcript) MayJoin(string) bool                                     { return true }
 func (s *transcript) CheckIdle() error                                      { return s.busyError }
 func (*transcript) IsResolving() bool                                       { return false }

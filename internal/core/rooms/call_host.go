@@ -122,6 +122,11 @@ func (h CallHost) GetLogStatus() (isKnown, isIntact bool) {
 type roomState struct{ *Room }
 
 func (r roomState) GetGraph() call.Graph { return callGraph{r.GetState(), &r.Attendees} }
+func (r roomState) IsBanned(userID string) bool {
+	membership, _ := r.GetMember(userID)
+	return membership == pb.RoomMembership_ROOM_MEMBERSHIP_BAN || r.Admissions.FindBan(userID) != nil
+}
+
 func (r roomState) MayJoin(userID string) bool {
 	return !r.HasCurrentGraph() || r.AuthorizeJoin(userID) == nil
 }

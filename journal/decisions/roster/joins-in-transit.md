@@ -23,4 +23,4 @@ delay: an issue [since fixed](../failures/returned-record-dates.md), as [a revie
 A program that sees a removal and joins on a new connection within about two round trips, before the receipt exists, is refused once.
 
 **A join right after a ban.** Since a ban's receipt does not wait, a join that followed it was sometimes dated before the ban. It was refused either way, but as an ended membership and not as `FORBIDDEN`, so an application got another type of error: 62 of about 3,500 tries
-with the TypeScript SDK on a loaded machine. A first join of a user who is still banned is now `FORBIDDEN` whatever its date, and none of 2,903 tries differed. After an unban the date decides, as before. The failing test took 44 s, which first suggested a paused machine or a hung join. No try hung, and that time is unexplained.
+with the TypeScript SDK on a loaded machine. A first join of a user who is still banned is now `FORBIDDEN` whatever its date, and none of 2,906 tries differed. That includes a guest, and a banned user who is also suspended always gets the suspension's error. After an unban, or while the rest of a backlog may have one, the date decides. The failing test took 44 s, which first suggested a paused machine or a hung join. No try hung, and that time is unexplained.
