@@ -81,14 +81,13 @@ func (r *Room) setControlParents(body *pb.Event) error {
 		return r.convertGraphError(r.Control.Prepare(body))
 	}
 	// The heads stand for the stated parents that the graph has.
-	var missingIDs [][]byte
-	headIDs := r.GetState().ListHeadIDs()
+	parentIDs := r.GetState().ListHeadIDs()
 	for _, id := range body.ControlParents {
-		if len(id) == len(event.ID{}) && len(headIDs)+len(missingIDs) < limits.MaxControlParentCount && !r.GetState().HasAllEvents([][]byte{id}) {
-			missingIDs = append(missingIDs, id)
+		if len(id) == len(event.ID{}) && len(parentIDs) < limits.MaxControlParentCount && !r.GetState().HasAllEvents([][]byte{id}) {
+			parentIDs = append(parentIDs, id)
 		}
 	}
-	body.ControlParents = append(headIDs, missingIDs...)
+	body.ControlParents = parentIDs
 	return nil
 }
 
