@@ -23,4 +23,15 @@ That release refuses the report. Before an entry's expiry it removes a member on
 sign no leave, since the next leader could continue that membership or reuse the sequence number. Nor can it state where the log ends. So such a peer hides the member 35 s after the last renewal, as it does beside an origin of its own release.
 
 This was first listed as a limit, but it only follows from the design. A silence of 25 s has ended P6's protection, so the next leader need not continue the membership. A leave on a stream of its own reuses no number, and a
-majority of nodes can store it without a leader, since it contradicts no other write. That is not built.
+majority of nodes can store it without a leader, since it contradicts no other write. That is not built, and [a test](../../../test/known-issues/previous-release-lists-a-silent-device) shows the issue on real processes.
+
+These are all the ways in which release 0.3 hides one member of a live server, by its code. None was tried.
+
+| Way | What stands against it |
+| --- | --- |
+| A signed leave | It is final, so every later leader must honour it. It needs a second replicated log beside Raft, or the leader takes the peer's copy as evidence of a lost disk. |
+| A checkpoint without the member | It applies only while the peer lacks some of the origin's events, so the node would have to name events that do not exist. |
+| A partial renewal that hides it | It must cover exactly the peer's events, and it confirms all other members for keys. A node without a commit may lack a leave (P4). |
+| Any of them | It needs a link, which replaces that of a leader elected meanwhile, just when the server is recovering. |
+
+So a fix is possible, but it adds a write path outside Raft for a mixed federation in a series of failovers of over 10 s.
