@@ -25,7 +25,7 @@ func (c *serveCommand) Run(ctx context.Context, console *Console, loaded config.
 	logger := loaded.Log.NewLogger(console.Stderr)
 	slog.SetDefault(logger) // Libraries write to the default of package log.
 	group, ctx := errgroup.WithContext(ctx)
-	var runtimeOptions governor.Options
+	runtimeOptions := governor.Options{PollInterval: 100 * time.Millisecond}
 	if os.Getenv("GOGC") == "" {
 		governor.UseHugePages()
 		runtimeOptions.Garbage = newGarbagePolicy()

@@ -176,9 +176,9 @@ func parseSecrets(path string, text []byte) (*Secrets, error) {
 // WatchSecrets calls onChange whenever the key file at path differs from the secrets in use, which
 // start as current. It logs and ignores a file that is invalid or has another storage secret, and
 // returns when ctx ends.
-func WatchSecrets(ctx context.Context, clock clock.Clock, logger *slog.Logger, path string, current *Secrets, onChange func(*Secrets)) {
+func WatchSecrets(ctx context.Context, timer clock.Clock, logger *slog.Logger, path string, current *Secrets, onChange func(*Secrets)) {
 	var loggedError string
-	for clock.Sleep(ctx, ReloadInterval) == nil {
+	for clock.WaitForTick(ctx, timer, ReloadInterval) == nil {
 		loaded, err := LoadSecrets(path)
 		if err == nil && !bytes.Equal(loaded.StorageSecret, current.StorageSecret) {
 			err = fmt.Errorf("%s: storage_secret must not change", path)

@@ -228,7 +228,7 @@ func (e *Engine) Run(ctx context.Context) error {
 	tickContext, stopTicks := context.WithCancel(ctx)
 	var ticker sync.WaitGroup
 	ticker.Go(func() {
-		for e.options.Clock.Sleep(tickContext, tickInterval) == nil {
+		for clock.WaitForTick(tickContext, e.options.Clock, tickInterval) == nil {
 			_ = e.update(e.runTimers) // The pipeline reports a failure.
 		}
 	})

@@ -113,7 +113,7 @@ func New(options Options) *Edge {
 
 // Run reports overload until ctx ends.
 func (e *Edge) Run(ctx context.Context) {
-	for e.options.Clock.Sleep(ctx, overloadCheckInterval) == nil {
+	for clock.WaitForTick(ctx, e.options.Clock, overloadCheckInterval) == nil {
 		e.checkOverload()
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// keepAliveBatchDelay is how long a keep-alive waits for others before the core is told of it.
+	// keepAliveBatchDelay is the longest that a keep-alive waits for others before the core is told of it.
 	keepAliveBatchDelay = 100 * time.Millisecond
 	// maxInputCount is the queued inputs above which the readers of further requests wait.
 	maxInputCount = 4096
@@ -137,7 +137,8 @@ func (l *Link) ensureBatch() *pb.EdgeBatch {
 func (l *Link) startTimer() {
 	if !l.isTimerRunning {
 		l.isTimerRunning = true
-		clock.AfterFunc(l.edge.options.Clock, keepAliveBatchDelay, func() {
+		now := l.edge.options.Clock.Now()
+		clock.AfterFunc(l.edge.options.Clock, clock.GetNextTick(now, keepAliveBatchDelay).Sub(now), func() {
 			l.mutex.Lock()
 			defer l.mutex.Unlock()
 			l.isTimerRunning = false

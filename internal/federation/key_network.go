@@ -90,7 +90,7 @@ func (k *KeyNetwork) Run(ctx context.Context) {
 	k.mutex.Lock()
 	k.ctx = ctx
 	k.mutex.Unlock()
-	for previous := timeSource.Now(); timeSource.Sleep(ctx, tickInterval) == nil; {
+	for previous := timeSource.Now(); clock.WaitForTick(ctx, timeSource, tickInterval) == nil; {
 		now := timeSource.Now()
 		k.checkLinks(now, now.Sub(previous) > tickInterval+stallThreshold)
 		previous = now

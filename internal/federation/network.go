@@ -246,7 +246,7 @@ func (n *Network) runTimers(ctx context.Context) {
 		n.mutex.Unlock()
 
 		previous = now
-		if n.options.Clock.Sleep(ctx, tickInterval) != nil {
+		if clock.WaitForTick(ctx, n.options.Clock, tickInterval) != nil {
 			return
 		}
 	}

@@ -70,7 +70,7 @@ func (r *certificateReloader) newTLSConfig(limiter handshakeLimiter) *tls.Config
 // run reloads the certificate until ctx ends.
 func (r *certificateReloader) run(ctx context.Context) {
 	var loggedError string
-	for r.clock.Sleep(ctx, config.ReloadInterval) == nil {
+	for clock.WaitForTick(ctx, r.clock, config.ReloadInterval) == nil {
 		loaded, err := LoadCertificate(r.settings)
 		if err != nil {
 			if err.Error() != loggedError {

@@ -75,7 +75,7 @@ func (w *heartbeatWheel) takeDue(now clock.Time) (due []*connection, connectionC
 // runHeartbeats writes them until ctx ends. They never wait for the budget, which instead sets the interval of later ones.
 func (g *Gateway) runHeartbeats(ctx context.Context) {
 	options, wheel := &g.options, &g.heartbeats
-	for options.Clock.Sleep(ctx, heartbeatTick-options.Clock.Now().Sub(0)%heartbeatTick) == nil {
+	for clock.WaitForTick(ctx, options.Clock, heartbeatTick) == nil {
 		due, connectionCount := wheel.takeDue(options.Clock.Now())
 		wheel.interval.Store(int64(options.Budget.GetHeartbeatInterval(connectionCount)))
 		writeCount := 0

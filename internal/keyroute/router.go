@@ -77,7 +77,7 @@ func NewRouter(options RouterOptions) *Router {
 
 // Run sends acknowledgements and ends the waits that are over, until ctx ends.
 func (r *Router) Run(ctx context.Context) {
-	for roundCount := 0; r.options.Clock.Sleep(ctx, AcknowledgementInterval) == nil; roundCount++ {
+	for roundCount := 0; clock.WaitForTick(ctx, r.options.Clock, AcknowledgementInterval) == nil; roundCount++ {
 		r.mutex.RLock()
 		inlets, peers := slices.Collect(maps.Keys(r.inlets)), slices.Collect(maps.Values(r.peers))
 		r.mutex.RUnlock()

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/platform/clock"
+
 	"github.com/rollcall/rollcall/internal/platform/elapsed"
 	"github.com/rollcall/rollcall/internal/store"
 )
@@ -22,7 +24,7 @@ func (r *run) loadPeerBoots(s *server) error {
 
 // savePeerBoots keeps the measurements in the store, so that a peer learns its downtime although this server restarts meanwhile.
 func (r *run) savePeerBoots(ctx context.Context, s *server) {
-	for s.Clock.Sleep(ctx, peerBootInterval) == nil {
+	for clock.WaitForTick(ctx, s.Clock, peerBootInterval) == nil {
 		r.network.MeasurePeerBoots()
 		if encoded := r.peerBoots.TakeChanges(); encoded != nil {
 			batch := r.store.NewBatch()

@@ -66,7 +66,7 @@ func runWorker(ctx context.Context, task *assignment, parent *parentConnection) 
 			return err
 		}
 	}
-	runtimeOptions := governor.Options{KeepsGCPercent: true}
+	runtimeOptions := governor.Options{PollInterval: 50 * time.Millisecond, KeepsGCPercent: true}
 	if task.HeapSize > 0 {
 		runtimeOptions.Garbage = reserveHeap(task.HeapSize, task.BusyThreadCount)
 	}

@@ -339,7 +339,7 @@ func (m *Mirror) runTicks(ctx context.Context) error {
 		}
 		m.recoverySignal.raise()
 		m.stateSignal.raise()
-		if err := m.options.Clock.Sleep(ctx, tickInterval); err != nil {
+		if err := clock.WaitForTick(ctx, m.options.Clock, tickInterval); err != nil {
 			return err
 		}
 	}

@@ -9,12 +9,12 @@ import (
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
-const pollInterval = 50 * time.Millisecond
-
 // Options configure Run.
 type Options struct {
 	// Garbage, unless it is nil, decides when to collect.
 	Garbage GarbagePolicy
+	// PollInterval is the time between two readings of the heap.
+	PollInterval time.Duration
 	// KeepsGCPercent leaves GOGC as it is. Otherwise it bounds the garbage of a burst that outruns the governor.
 	KeepsGCPercent bool
 }
@@ -23,7 +23,7 @@ type Options struct {
 func Run(ctx context.Context, options Options) {
 	heap := collector{policy: options.Garbage, hasGoal: !options.KeepsGCPercent}
 	defer heap.goroutines.Wait()
-	for heap.policy != nil && (clock.System{}).Sleep(ctx, pollInterval) == nil {
+	for heap.policy != nil && clock.WaitForTick(ctx, clock.System{}, options.PollInterval) == nil {
 		isCollectionDue := heap.observeHeap(readHeap())
 		if isCollectionDue {
 			heap.goroutines.Go(runtime.GC)
