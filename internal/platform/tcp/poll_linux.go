@@ -57,11 +57,9 @@ func hasEvent(connection net.Conn, event int16) (isSet bool) {
 // ReadCounters returns zeros for a closed connection.
 func (c *Conn) ReadCounters() (counters Counters) {
 	controlSocket(c, func(descriptor uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil {
-			counters = Counters{SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans), SegmentSize: int(info.Snd_mss)}
-			counters.IsRefusedLocally = info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd >= min(info.Snd_mss, info.Notsent_bytes)
-		}
+		info := readTCPInfo(descriptor)
+		counters = Counters{SegmentCount: int(info.Data_segs_out), RetransmissionCount: int(info.Total_retrans), SegmentSize: int(info.Snd_mss)}
+		counters.IsRefusedLocally = info.Notsent_bytes > 0 && info.Unacked == 0 && info.Snd_wnd >= min(info.Snd_mss, info.Notsent_bytes)
 	})
 	return counters
 }

@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"encoding/binary"
 	"os"
 	"runtime"
 	"sync"
@@ -96,7 +95,8 @@ func (q *eventQueue) addMarker(markers *sync.WaitGroup) {
 		markers.Add(1)
 		q.markers = append(q.markers, markers)
 		// Each write is an event, and the counter has 64 bits, so nothing needs to read it.
-		_, _ = unix.Write(q.markerDescriptor, binary.NativeEndian.AppendUint64(nil, 1))
+		increment := uint64(1)
+		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(q.markerDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	}
 }
 
