@@ -44,6 +44,11 @@ func (c *skewedClock) WallTime() time.Time {
 	return c.System.WallTime().Add(time.Duration(c.offset.Load()))
 }
 
+// AfterFunc implements clock.Scheduler, without which each timer would have a goroutine.
+func (c *skewedClock) AfterFunc(delay time.Duration, run func()) (stop func()) {
+	return clock.AfterFunc(c.System, delay, run)
+}
+
 // serveProfiles serves /debug/pprof/ until ctx ends, if the configuration asks for it.
 func (s *server) serveProfiles(ctx context.Context) error {
 	if s.Config.Debug.PprofAddress == "" {
