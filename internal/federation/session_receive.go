@@ -71,9 +71,11 @@ func (s *session) observeStamp(fields [4]int64, now clock.Time) clock.Dating {
 
 // applyFlowControl handles a frameProbe, a frameAck or a frameCredit.
 func (s *session) applyFlowControl(received frame, now clock.Time) error {
-	defer wakeGoroutine(s.writable)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if received.kind == frameProbe || s.hasQueuedMessage() {
+		defer wakeGoroutine(s.writable)
+	}
 	switch fields := received.fields; received.kind {
 	case frameProbe:
 		s.pendingAck.number, s.pendingAck.receivedAt = fields[0], now
@@ -86,6 +88,16 @@ func (s *session) applyFlowControl(received frame, now clock.Time) error {
 		s.outbound[fields[0]].consumedCost = fields[1]
 	}
 	return nil
+}
+
+// hasQueuedMessage needs s.mutex.
+func (s *session) hasQueuedMessage() bool {
+	for lane := range s.outbound {
+		if s.outbound[lane].getLength() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // beginMessage handles a frameBegin in the write that batchDating dates. The message is dated by its
