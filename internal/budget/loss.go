@@ -17,6 +17,11 @@ const (
 	lossWindow = 300 * time.Millisecond
 	// targetSampleCount is the writes that are sampled in each measurement. Each costs two system calls.
 	targetSampleCount = 64
+	// Until minSuspectAccountCount accounts have lost packets, quietSkipCount writes or more separate two samples. A small
+	// server would otherwise sample every write. The start and each such loss suspend that for alertDuration.
+	quietSkipCount         = 7
+	minSuspectAccountCount = 2
+	alertDuration          = 10 * time.Second
 	// The host loses packets if minLossShare of them are retransmitted, to at least minLossyAccountCount accounts. An
 	// account counts once, so neither a few bad phones nor one device that withholds its acknowledgements lowers the rate.
 	minLossShare         = 0.04
@@ -46,6 +51,8 @@ type lossSampler struct {
 	writeCount atomic.Int64
 	// skipCount is the writes between two samples.
 	skipCount atomic.Int64
+	// alertUntil belongs to measureLoss, and is zero before its first call.
+	alertUntil clock.Time
 
 	mutex   sync.Mutex // guards samples
 	samples []*lossSample
@@ -72,7 +79,23 @@ func (s *lossSampler) addSample(sample *lossSample) {
 
 // measureLoss returns the share of packets that the host loses, or zero. One goroutine calls it.
 func (s *lossSampler) measureLoss(now clock.Time) float64 {
-	s.skipCount.Store(s.writeCount.Swap(0) / targetSampleCount)
+	lossShare, lossyCount := s.evaluateSamples(now)
+	if s.alertUntil == 0 || lossyCount >= minSuspectAccountCount {
+		s.alertUntil = now.Add(alertDuration)
+	}
+	skipCount := s.writeCount.Swap(0) / targetSampleCount
+	if now >= s.alertUntil {
+		skipCount = max(skipCount, quietSkipCount)
+	}
+	s.skipCount.Store(skipCount)
+	if lossyCount < minLossyAccountCount || lossShare < minLossShare {
+		return 0
+	}
+	return lossShare
+}
+
+// evaluateSamples returns the mean loss of the sampled accounts, and the number of those with a loss.
+func (s *lossSampler) evaluateSamples(now clock.Time) (lossShare float64, lossyCount int) {
 	s.mutex.Lock()
 	var retained []*lossSample
 	for _, sample := range s.samples {
@@ -98,16 +121,13 @@ func (s *lossSampler) measureLoss(now clock.Time) float64 {
 			lossByAccount[sample.account] = sample.lossShare
 		}
 	}
-	lossSum, lossyCount := 0.0, 0
+	lossSum := 0.0
 	for _, share := range lossByAccount {
 		if share > 0 {
 			lossSum, lossyCount = lossSum+share, lossyCount+1
 		}
 	}
-	if lossyCount < minLossyAccountCount || lossSum < minLossShare*float64(len(lossByAccount)) {
-		return 0
-	}
-	return lossSum / float64(len(lossByAccount))
+	return lossSum / float64(max(len(lossByAccount), 1)), lossyCount
 }
 
 func (s *lossSample) getPastLossShare() float64 {
