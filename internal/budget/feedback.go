@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/limits"
+	"github.com/rollcall/rollcall/internal/platform/clock"
 	"github.com/rollcall/rollcall/internal/platform/cpu"
 )
 
@@ -194,24 +195,29 @@ func (c *controller) decreaseRate(shortage Shortage, deliveredShare float64) {
 func (b *Budget) Run(ctx context.Context) {
 	timeSource := b.options.Clock
 	previousAt := timeSource.Now()
-	for timeSource.Sleep(ctx, measurementInterval) == nil {
+	for {
+		// The nearest tick, so that a late measurement is not followed by a very short one.
+		dueAt := clock.GetNextTick(previousAt.Add(measurementInterval/2), measurementInterval)
+		if timeSource.Sleep(ctx, dueAt.Sub(timeSource.Now())) != nil {
+			return
+		}
 		if b.options.WaitForBacklog != nil {
 			b.options.WaitForBacklog()
 		}
-		isBusy := timeSource.Now().Sub(previousAt) > measurementInterval+maxBacklog
+		isBusy := timeSource.Now().Sub(dueAt) > maxBacklog
 		if b.options.WaitForCore != nil {
 			b.options.WaitForCore()
 		}
 		now := timeSource.Now()
 		elapsed := now.Sub(previousAt)
-		measured := measurement{lossShare: b.losses.measureLoss(now), isBusy: isBusy, isCoreBusy: elapsed > measurementInterval+maxBacklog}
+		measured := measurement{lossShare: b.losses.measureLoss(now), isBusy: isBusy, isCoreBusy: now.Sub(dueAt) > maxBacklog}
 		var usage cpu.Usage
 		if b.options.ReadCPUUsage != nil {
 			usage = b.options.ReadCPUUsage()
 		}
 		b.mutex.Lock()
 		b.refill(now)
-		b.cpu.observeUsage(usage, elapsed, max(elapsed-measurementInterval, b.getPace(now)))
+		b.cpu.observeUsage(usage, elapsed, max(now.Sub(dueAt), b.getPace(now)))
 		measured.spentRate, b.spentCount = b.spentCount/elapsed.Seconds(), 0
 		measured.isUrgentWorkWaiting = len(b.queues[Confirmation].tasks)+len(b.queues[Resume].tasks) > 0
 		// The mean over a pause of the process says nothing about the host's capacity.
