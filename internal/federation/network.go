@@ -3,7 +3,7 @@
 // A Network has at most one Link with each peer, and keeps it up while either side requires it:
 // directly if that works, and otherwise through a third server that cannot read it. A Link carries
 // prioritized lanes of dated messages. The Network also spreads the newest directory. It knows
-// nothing about rooms. docs/federation.md is the overview, and README.md has the protocol.
+// nothing about rooms. README.md has the protocol.
 package federation
 
 import (
