@@ -21,3 +21,4 @@
 | [loop-priority](loop-priority.md) | A busy event loop outranks the other threads |
 | [runs-on-many-machines](runs-on-many-machines.md) | Runs of the large server and large calls on many machines |
 | [cost-of-the-invariants](cost-of-the-invariants.md) | What the new invariants cost in the storms |
+| [server-cost](server-cost.md) | Shared ticks, fewer wake-ups, and what remains of `peak`'s CPU time and memory |
