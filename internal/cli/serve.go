@@ -44,9 +44,11 @@ func (c *serveCommand) Run(ctx context.Context, console *Console, loaded config.
 // live. It allows more in a small heap, and after three collections within busyDuration, as in a recovery. A large
 // call's rotation causes at most two.
 func newGarbagePolicy() governor.GarbagePolicy {
-	const minGarbageSize, busyDuration = 64 << 20, 3 * time.Second
+	const minGarbageSize, minBusyDuration, liveSizePerBusySecond = 64 << 20, 3 * time.Second, 128 << 20
 	collectionTimes := slices.Repeat([]time.Time{time.Now()}, 3)
 	return func(liveSize int64) int64 {
+		// One collection of 1 GB takes 1.5 s.
+		busyDuration := max(minBusyDuration, time.Duration(liveSize/liveSizePerBusySecond)*time.Second)
 		isBusy := time.Since(collectionTimes[0]) < busyDuration
 		collectionTimes = append(collectionTimes[1:], time.Now())
 		if isBusy {

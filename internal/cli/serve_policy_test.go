@@ -28,3 +28,17 @@ func TestOnlySustainedAllocationRaisesTheGarbageSize(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowCollectionsOfALargeHeapRaiseTheGarbageSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const liveSize = 1 << 30
+		policy := newGarbagePolicy()
+		time.Sleep(time.Minute)
+		for index, expectedSize := range []int64{liveSize / 3, liveSize / 3, liveSize / 3, liveSize} {
+			time.Sleep(2 * time.Second)
+			if size := policy(liveSize); size != expectedSize {
+				t.Errorf("collection %d: the garbage size is %d, expected %d", index, size, expectedSize)
+			}
+		}
+	})
+}
