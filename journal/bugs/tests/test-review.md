@@ -214,3 +214,34 @@ A node that returned 0.2 s before the timeout still lost the race in 2 of 3 runs
 - A follower still loses its marker if such a leader replaces its entries or sends it a snapshot.
 - Nothing bounds the hold while a diverged node sends reports and does not catch up.
 - A returning node without proof of a rollback truncates its log without a quarantine. No attempt lost an acknowledged ban that way.
+
+### A third review of the checker, the promises and the scenarios
+
+Model-reviewed: a model that had written none of them read the difference between 5db3917 and 9645594f against the text of the promises and of the scenario format. The corrections are its own, and each has a test that fails without it, except that of the overlapping schedules.
+
+| Covered | Files |
+| --- | --- |
+| Rules, in `internal/bench/check` | `buckets`, `call`, `decryptions`, `device`, `device_roster`, `finish`, `frames`, `guests`, `joins`, `keys`, `lobbies`, `membership`, `nodes`, `outages`, `receipts`, `rejoins`, `restores`, `server_rosters`, `speech`, `stage`, `summaries`, `timeline`, `topology`, `violations`, and the README |
+| Figures | `figures`, `join_trace`, `latencies`, `report` |
+| Changed tests | `disks`, `history`, `nodes`, `outages`, `receipts`, `rejoins`, `restores`. Of the new test files it read only that of `stage` and the summaries' cases |
+| Others | `docs/promises.md`, sentence by sentence; `scenarios/README.md`; `site-loss`. The 24 given scenarios have the given values, except for one description |
+
+| Rule | Verdict |
+| --- | --- |
+| `count_disagrees` | **Looser than P3, and corrected.** It judged only a count that had lasted 1 s, so none in a call with a change each second. One such count is now judged each second |
+| `page_disagrees` | **Looser than P3, and corrected.** A page could list a member without a recorded leave for ever, such as one of a server that was cut off. P2's limits now apply to pages |
+| The count of violations in `TestOverlappingNodeSchedules` | **Looser than its excuse, and corrected.** Beyond the examples it ignored every overlap, and not only one that follows a wipe |
+| `falsely_mirrored` | **Wrong, and now wider by one instant.** In short pauses 810001 a server and its mirror were paused in turn, and their sockets carried the event and its confirmation. Data for a paused mirror now reaches it when it resumes. A mirror that stays paused still fails |
+| `not_mirrored` for a ban or leave with one settled mirror of three | Looser than in 0.3. P1 allows it, and that event must still survive |
+| Early frames, `unmute_late`, bucket keys, `OUT_OF_VIEW`, lobbies, waiting guests, the stage, the end of the excuse for a draining call | As promised. P9's rule on frames has inputs only in the simulation's town halls, so no benchmark checks it |
+| The changes that the two reviews above cover | The same verdicts. One node without a marker still excuses a wait, although a majority with markers may return |
+| `docs/promises.md` | **Corrected.** P8 counted the majority over all nodes, including those that only serve devices |
+| `site-loss` | It loses one of five voters. Three sites with five voters can lose two |
+
+Two exceptions of the town halls were narrowed too. The old versions skipped the first and the last of these planted faults by construction.
+
+| Exception | Now | Planted fault | Failing seeds |
+| --- | --- | --- | --- |
+| One `guest_rule` of `direct` ended the waiting room's check for the run | A join is exempt only until a return to `knock` is as certain at its server as the loss of a right to send. At the end nobody unadmitted is in the call, and a new guest of each moderator waits | An automatic admission outlasts the rule | 2 of 24 |
+| | | `knock` admits directly | 1 of 1 |
+| An operator's removal was never checked against a pending first join | Only a disk loss before that join's result exempts it. A third of the removals now meet such a join | The removal's time is not stored | 7 of 24 |
