@@ -221,6 +221,7 @@ func (c *Call) applyDelta(delta *pb.RosterDelta, now clock.Time, dating clock.Da
 			}
 			own.ring.ApplyDelta(now, keyring.Update{WrittenAt: arrivedAt, Removals: []keyring.Removal{{
 				Handle: removal.Handle, IsByModerator: event.IsByModerator(removal.Reason), ConfirmedAt: dating.ConvertTime(clock.Time(removal.ConfirmedAtUs)),
+				MayReturn: removal.Reason == pb.LeaveReason_LEAVE_REASON_ENTRY_EXPIRED,
 			}}})
 		}
 	}

@@ -272,7 +272,7 @@ func (f *federation) removeDevice(removed *device, isByModerator bool) {
 
 func (f *federation) dropEntry(peer *server, removed *device, isByModerator bool) {
 	peer.roster = slices.DeleteFunc(peer.roster, func(listed *device) bool { return listed == removed })
-	f.pushDelta(peer, Update{Removals: []Removal{{removed.Handle, isByModerator, peer.confirmedAt[removed.home.index]}}})
+	f.pushDelta(peer, Update{Removals: []Removal{{Handle: removed.Handle, IsByModerator: isByModerator, ConfirmedAt: peer.confirmedAt[removed.home.index]}}})
 }
 
 func (f *federation) setLinkCut(first, second int, isCut bool) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/rollcall/rollcall/internal/keyrecord"
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/platform/clock"
 )
 
@@ -14,7 +15,10 @@ const (
 	// departedRetention keeps the keys of a sender that left, for frames in flight and for a member
 	// that returns after a short absence.
 	departedRetention = 10 * time.Second
-	// departedDecryptionDuration is the part of it in which they decrypt. P5: a frame takes up to 5 s. P9: a revocation that
+	// hiddenRetention replaces it for a member that may return. A server can hide one after 5 s of silence, but the member repeats
+	// its confirmed keys only after an outage of limits.EntryTTL (P5).
+	hiddenRetention = limits.EntryTTL
+	// departedDecryptionDuration is the part of either in which they decrypt. P5: a frame takes up to 5 s. P9: a revocation that
 	// arrives after the leave changes no role, and its 10 s began before that.
 	departedDecryptionDuration = 5500 * time.Millisecond
 	// maxHeldKeyCount bounds the memory for a sender that ignores minRotationSpacing. One that obeys it

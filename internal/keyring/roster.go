@@ -37,6 +37,8 @@ type Confirmation struct {
 type Removal struct {
 	Handle        uint32
 	IsByModerator bool
+	// MayReturn is set if only the member's entry has expired.
+	MayReturn bool
 	// ConfirmedAt is the last confirmation that covered the member.
 	ConfirmedAt clock.Time
 }
@@ -211,7 +213,7 @@ func (r *Ring) ApplyDelta(now clock.Time, delta Update) {
 		if removal.IsByModerator {
 			cause = causeModerator
 		}
-		r.removeMember(now, slot, departure{cause: cause, confirmedAt: removal.ConfirmedAt, writtenAt: delta.WrittenAt})
+		r.removeMember(now, slot, departure{cause: cause, mayReturn: removal.MayReturn, confirmedAt: removal.ConfirmedAt, writtenAt: delta.WrittenAt})
 	}
 	var movedHandles []uint32
 	for _, entry := range delta.Members {
@@ -307,7 +309,7 @@ func (r *Ring) removeAbsentMembers(now clock.Time, snapshot Update) {
 	}
 	for slot := range r.members {
 		if r.members[slot].isPresent() && !isListed[slot] {
-			r.removeMember(now, int32(slot), departure{cause: causeAbsence, writtenAt: snapshot.WrittenAt})
+			r.removeMember(now, int32(slot), departure{cause: causeAbsence, mayReturn: true, writtenAt: snapshot.WrittenAt})
 		}
 	}
 }
@@ -444,6 +446,9 @@ func (r *Ring) removeMember(now clock.Time, slot int32, departed departure) {
 		r.ownSlot = noSlot
 	}
 	removed.expiresAt, removed.isAbsent = now.Add(departedRetention), departed.cause == causeAbsence
+	if departed.mayReturn {
+		removed.expiresAt = now.Add(hiddenRetention)
+	}
 	if departed.cause == causeModerator {
 		r.freeMember(slot)
 	} else {

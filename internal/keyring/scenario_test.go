@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/rollcall/rollcall/internal/limits"
 	"github.com/rollcall/rollcall/internal/sframe"
 )
 
@@ -203,6 +205,23 @@ var scenarios = map[string]func(t *testing.T, f call){
 			requireResult(t, f.a, f.c, f.federation, frame, ErrReplay)
 			next, _ := f.c.ring.encryptFrame(f.now, nil)
 			requireResult(t, f.a, f.c, f.federation, next, nil)
+		}
+	},
+	"return-before-the-sender-repeats-its-key": func(t *testing.T, f call) {
+		home := f.servers[0]
+		for _, hideSender := range []func(){
+			func() { f.pushDelta(home, Update{Removals: []Removal{{Handle: f.c.Handle, MayReturn: true}}}) },
+			func() { f.sendSnapshot(f.a) },
+		} {
+			home.roster = slices.DeleteFunc(home.roster, func(listed *device) bool { return listed == f.c })
+			hideSender()
+			f.advanceTime(limits.EntryTTL - 2*time.Second)
+			home.roster = append(home.roster, f.c)
+			f.pushDelta(home, Update{Members: []Member{f.c.Member}})
+			f.advanceTime(time.Second)
+			frame, _ := f.c.ring.encryptFrame(f.now, nil)
+			requireResult(t, f.a, f.c, f.federation, frame, nil)
+			f.advanceTime(5 * time.Second)
 		}
 	},
 	"restart-without-confirmations": func(t *testing.T, f call) {

@@ -172,6 +172,7 @@ const (
 
 type departure struct {
 	cause                  departureCause
+	mayReturn              bool
 	confirmedAt, writtenAt clock.Time
 }
 

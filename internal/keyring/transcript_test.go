@@ -49,6 +49,9 @@ func (r *recordedRing) applyUpdate(now clock.Time, update Update, isSnapshot boo
 	removals, members, confirmations := []object{}, []object{}, []object{}
 	for _, removal := range update.Removals {
 		removals = append(removals, object{"handle": removal.Handle, "is_by_moderator": removal.IsByModerator, "confirmed_at": removal.ConfirmedAt})
+		if removal.MayReturn {
+			removals[len(removals)-1]["may_return"] = true
+		}
 	}
 	for _, entry := range update.Members {
 		members = append(members, object{"handle": entry.Handle, "origin": entry.Origin, "id": entry.ID.String(),

@@ -429,6 +429,7 @@ export class Membership {
         arrivedAt: arrivedAtUs ? convertTime(arrivedAtUs) : writtenAt,
         handle,
         isModerated: !unmoderatedReasons.includes(reason),
+        mayReturn: reason === LeaveReason.ENTRY_EXPIRED,
         confirmedAt: convertTime(confirmedAtUs),
       })),
       members: members

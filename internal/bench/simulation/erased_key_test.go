@@ -39,3 +39,12 @@ func TestErasedKeyReturnsAfterACrashWithoutMirrors(t *testing.T) {
 		f.stopServers(serverB, serverC, serverD)
 	})
 }
+
+func TestErasedKeyReturnsAfterARebootBesideWipedMirrors(t *testing.T) {
+	requireErasedKeyWithinTheAllowance(t, func(f *fixture) {
+		f.stopServers(serverA)
+		for _, mirror := range []int{serverB, serverC, serverD} {
+			f.restartServer(mirror, (*Server).WipeData)
+		}
+	})
+}

@@ -1,7 +1,5 @@
 # A receiver gets an erased key 11 s after the start of its sender's server
 
-This is open.
-
 **Found by** a model developer, in a tester's random schedule on real servers.
 
 **How it showed.** After a server's plain restart, with an outage of 21 s, devices of other servers could not decrypt its senders until 11.4 s after the start (P5). Revision 5710495 does the same.
@@ -14,7 +12,8 @@ This is open.
 
 On real servers, the reduced schedule fails with both mirrors down or wiped. It passes if the mirrors keep running, or if the receiver's server does not restart.
 
-**No fix was built,** for lack of time to measure one in large calls.
+**Fix.** A receiver keeps a hidden member's keys for as long as that member can count them as delivered: 35 s after an expiry or a snapshot's omission. They decrypt no longer than before, and a leave or a removal still erases them as before.
+It costs no message. These options were considered first, and each adds traffic or risk.
 
 | Option | Risk |
 | --- | --- |
@@ -22,6 +21,6 @@ On real servers, the reduced schedule fails with both mirrors down or wiped. It 
 | A sender clears its confirmations after an outage of 10 s | Every such restart would repeat all keys, while the devices resume. |
 | A resume waits under 7 s | A distant mirror's evidence of a rollback could come too late (P4). |
 
-The first two change the key ring of both SDKs.
+An SDK of release 0.3 still erases the keys after 10 s.
 
-**Test.** `test/known-issues/erased-key-after-a-held-resume`. It passes without the restart of the receiver's server.
+**Tests.** `TestErasedKeyReturnsAfterARebootBesideWipedMirrors`, and the transcript `return-before-the-sender-repeats-its-key` for both SDKs.

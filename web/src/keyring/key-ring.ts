@@ -49,7 +49,13 @@ export interface MemberEntry {
 /** A snapshot or a delta, with its times on the ring's clock. */
 export interface RosterUpdate {
   readonly writtenAt: number;
-  readonly removals: readonly { handle: number; isModerated: boolean; confirmedAt: number; arrivedAt?: number }[];
+  readonly removals: readonly {
+    handle: number;
+    isModerated: boolean;
+    mayReturn?: boolean;
+    confirmedAt: number;
+    arrivedAt?: number;
+  }[];
   readonly members: readonly MemberEntry[];
   readonly confirmations: readonly {
     origin: number;
@@ -114,7 +120,12 @@ export class KeyRing {
     if (this.#mayHaveExpired(now)) this.#forgetDeliveries();
     if (!isFirstSnapshot) this.#resumedAt = now;
     // The snapshot does not say why a member is absent, so it may have been banned.
-    const absence = { confirmedAt: 0, limit: snapshot.writtenAt - replicationAllowance, isModerated: false };
+    const absence = {
+      confirmedAt: 0,
+      limit: snapshot.writtenAt - replicationAllowance,
+      isModerated: false,
+      mayReturn: true,
+    };
     for (const peer of table.peersById.values()) {
       peer.isAbsent = !entries.has(peer.id);
       if (peer.isAbsent) this.#removePeer(now, peer, absence);
@@ -172,10 +183,10 @@ export class KeyRing {
 
   applyDelta(delta: RosterUpdate): void {
     const now = this.options.getTime();
-    for (const { handle, isModerated, confirmedAt, arrivedAt = delta.writtenAt } of delta.removals) {
+    for (const { handle, isModerated, mayReturn, confirmedAt, arrivedAt = delta.writtenAt } of delta.removals) {
       const limit = isModerated ? arrivedAt - replicationAllowance : Infinity;
       for (const peer of this.#table.findPeers([handle]))
-        this.#removePeer(now, peer, { confirmedAt, limit, isModerated });
+        this.#removePeer(now, peer, { confirmedAt, limit, isModerated, mayReturn });
     }
     const wasExpired = this.#mayHaveExpired(now);
     const movedPeers = delta.members.flatMap((entry) => this.#movePeer(entry) ?? []);
@@ -339,7 +350,7 @@ export class KeyRing {
 
   #removePeer(now: number, peer: Peer, departure: Departure): void {
     this.sender.revokeHolder(now, peer, departure);
-    this.receiver.handleRemoval(now, peer, departure.isModerated);
+    this.receiver.handleRemoval(now, peer, departure);
     this.requester.forgetPeer(peer);
     peer.origin.peers.delete(peer);
     peer.origin.owedPeers.delete(peer);

@@ -7,10 +7,15 @@ import type { KeyRecord } from "./key-records.js";
 import { getGeneration, type KeyIndex, MediaKey } from "./media-key.js";
 import type { ReplayState } from "./received-keys.js";
 import type { Requester } from "./requester.js";
+import type { Departure } from "./sender.js";
 import type { Peer, PeerTable } from "./state.js";
 
 /** How long the keys of a member that left or stopped sending are kept, for frames in flight and for its return. */
 const departedRetention = 10 * second;
+/** Replaces it for a member that may return, which repeats its confirmed keys only after an outage of 35 s (P5). */
+const hiddenRetention = 35 * second;
+/** How often expired keys are erased. They stop decrypting at their expiry. */
+const sweepInterval = 3 * second;
 /** How long a member that left is decrypted. P5: a frame takes 5 s. P9: a revocation can arrive after the leave. */
 const departedDecryptionDuration = 5.5 * second;
 /** Bounds the memory for departed members. It is the size of the largest call. */
@@ -24,11 +29,12 @@ export interface ReceivedKey {
 
 /** The other members' keys. */
 export class Receiver {
-  /** Members that left and whose keys are kept, in the order of their `keptUntil`. */
+  /** Members that left and whose keys are kept. */
   readonly #departedPeers = new Map<MembershipId, Peer>();
   /** Those of the last departed members, oldest first. One whose entry has only expired returns with the same keys. */
   readonly #replayStates = new Map<MembershipId, ReplayState>();
   #keysProcessed = Promise.resolve();
+  #sweptAt = -Infinity;
 
   constructor(
     private readonly table: PeerTable,
@@ -50,9 +56,9 @@ export class Receiver {
     peer.sendingUntil = isSender ? Infinity : Math.min(peer.sendingUntil, now + departedRetention);
   }
 
-  handleRemoval(now: number, peer: Peer, isModerated: boolean): void {
+  handleRemoval(now: number, peer: Peer, { isModerated, mayReturn }: Departure): void {
     peer.sendingUntil = Math.min(peer.sendingUntil, now + departedDecryptionDuration);
-    peer.keptUntil = isModerated ? now : now + departedRetention;
+    peer.keptUntil = isModerated ? now : now + (mayReturn ? hiddenRetention : departedRetention);
     if (!isModerated) this.#departedPeers.set(peer.id, peer);
     this.#keepReplayState(peer.id, peer.keys.replayState);
   }
@@ -84,10 +90,9 @@ export class Receiver {
   }
 
   forgetDepartedPeers(now: number): void {
-    for (const peer of this.#departedPeers.values()) {
-      if (now < peer.keptUntil) break;
-      this.#departedPeers.delete(peer.id);
-    }
+    if (now < this.#sweptAt + sweepInterval) return;
+    this.#sweptAt = now;
+    for (const peer of this.#departedPeers.values()) if (now >= peer.keptUntil) this.#departedPeers.delete(peer.id);
   }
 
   /**

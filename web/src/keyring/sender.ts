@@ -45,6 +45,8 @@ export interface Departure {
   /** The latest time at which the member can be assumed to have been in the call. */
   readonly limit: number;
   readonly isModerated: boolean;
+  /** Only its entry has expired, or a snapshot has omitted it. */
+  readonly mayReturn?: boolean | undefined;
 }
 
 export interface SenderEffects {

@@ -18,7 +18,7 @@ const pkcs8Prefix = "302e020100300506032b656e04220420";
 interface RosterStep {
   op: "snapshot" | "delta";
   written_at: number;
-  removals: { handle: number; confirmed_at: number; is_by_moderator: boolean }[];
+  removals: { handle: number; confirmed_at: number; is_by_moderator: boolean; may_return?: boolean }[];
   members: {
     id: string;
     handle: number;
@@ -57,6 +57,7 @@ function convertUpdate(step: RosterStep): RosterUpdate {
       handle: removal.handle,
       confirmedAt: removal.confirmed_at,
       isModerated: removal.is_by_moderator,
+      mayReturn: removal.may_return ?? false,
     })),
     members: step.members.map((member) => ({
       ...member,
