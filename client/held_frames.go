@@ -13,6 +13,8 @@ import (
 const (
 	// frameHoldTimeout is the time within which a new sender's key must arrive (P5), on a clock that may run 0.1% fast.
 	frameHoldTimeout = 5*time.Second + 5*time.Millisecond
+	// floorTimeout is how long after a frame its sender's right to send may arrive (P5). An older frame stays refused (P9).
+	floorTimeout = time.Second
 	// maxHeldFramesSize bounds a call's held frames, each of which counts heldFrameOverhead bytes more.
 	maxHeldFramesSize = 4 << 20
 	heldFrameOverhead = 128
@@ -32,18 +34,26 @@ type heldFrames struct {
 // heldFrame has the result of its last decryption.
 type heldFrame struct {
 	Frame
-	expiresAt clock.Time
+	arrivedAt clock.Time
 	deliver   func(plaintext []byte, err error)
 	plaintext []byte
 	err       error
 }
 
-func (f *heldFrame) lacksKey() bool {
-	return errors.Is(f.err, ErrMissingKey) || errors.Is(f.err, ErrUnknownSender)
+func (f *heldFrame) getExpiryTime() clock.Time { return f.arrivedAt.Add(frameHoldTimeout) }
+
+// tryDecryption updates the result, and reports whether it is final.
+func (f *heldFrame) tryDecryption(c *Call, now clock.Time) (isFinal bool) {
+	if errors.Is(f.err, ErrNoRightToSend) && now.Sub(f.arrivedAt) > floorTimeout {
+		return true
+	}
+	f.plaintext, f.err = c.decryptFrame(now, f.Frame)
+	return !errors.Is(f.err, ErrMissingKey) && !errors.Is(f.err, ErrUnknownSender) && !errors.Is(f.err, ErrNoRightToSend)
 }
 
 // DecryptOrHold is like Decrypt, but holds a frame for up to 5 s while its key or its sender is unknown, so that the first
-// frames of a new speaker are not lost. A call holds at most 4 MiB, and then gives up the oldest frames.
+// frames of a new speaker are not lost. A frame of a sender without the right to send decrypts only if that right arrives within 1 s.
+// A call holds at most 4 MiB, and then gives up the oldest frames.
 //
 // It calls deliver once with the result: before it returns, unless it holds the frame. Frames under one key are delivered in
 // the order in which they were passed, and a held frame delays no other. Calls of deliver do not overlap, and must not call DecryptOrHold.
@@ -66,23 +76,25 @@ func (h *heldFrames) takeFinished(c *Call, added *heldFrame) (finished []heldFra
 	now := c.clock.Now()
 	if h.isRetryDue {
 		h.isRetryDue = false
-		h.frames = slices.DeleteFunc(h.frames, func(held heldFrame) bool {
-			if held.plaintext, held.err = c.decryptFrame(now, held.Frame); held.lacksKey() {
-				return false
+		remaining := h.frames[:0]
+		for _, held := range h.frames {
+			if held.tryDecryption(c, now) {
+				finished, h.size = append(finished, held), h.size-len(held.Data)-heldFrameOverhead
+			} else {
+				remaining = append(remaining, held)
 			}
-			finished, h.size = append(finished, held), h.size-len(held.Data)-heldFrameOverhead
-			return true
-		})
+		}
+		h.frames = slices.Delete(h.frames, len(remaining), len(h.frames))
 	}
 	if added != nil {
-		if added.plaintext, added.err = c.decryptFrame(now, added.Frame); added.lacksKey() {
-			added.Data, added.expiresAt = bytes.Clone(added.Data), now.Add(frameHoldTimeout)
+		if !added.tryDecryption(c, now) {
+			added.Data, added.arrivedAt = bytes.Clone(added.Data), now
 			h.frames, h.size = append(h.frames, *added), h.size+len(added.Data)+heldFrameOverhead
 		} else {
 			finished = append(finished, *added)
 		}
 	}
-	for len(h.frames) > 0 && (now >= h.frames[0].expiresAt || h.size > maxHeldFramesSize || c.endErr != nil) {
+	for len(h.frames) > 0 && (now >= h.frames[0].getExpiryTime() || h.size > maxHeldFramesSize || c.endErr != nil) {
 		finished, h.size = append(finished, h.frames[0]), h.size-len(h.frames[0].Data)-heldFrameOverhead
 		h.frames[0], h.frames = heldFrame{}, h.frames[1:]
 	}
@@ -90,7 +102,7 @@ func (h *heldFrames) takeFinished(c *Call, added *heldFrame) (finished []heldFra
 		h.frames = nil
 	} else if !h.hasTimer {
 		h.hasTimer = true
-		go h.expireFrames(c, h.frames[0].expiresAt.Sub(now))
+		go h.expireFrames(c, h.frames[0].getExpiryTime().Sub(now))
 	}
 	return finished
 }

@@ -374,7 +374,8 @@ export class Call {
 
   /**
    * Like `decrypt`, but waits for up to 5 s while the frame's key or its sender is unknown, so that the first frames of a
-   * new speaker are not lost. A call holds at most 4 MiB, and then gives up the oldest frames. Do not await one result
+   * new speaker are not lost. A sender's right to send must arrive within 1 s of its frame.
+   * A call holds at most 4 MiB, and then gives up the oldest frames. Do not await one result
    * before passing the next frame: those under one key settle in order, and a held frame delays no other.
    */
   async decryptOrHold({ sender, data }: Frame): Promise<Bytes> {

@@ -1,4 +1,4 @@
-// Holds the frames that overtake their key, as a new speaker's first ones can.
+// Holds the frames that overtake their key or the floor, as a new speaker's first ones can.
 
 import { type Clock, millisecond, second } from "./clock.js";
 import { convertToError, FrameError } from "./errors.js";
@@ -6,6 +6,8 @@ import { Deferred } from "./events.js";
 
 /** The time within which a new sender's key must arrive (P5), on a clock that may run 0.1% fast. */
 const holdTimeout = 5 * second + 5 * millisecond;
+/** How long after a frame its sender's right to send may arrive (P5). An older frame stays refused (P9). */
+const floorTimeout = second;
 /** Bounds a call's held frames, each of which counts `frameOverhead` bytes more. */
 const maxHeldSize = 4 << 20;
 const frameOverhead = 128;
@@ -13,7 +15,7 @@ const frameOverhead = 128;
 interface PendingFrame<Source, Result> {
   readonly source: Source;
   readonly size: number;
-  readonly expiresAt: number;
+  readonly arrivedAt: number;
   readonly decrypt: () => Promise<Result>;
   readonly result: Deferred<Result>;
   /** The last failure of `decrypt`. */
@@ -40,10 +42,10 @@ export class HeldFrames<Source, Result> {
 
   constructor(private readonly clock: Pick<Clock, "getTime" | "startTimer">) {}
 
-  /** Settles like `decrypt`, which it repeats after each `retryFrames` while the key or the sender is unknown. */
+  /** Settles like `decrypt`, which it repeats after each `retryFrames` while the key, the sender or its right is missing. */
   addFrame(source: Source, size: number, decrypt: () => Promise<Result>): Promise<Result> {
-    const expiresAt = this.clock.getTime() + holdTimeout;
-    const frame = { source, size: size + frameOverhead, expiresAt, decrypt, result: new Deferred<Result>() };
+    const arrivedAt = this.clock.getTime();
+    const frame = { source, size: size + frameOverhead, arrivedAt, decrypt, result: new Deferred<Result>() };
     const queue = this.#queues.get(source) ?? {
       tail: Promise.resolve(),
       taskCount: 0,
@@ -52,7 +54,7 @@ export class HeldFrames<Source, Result> {
     };
     this.#queues.set(source, queue);
     this.#addTask(source, queue, async () => {
-      const settle = await tryFrame(frame);
+      const settle = await tryFrame(frame, this.clock.getTime());
       if (settle) await this.#retryQueue(queue).then(settle);
       else this.#holdFrame(queue, frame);
     });
@@ -87,7 +89,7 @@ export class HeldFrames<Source, Result> {
     while (queue.isRetryDue) {
       queue.isRetryDue = false;
       for (const frame of queue.held) {
-        const settle = await tryFrame(frame);
+        const settle = await tryFrame(frame, this.clock.getTime());
         if (!settle) continue;
         settlements.set(frame, settle);
         this.#releaseFrame(frame);
@@ -118,8 +120,9 @@ export class HeldFrames<Source, Result> {
   #dropFrames(): void {
     const now = this.clock.getTime();
     for (const frame of this.#held) {
-      if (now < frame.expiresAt && this.#heldSize <= maxHeldSize && !this.#isClosed) {
-        this.#cancelTimer ??= this.clock.startTimer(frame.expiresAt - now, () => {
+      const expiresAt = frame.arrivedAt + holdTimeout;
+      if (now < expiresAt && this.#heldSize <= maxHeldSize && !this.#isClosed) {
+        this.#cancelTimer ??= this.clock.startTimer(expiresAt - now, () => {
           this.#cancelTimer = undefined;
           this.#dropFrames();
         });
@@ -132,13 +135,24 @@ export class HeldFrames<Source, Result> {
 }
 
 /** Returns the function that settles the frame, or undefined if the frame must be held. */
-async function tryFrame<Source, Result>(frame: PendingFrame<Source, Result>): Promise<(() => void) | undefined> {
+async function tryFrame<Source, Result>(
+  frame: PendingFrame<Source, Result>,
+  now: number,
+): Promise<(() => void) | undefined> {
+  const previousError = frame.error;
+  if (
+    previousError instanceof FrameError &&
+    previousError.code === "not-permitted" &&
+    now > frame.arrivedAt + floorTimeout
+  )
+    return () => frame.result.reject(previousError);
   try {
     const plaintext = await frame.decrypt();
     return () => frame.result.resolve(plaintext);
   } catch (cause) {
     const error = (frame.error = convertToError(cause));
-    const isEarly = error instanceof FrameError && (error.code === "missing-key" || error.code === "unknown-sender");
+    const isEarly =
+      error instanceof FrameError && ["missing-key", "unknown-sender", "not-permitted"].includes(error.code);
     return isEarly ? undefined : () => frame.result.reject(error);
   }
 }

@@ -157,14 +157,15 @@ func TestOnlyTheNextDistributesKeysAndOnlyTheFloorIsDecrypted(t *testing.T) {
 		f.requireNoError(verifyRefused(intruder, a, c)())
 		earlyFrame, err := intruder.Encrypt(nil)
 		f.requireNoError(err)
-		var heldError error
-		c.DecryptOrHold(earlyFrame, func(_ []byte, err error) { heldError = err })
-		if !errors.Is(heldError, client.ErrNoRightToSend) {
-			f.Fatalf("DecryptOrHold delivered %v, expected %v at once", heldError, client.ErrNoRightToSend)
-		}
+		heldErrors := make(chan error, 1)
+		c.DecryptOrHold(earlyFrame, func(_ []byte, err error) { heldErrors <- err })
+		time.Sleep(time.Second)
 
 		f.giveFloor(nil, 0)
 		f.waitUntil(time.Second, verifyHeard(intruder, a, c))
+		if err := <-heldErrors; !errors.Is(err, client.ErrNoRightToSend) {
+			f.Fatalf("a frame from over 1 s before the floor has the result %v, expected %v", err, client.ErrNoRightToSend)
+		}
 		f.waitForRole(first, pb.StageRole_STAGE_ROLE_AUDIENCE) // Its server may publish the grant after the receivers' servers.
 		if _, err := first.Encrypt(nil); !errors.Is(err, client.ErrNoRightToSend) {
 			f.Errorf("the previous speaker encrypts with the error %v, expected %v", err, client.ErrNoRightToSend)
@@ -354,5 +355,37 @@ func TestDemotionEndsAModeratorsFloorAndRevivesNone(t *testing.T) {
 		setDeputyLevel(0)
 		f.waitForRole(later, pb.StageRole_STAGE_ROLE_AUDIENCE)
 		f.waitForRole(earlier, pb.StageRole_STAGE_ROLE_AUDIENCE)
+	})
+}
+
+// P5: the speaker is on the chair's server, and its media takes no time.
+func TestFirstFramesOfTheFloorAreDecrypted(t *testing.T) {
+	simulateStage(t, "50", func(f stageFixture) {
+		receiver, speaker := f.joinListener(serverB, "receiver"), f.joinListener(serverA, "speaker")
+		time.AfterFunc(time.Second, func() {
+			_, _ = f.chair.Stage.GiveFloor(f.Context(), &pb.GiveFloorRequest{RoomId: f.roomID, UserId: f.formatUserID(serverA, "speaker")})
+		})
+		for stage := range speaker.WatchStage(f.Context()) {
+			if stage.MaySend() {
+				break
+			}
+		}
+		f.requireNoError(speaker.StartSpeaking(f.Context()))
+		results := make(chan error, 200)
+		for range cap(results) {
+			frame, err := speaker.Encrypt(nil)
+			f.requireNoError(err)
+			receiver.DecryptOrHold(frame, func(_ []byte, err error) { results <- err })
+			time.Sleep(time.Millisecond)
+		}
+		refusedCount := 0
+		for range cap(results) {
+			if <-results != nil {
+				refusedCount++
+			}
+		}
+		if refusedCount > 0 {
+			f.Errorf("the frames of the first %d ms are refused at a round trip of %v, expected none", refusedCount, defaultRoundTrip)
+		}
 	})
 }

@@ -29,7 +29,8 @@ key routing and summaries needed no change.
 - **A former moderator's revocations go on counting.** Otherwise its demotion would return the floor to whoever it had taken it from.
 - **Hybrid logical stamps.** With wall clocks alone, a server that is an hour behind jumps the queue, and its revocations lose. Expiry uses the elapsed clock, as removals do. A reboot can lose a part of a grant's age, and so lengthen a timed floor there.
 - **Hands are not in rosters.** At about 100 bytes for each member, 2,000 hands would be 400 MB for 2,000 whole rosters. A hand now causes a write to its owner and to the moderators. The others get 15 bytes with their next write.
-- **A frame without the right is dropped, not held.** Holding would play the last 5 s of a prepared speaker once it has the floor. So a frame that overtakes the grant is lost; the change of a right is an urgent write.
+- **A frame without the right is held for 1 s.** It was first dropped, because a hold of 5 s would play that much of a prepared speaker once it has the floor. That lost the frames that overtake the grant: 33 ms of them
+  at a round trip of 40 ms between the servers. An SDK encrypts nothing before the floor, and a modified one could as well send its early frames later, so the hold gives it nothing. The change of a right is an urgent write.
 
 ## Measurements
 
@@ -57,3 +58,17 @@ broke no rule of the stage. Seed 1033 failed the check of the room list in both 
 ## Listing hands
 
 On 32 idle cores, 2,000 hands took 2.5, 2.9 and 3.2 ms, and 20,000 took 36, 43 and 45. Sorting copies of the times in place of the entries gave 3.3, 2.8 and 3.4 ms, and 35, 34 and 29.
+
+## The greatest stamp
+
+[A moderator's malicious server can exhaust the stamps](../../../test/known-issues/grant-exhausts-the-stamps). These options were judged by reasoning, and none was built.
+
+| Option | Result |
+| --- | --- |
+| Refuse a stamp above a fixed limit, or add a second counter | The server signs that limit. |
+| Follow a great stamp only in small steps, as for hands | Its grant then wins against every revocation. |
+| A limit that grows with the wall clock | A server whose clock is behind ignores honest revocations for that long. |
+| Break ties by each server's own date of the grant | Servers can disagree for good about two requests within a round trip. |
+| Break ties by the signed wall time | It orders honest grants, but the malicious one still wins for its 24 hours. |
+| A grant names those that it replaces | It works for one user. A revocation for all users must name every winner, and hands, which are entries, need the same. |
+| Order by the depth of the control parents first, and write a control event when the stamps run out | The control quota bounds that depth. But a grant would need the graph, and hands would need a depth. |

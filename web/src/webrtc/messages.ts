@@ -21,7 +21,7 @@ export interface CallEndMessage {
 export type PageMessage =
   /** Without a key, the device must not send. With `isPaused`, no frame may wait for the next key either. */
   | { readonly type: "senderKey"; readonly key: ExportedSenderKey | undefined; readonly isPaused?: boolean }
-  /** All the keys that may decrypt, which are of one sender. With `isForbidden`, no frame may wait for a later key. */
+  /** All the keys that may decrypt, which are of one sender. With `isForbidden`, it has no right to send. */
   | { readonly type: "receiverKeys"; readonly keys: readonly ExportedKey[]; readonly isForbidden?: boolean }
   /** Answers "codecRequest". It has no codec if the payload type has none that is supported. */
   | { readonly type: "codec"; readonly codec: Codec | undefined }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Bytes } from "../../src/bytes.js";
+import { millisecond, second } from "../../src/clock.js";
 import { FrameEncryptor } from "../../src/exported-key.js";
 import { HeldFrames } from "../../src/held-frames.js";
 import { CallWindows } from "../../src/webrtc/call-windows.js";
@@ -10,7 +11,7 @@ import { findLayout } from "../../src/webrtc/codecs.js";
 import { FrameTransform } from "../../src/webrtc/frame-transform.js";
 import type { PageMessage, WorkerMessage } from "../../src/webrtc/messages.js";
 
-test("a frame of a sender without the right to send is dropped, and not held for the floor", async () => {
+test("a frame of a sender without the right to send plays only if the floor follows within a second", async () => {
   const codec = { mimeType: "audio/opus" };
   const layout = findLayout(codec);
   assert.ok(!(layout instanceof Error));
@@ -21,8 +22,9 @@ test("a frame of a sender without the right to send is dropped, and not held for
       if (type === "trackClaim") port.onmessage({ data: { type: "track", isGranted: true } });
     },
   };
+  let now = 0;
   const heldFrames = new HeldFrames<FrameTransform, Bytes | undefined>({
-    getTime: () => 0,
+    getTime: () => now,
     startTimer: () => () => undefined,
   });
   const options = { direction: "decrypt", callId: 0, port: port as unknown as MessagePort } as const;
@@ -38,9 +40,14 @@ test("a frame of a sender without the right to send is dropped, and not held for
 
   port.onmessage({ data: { type: "receiverKeys", keys: [], isForbidden: true } });
   const earlyResult = transform.transformFrame(await encryptFrame(), 111);
+  await new Promise((resolve) => setImmediate(resolve));
+  now += millisecond;
+  const overtakingResult = transform.transformFrame(await encryptFrame(), 111);
   const laterFrame = await encryptFrame();
   await new Promise((resolve) => setImmediate(resolve));
+  now += second;
   port.onmessage({ data: { type: "receiverKeys", keys: [key] } });
   assert.equal(await earlyResult, undefined);
+  assert.deepEqual(await overtakingResult, plaintext);
   assert.deepEqual(await transform.transformFrame(laterFrame, 111), plaintext);
 });
