@@ -152,7 +152,7 @@ An SDK without the receiver's check of the role gave 1,893 violations of P9 in o
 | 4af1d4b1 | Seed 7 of mixed, node-disks, disks3, failovers, restarts | 82 ms | Pass |
 | 4af1d4b1 | links 7 | 32 ms | The checker's: it took a `RemoveFromCall` for a ban. The moderator's server was cut off and had not seen the guest's join, so the removal [named no membership](../../../proto/README.md#the-order-of-joins-and-removals). The guest stayed, and its next join had to knock |
 
-8. **Open: [an earlier kick that returns late hides a restored join](../../../test/known-issues/late-kick-hides-a-restored-join)** on a third server.
+8. **Open: [an earlier kick that returns late hides a restored join](../roster/lost-joins.md#an-earlier-kick-that-returns-late)** on a third server.
 
 The load grew: tickets, links and timed floors came with eb1181fc, and demotions, kicks of guests and the slow backend with bce1f74c.
 After a disk loss, the history may now have two joins of one membership.
